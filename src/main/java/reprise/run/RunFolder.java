@@ -31,6 +31,8 @@ record RunFolder(Env env, Vault vault, String run) {
   static final String ACCEPTED = "accepted/";
   static final String NOTES = "note/";
   static final String REMARKS = "remark/";
+  static final String PROVISIONAL = "-provisional";
+  static final String WITHDRAWN = "withdrawn/";
   static final String TERMS = "term/";
   static final String CHECKPOINTS = "checkpoint/";
   static final String TIMINGS = "timings/";
@@ -73,6 +75,10 @@ record RunFolder(Env env, Vault vault, String run) {
   }
 
   boolean isSlice() {
+    return isTry(run);
+  }
+
+  static boolean isTry(String run) {
     return run.contains("/");
   }
 

@@ -81,6 +81,11 @@ public record RunInfo(
     return Math.max(0, cuts.size() - 1);
   }
 
+  /** Whether it is a try at one slice of a sliced run. */
+  public boolean triesASlice() {
+    return RunFolder.isTry(run);
+  }
+
   public RunInfo withSlice(Slice part) {
     return new RunInfo(
         run,

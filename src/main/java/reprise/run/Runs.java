@@ -205,22 +205,39 @@ public final class Runs {
 
   /** Saves a difference that belongs to no request, in words. */
   public CompletableFuture<Done> remark(String run, String text) {
-    String key = RunFolder.REMARKS + Long.toHexString(Hashes.of(text));
-    return folder(run).put(key, Codec.STRING, text);
+    return folder(run).put(RunFolder.REMARKS + hashOf(text), Codec.STRING, text);
   }
 
-  /** Up to {@link #MOST_REMARKS} of those. */
+  /** Saves one that counts unless it is withdrawn, earlier or later. */
+  public CompletableFuture<Done> remarkProvisionally(String run, String text) {
+    return folder(run).put(provisionalKey(text), Codec.STRING, text);
+  }
+
+  public CompletableFuture<Done> withdraw(String run, String text) {
+    return note(run, RunFolder.WITHDRAWN + provisionalKey(text));
+  }
+
+  private static String provisionalKey(String text) {
+    return RunFolder.REMARKS + hashOf(text) + RunFolder.PROVISIONAL;
+  }
+
+  private static String hashOf(String text) {
+    return Long.toHexString(Hashes.of(text));
+  }
+
+  /** Up to {@link #MOST_REMARKS} of those that count. */
   public CompletableFuture<List<String>> remarks(String run) {
     RunFolder folder = folder(run);
     return folder
         .keys(RunFolder.REMARKS)
+        .thenCombine(
+            notesAfter(run, RunFolder.WITHDRAWN).thenApply(Set::copyOf),
+            (keys, withdrawn) -> keys.stream().filter(key -> !withdrawn.contains(key)))
         .thenCompose(
             keys ->
                 Futures.all(
-                    keys.stream()
-                        .limit(MOST_REMARKS)
-                        .map(key -> folder.get(key, Codec.STRING))
-                        .toList()));
+                    keys.limit(MOST_REMARKS).map(key -> folder.get(key, Codec.STRING)).toList()))
+        .thenApply(texts -> texts.stream().distinct().toList());
   }
 
   /** Empty for a run that is not sliced. */

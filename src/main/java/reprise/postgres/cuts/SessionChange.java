@@ -1,10 +1,12 @@
 package reprise.postgres.cuts;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import reprise.model.Call;
 
@@ -34,21 +36,43 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
     private static final Pattern OF_USER =
         Pattern.compile("(?i)\\b(role|authorization|session_authorization|discard)\\b");
 
+    /** The settings that decide how a statement's text is read, or a value is cast. */
+    private static final Pattern OF_READING =
+        Pattern.compile(
+            "(?i)(?<![\\w.])(client_encoding|names|standard_conforming_strings|backslash_quote"
+                + "|time\\s*zone\\w*|datestyle|intervalstyle|extra_float_digits|bytea_output"
+                + "|lc_(monetary|numeric|time)|search_path|schema|default_text_search_config"
+                + "|xml\\s*(binary|option)|array_nulls|transform_null_equals|quote_all_identifiers"
+                + "|reset\\s+all)(?![\\w.])");
+
     /**
      * A change may depend on earlier ones, and keeps those from being superseded: a PREPARE on any
      * setting, and any change on who the user is.
      */
     private record Key(Kind kind, String name, int dependentsBefore) {}
 
-    private final Map<Key, SessionChange> changes = new LinkedHashMap<>();
+    /** One that was in force between the changes with these numbers. */
+    private record Superseded(long from, long until, SessionChange change) {}
+
+    private final Map<Key, Long> numbers = new HashMap<>();
+    private final TreeMap<Long, SessionChange> changes = new TreeMap<>();
+
+    /** Settings under which a SET that still counts may have got its value. */
+    private final List<Superseded> superseded = new ArrayList<>();
+
+    private int neededLastTime;
+    private long count;
     private int prepares;
     private int others;
 
     void add(SessionChange change) {
       switch (change.kind) {
         case PREPARE -> prepares++;
-        case DEALLOCATE -> changes.remove(new Key(Kind.PREPARE, change.name, 0));
-        case DEALLOCATE_ALL -> changes.keySet().removeIf(it -> it.kind == Kind.PREPARE);
+        case DEALLOCATE -> remove(new Key(Kind.PREPARE, change.name, 0));
+        case DEALLOCATE_ALL -> {
+          numbers.keySet().removeIf(it -> it.kind == Kind.PREPARE);
+          changes.values().removeIf(it -> it.kind == Kind.PREPARE);
+        }
         default -> {}
       }
       boolean ofUser = isOfUser(change);
@@ -56,15 +80,44 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
       var key =
           new Key(
               change.kind, change.name, ofUser ? others : change.kind == Kind.SET ? prepares : 0);
-      changes.remove(key);
-      changes.put(key, change);
+      remove(key);
+      numbers.put(key, count);
+      changes.put(count++, change);
+      if (superseded.size() > 2 * neededLastTime) {
+        dropUnneeded();
+      }
+    }
+
+    private void remove(Key key) {
+      Long number = numbers.remove(key);
+      if (number == null) {
+        return;
+      }
+      SessionChange old = Objects.requireNonNull(changes.remove(number));
+      if (old.kind == Kind.SET && !isOfUser(old) && OF_READING.matcher(old.name).find()) {
+        superseded.add(new Superseded(number, count, old));
+      }
+    }
+
+    private void dropUnneeded() {
+      superseded.removeIf(
+          it -> changes.subMap(it.from, it.until).values().stream().noneMatch(History::setsAValue));
+      neededLastTime = superseded.size();
+    }
+
+    private static boolean setsAValue(SessionChange change) {
+      return (change.kind == Kind.SET && !isOfUser(change))
+          || change.kind == Kind.SET_AND_ROLL_BACK;
     }
 
     /** Changes of the user supersede each other once nothing is left between them. */
     List<SessionChange> inOrder() {
+      dropUnneeded();
+      var all = new TreeMap<>(changes);
+      superseded.forEach(it -> all.put(it.from, it.change));
       var kept = new ArrayList<SessionChange>();
       var later = new HashSet<String>();
-      for (SessionChange change : List.copyOf(changes.values()).reversed()) {
+      for (SessionChange change : all.descendingMap().values()) {
         if (!isOfUser(change)) {
           later.clear();
           kept.add(change);

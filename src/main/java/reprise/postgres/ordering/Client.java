@@ -57,6 +57,8 @@ final class Client {
   /** The custom settings that it has set in the capture, if it has {@link EarlierSettings}. */
   final Set<String> ownSettings = new HashSet<>(0);
 
+  final UnknownDefaults unknownDefaults = new UnknownDefaults();
+
   /** All of its transactions' {@link Transaction#causes}. */
   long causes;
 

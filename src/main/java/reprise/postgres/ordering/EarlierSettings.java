@@ -4,6 +4,7 @@ import static reprise.postgres.raw.SessionState.ANY_SETTING;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.SettingNames;
@@ -32,6 +33,7 @@ final class EarlierSettings {
     if (!any && state.unsure().isEmpty()) {
       return false;
     }
+    client.unknownDefaults.follow(action);
     if (!effects.readsSettings()) {
       if (effects.changesSession() && !action.failed()) {
         namedBy(action).stream()
@@ -41,13 +43,13 @@ final class EarlierSettings {
       return false;
     }
     List<String> named = namedBy(action);
-    return state.unsure().stream()
+    Stream<String> uncopied =
+        state.unsure().stream()
+            .filter(
+                it -> !it.startsWith(SessionState.DEFAULT_OF) && !client.ownSettings.contains(it));
+    return Stream.concat(uncopied, client.unknownDefaults.inForce())
             .anyMatch(
-                it ->
-                    !client.ownSettings.contains(it)
-                        && (named.contains(it)
-                            || named.contains(ANY_SETTING)
-                            || names.spelt.contains(it)))
+                it -> named.contains(it) || named.contains(ANY_SETTING) || names.spelt.contains(it))
         || (any && (names.readsOthers() || !named.stream().allMatch(it -> isKnown(it, client))));
   }
 

@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import reprise.postgres.raw.Hazards;
+import reprise.postgres.raw.SessionState;
 
 /**
  * The text of each probe. It runs under the client's search path, so every name is qualified, and
@@ -91,21 +92,30 @@ public enum ProbeQuery {
    * given, changed or reset since. Amounts have too many spellings, and alter no result. An
    * extension's settings are no custom ones, and may be closed to the user.
    */
-  STATE(Texts.STATE.replace("OLDER_CUSTOM", "")),
+  STATE(
+      Texts.STATE
+          .replace("OLDER_CUSTOM", "")
+          .replace(
+              "UNKNOWN_DEFAULTS",
+              "UNION ALL SELECT '%s' OPERATOR(pg_catalog.||) key FROM custom WHERE %s"
+                  .formatted(SessionState.DEFAULT_OF, Texts.MAY_BE_SET))),
   /**
    * The same, where every user may call {@code set_config}. Only a reset shows the default of a
    * custom setting, so one that may have been set is reset and put back, within the transaction.
    */
   STATE_WITH_CUSTOM_DEFAULTS(
-      Texts.STATE.replace(
-          "OLDER_CUSTOM",
-          """
-          UNION ALL SELECT key, first FROM (
-            SELECT key, given, (ARRAY[pg_catalog.set_config(key, NULL, true),
-              pg_catalog.set_config(key, value, true)])[1] AS first
-            FROM custom WHERE value IS NOT NULL AND (named OR value <> given)) AS reset
-          WHERE first <> coalesce(given, '')
-          """));
+      Texts.STATE
+          .replace("UNKNOWN_DEFAULTS", "")
+          .replace(
+              "OLDER_CUSTOM",
+              """
+              UNION ALL SELECT key, first FROM (
+                SELECT key, given, (ARRAY[pg_catalog.set_config(key, NULL, true),
+                  pg_catalog.set_config(key, value, true)])[1] AS first
+                FROM custom WHERE %s) AS reset
+              WHERE first <> coalesce(given, '')
+              """
+                  .formatted(Texts.MAY_BE_SET)));
 
   private static final Pattern FUNCTION = Pattern.compile("pg_catalog\\.(\\w+)\\(");
 
@@ -135,6 +145,8 @@ public enum ProbeQuery {
   }
 
   private static final class Texts {
+    static final String MAY_BE_SET = "value IS NOT NULL AND (named OR value <> given)";
+
     static final String STATE =
         """
         WITH today AS (
@@ -182,7 +194,8 @@ public enum ProbeQuery {
           'defaults', (SELECT coalesce(pg_catalog.json_object_agg(name, reset_val), '{}')
             FROM (SELECT name, reset_val FROM listed WHERE older AND reset_val IS NOT NULL
               OLDER_CUSTOM) AS logged_in_with),
-          'unset', ARRAY(SELECT key FROM custom WHERE value IS NULL AND given IS NOT NULL),
+          'unset', ARRAY(SELECT key FROM custom WHERE value IS NULL AND given IS NOT NULL
+            UNKNOWN_DEFAULTS),
           'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (
             SELECT statement, pg_catalog.array_agg(name) AS names
             FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),

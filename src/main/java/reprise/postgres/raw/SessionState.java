@@ -31,6 +31,9 @@ public record SessionState(
   /** Stands for the custom settings whose names are not known. */
   public static final String ANY_SETTING = "*";
 
+  /** Comes before the name of one whose value is known, and whose default is not. */
+  public static final String DEFAULT_OF = "default of ";
+
   private static final Pattern OPTION =
       Pattern.compile("(?:^|\\s)(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
 

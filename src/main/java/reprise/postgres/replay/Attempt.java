@@ -138,6 +138,8 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Races races;
   private final BorrowedRoles borrowedRoles;
   private final Set<String> remarks = new HashSet<>();
+  private final Set<String> provisional = new HashSet<>();
+  private final Set<String> withdrawn = new HashSet<>();
   private final Watchdog watchdog;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final Map<String, Shape> shapes = new HashMap<>();
@@ -265,6 +267,18 @@ public final class Attempt implements ReplayBackend.Sessions {
   CompletableFuture<Done> remark(String text) {
     return remarks.size() < Runs.MOST_REMARKS && remarks.add(text)
         ? outages.outlast(Outages.RECORDERS, () -> runs.remark(ticket.run, text))
+        : Futures.done();
+  }
+
+  CompletableFuture<Done> remarkProvisionally(String text) {
+    return provisional.add(text)
+        ? outages.outlast(Outages.RECORDERS, () -> runs.remarkProvisionally(ticket.run, text))
+        : Futures.done();
+  }
+
+  CompletableFuture<Done> withdraw(String text) {
+    return provisional.contains(text) && withdrawn.add(text)
+        ? outages.outlast(Outages.RECORDERS, () -> runs.withdraw(ticket.run, text))
         : Futures.done();
   }
 

@@ -36,13 +36,16 @@ final class Positions {
     database.execute(
         """
         CREATE TABLE reprise.positions (name text PRIMARY KEY, next numeric);
+        CREATE TABLE reprise.ranges AS SELECT seqrelid::regclass::text AS name, seqmin AS low, seqmax AS high
+          FROM pg_sequence;
         CREATE TABLE reprise.misplaced (run text, how text, PRIMARY KEY (run, how))
         """);
     new Positions(database, "").accept();
   }
 
-  /** Refuses a sequence that would give values again, and notes one that would skip some. */
+  /** Refuses a sequence that would give values again, and notes one that would give fewer. */
   void checkStart(AsRestored restored) {
+    noteNarrowedRanges();
     var behind = new ArrayList<String>();
     for (List<String> sequence : database.rows(NEXT)) {
       String name = sequence.get(0);
@@ -70,6 +73,24 @@ final class Positions {
       throw Failure.refused(
           "%s: clients would get values again that production has used. Set it right, or restore again"
               .formatted(String.join("; ", behind)));
+    }
+  }
+
+  /**
+   * A replay does not repeat every draw of production's, so it may stay short of a bound that
+   * production would have met. An earlier release's restore kept no ranges.
+   */
+  private void noteNarrowedRanges() {
+    if (!database.text("SELECT to_regclass('reprise.ranges')").isEmpty()) {
+      database
+          .column(
+              """
+              SELECT format('the range of the sequence %s was narrowed, and a replay may draw fewer'
+                ' values than production did', name)
+              FROM reprise.ranges JOIN pg_sequence ON seqrelid::regclass::text = name
+              WHERE seqmin > low OR seqmax < high
+              """)
+          .forEach(this::note);
     }
   }
 

@@ -10,12 +10,14 @@ import reprise.model.Sensitive;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
 import reprise.postgres.text.Tokens;
+import reprise.run.Slice;
 import reprise.runtime.Futures;
 import reprise.sqltext.Token;
 
 /**
  * Checks the statements that one session prepared without running them. That is no request, so a
- * difference becomes a remark on the run, unless the session runs the statement later.
+ * difference becomes a remark on the run, unless the session runs the statement later. A slice may
+ * end before its sessions do, so there the remark is made at once, and withdrawn if need be.
  */
 final class Preparations {
   private static final int MOST = 1024;
@@ -27,7 +29,7 @@ final class Preparations {
 
   private final Attempt attempt;
 
-  /** In words, by the statement's text. */
+  /** As remarks, by the statement's text. */
   private final Map<String, String> differences = new LinkedHashMap<>(0);
 
   Preparations(Attempt attempt) {
@@ -45,30 +47,34 @@ final class Preparations {
     return new Sender(attempt, link, directions)
         .prepare(work.call(), attempt.shapeOf(statement), answer)
         .answered
-        .thenApply(
-            _ -> {
-              if (differences.size() < MOST) {
+        .thenCompose(
+            _ ->
                 contrast(statement, directions, answer)
-                    .ifPresent(how -> differences.put(statement.text(), how));
-              }
-              return Done.DONE;
-            });
+                    .filter(_ -> differences.size() < MOST)
+                    .map(how -> note(owner.position(), statement.text(), how))
+                    .orElseGet(Futures::done));
+  }
+
+  private CompletableFuture<Done> note(long position, String statement, String how) {
+    String remark =
+        "a client prepared `%s` and did not run it, and %s".formatted(marked(statement), how);
+    differences.put(statement, remark);
+    Slice slice = attempt.ticket.slice();
+    return slice != null && position <= slice.until()
+        ? attempt.remarkProvisionally(remark)
+        : Futures.done();
   }
 
   /** Takes a statement that is run, and so judged as a request. */
-  void ran(Statement statement) {
-    if (!differences.isEmpty()) {
-      differences.remove(statement.text());
-    }
+  CompletableFuture<Done> ran(Statement statement) {
+    String remark = differences.isEmpty() ? null : differences.remove(statement.text());
+    return remark == null ? Futures.done() : attempt.withdraw(remark);
   }
 
   /** Call it as the session ends. */
   CompletableFuture<Done> report() {
     CompletableFuture<Done> saved = Futures.done();
-    for (var entry : differences.entrySet()) {
-      String text = marked(entry.getKey());
-      String remark =
-          "a client prepared `%s` and did not run it, and %s".formatted(text, entry.getValue());
+    for (String remark : differences.values()) {
       saved = saved.thenCompose(_ -> attempt.remark(remark));
     }
     return saved;

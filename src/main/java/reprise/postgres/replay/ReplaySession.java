@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.plan.format.Step;
@@ -158,7 +159,7 @@ final class ReplaySession implements ReplayBackend.Session {
       Directions directions,
       Shape shape,
       Answer answer) {
-    preparations.ran(work.call().statement());
+    CompletableFuture<Done> noted = preparations.ran(work.call().statement());
     String text = shape.meaning(work.call().statement(), prepared);
     try {
       attempt.migration().ifPresent(it -> it.apply(position, work, text, directions));
@@ -171,12 +172,13 @@ final class ReplaySession implements ReplayBackend.Session {
         directions.writtenTables.isEmpty() ? null : new Mending(attempt, link, directions, text);
     answer.mending = mending;
     var sender = new Sender(attempt, link, directions);
-    if (mending == null) {
-      return sendAndJudge(sender, shape, answer, text);
-    }
-    return sender
-        .beginMended(mending, answer)
-        .thenCompose(_ -> sendAndJudge(sender, shape, answer, text));
+    CompletableFuture<Outcome> judged =
+        mending == null
+            ? sendAndJudge(sender, shape, answer, text)
+            : sender
+                .beginMended(mending, answer)
+                .thenCompose(_ -> sendAndJudge(sender, shape, answer, text));
+    return noted.thenCompose(_ -> judged);
   }
 
   private CompletableFuture<Outcome> sendAndJudge(

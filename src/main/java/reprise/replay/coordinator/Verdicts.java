@@ -136,9 +136,12 @@ public final class Verdicts {
           + String.join(", ", differing);
     }
     if (counts.requests() == counts.interrupted()) {
-      // A slice has still compared the rows at its end.
+      if (info.triesASlice()) {
+        // The sliced run asks this of all its slices together.
+        return "";
+      }
       return info.slice() != null
-          ? ""
+          ? "the stretch has no request to compare"
           : "the capture has no request to compare. Did the clients use the production gateways?";
     }
     long notAccepted = counts.undecidable() - accepted;

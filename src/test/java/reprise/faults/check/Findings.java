@@ -35,9 +35,7 @@ record Findings(
     require(run.requests() == requests, "it judged %s requests of %s", run.requests(), requests);
     boolean clean = reported.isEmpty() && run.finalStateEqual();
     boolean comparedNothing =
-        whole
-            && own.stream()
-                .allMatch(it -> it.kind().equals("auxiliary") || it.is(Mark.INTERRUPTED));
+        own.stream().allMatch(it -> it.kind().equals("auxiliary") || it.is(Mark.INTERRUPTED));
     String verdict = !clean ? "regressions" : comparedNothing ? "inconclusive" : "consistent";
     require(
         run.mismatches() == reported.size() && run.verdict().equals(verdict),

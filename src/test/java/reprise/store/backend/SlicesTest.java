@@ -80,11 +80,21 @@ class SlicesTest {
     Counts sliced = Counts.ZERO;
     for (Slice slice : history.randomSlices()) {
       RunResult result = history.run(slice, "").result;
-      assertThat(result.verdict()).as("%s: %s", slice, result).isEqualTo(Verdict.CONSISTENT);
+      assertClean(slice, result);
       assertThat(result.counts().requests()).as("%s", slice).isEqualTo(history.countIn(slice));
       sliced = sliced.plus(result.counts());
     }
     assertThat(sliced).isEqualTo(whole);
+  }
+
+  /** A stretch with no difference is consistent, unless it has nothing to compare. */
+  private static void assertClean(Slice slice, RunResult result) {
+    boolean empty = result.counts().requests() == result.counts().interrupted();
+    assertThat(result.verdict())
+        .as("%s: %s", slice, result)
+        .isEqualTo(empty ? Verdict.INCONCLUSIVE : Verdict.CONSISTENT);
+    assertThat(result.finalState()).isEqualTo(RunResult.FinalState.EQUAL);
+    assertThat(result.reason().startsWith("the stretch has no request")).isEqualTo(empty);
   }
 
   /** Gateways with next to no heap keep no row changes, as those of earlier releases. */
@@ -96,8 +106,7 @@ class SlicesTest {
     assertThatThrownBy(() -> history.run(slices.getLast(), ""))
         .hasMessageContaining("no row changes");
     assertThat(history.run(null, "").result.verdict()).isEqualTo(Verdict.CONSISTENT);
-    assertThat(slices.stream().map(it -> history.run(it, "").result.verdict()))
-        .containsOnly(Verdict.CONSISTENT);
+    slices.forEach(it -> assertClean(it, history.run(it, "").result));
   }
 
   @Test
