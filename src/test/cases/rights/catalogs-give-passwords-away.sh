@@ -38,6 +38,7 @@ TABLE later;
 SQL
 [ "$(grep -c secret-of "$W/client.out")" = 13 ] || fail "the client did not get its rows: $(cat "$W/client.out")"
 no_false_alarm
-seq "$(r capture show c --json | jq .requests)" | xargs -n1 -P4 "$REPRISE" explain --json "$(jq -r .run "$W/run.json")" >"$W/explained" 2>&1
+# The beginnings and ends of sessions have numbers too.
+seq "$(r capture show c --json | jq '.requests + 2 * .sessions')" | xargs -n1 -P4 "$REPRISE" explain --json "$(jq -r .run "$W/run.json")" >"$W/explained" 2>&1
 grep -q own-data "$W/explained" || fail "the application's own row is not in the capture"
 ! grep -q secret-of "$W/explained" || fail "the capture holds $(grep -o 'secret-of-[a-z]*' "$W/explained" | sort -u | xargs)"

@@ -34,7 +34,8 @@ a.execute("DO $$ BEGIN EXECUTE 'ALTER ' || 'ROLE clerk PASSWORD ' || quote_liter
 PY
 stop
 expect 'consistent|inconclusive'
-seq "$(r capture show c --json | jq .requests)" | xargs -n1 -P4 "$REPRISE" explain --json "$(jq -r .run "$W/run.json")" >"$W/explained" 2>&1
+# The beginnings and ends of sessions have numbers too.
+seq "$(r capture show c --json | jq '.requests + 2 * .sessions')" | xargs -n1 -P4 "$REPRISE" explain --json "$(jq -r .run "$W/run.json")" >"$W/explained" 2>&1
 grep -q own-row "$W/explained" && grep -q own-argument "$W/explained" || fail "the application's own values are not in the capture"
 ! grep -q secret-of "$W/explained" || fail "the capture holds $(grep -o 'secret-of-[a-z]*' "$W/explained" | sort | uniq -c | xargs)"
 jq -e '.mismatches == 0 and .final_state != null' "$W/run.json" >/dev/null || fail "$(jq -r .reason "$W/run.json")"

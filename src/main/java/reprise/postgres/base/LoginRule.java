@@ -12,21 +12,50 @@ import reprise.postgres.server.Database;
  * @param type such as {@code hostssl}
  */
 public record LoginRule(String type, List<String> databases, List<String> users, String method) {
+  /**
+   * The server knows its own regular expressions best, so they become the roles that they match.
+   */
+  private static final String RULES =
+      """
+      SELECT type, array_to_string(database, chr(31)), array_to_string(ARRAY(
+        SELECT item FROM unnest(user_name) AS item WHERE item !~ '^/'
+        UNION ALL
+        SELECT rolname FROM unnest(user_name) AS item, pg_roles WHERE CASE WHEN item !~ '^/' THEN false
+          WHEN current_setting('server_version_num')::int < 160000 THEN rolname = item
+          ELSE rolname ~ substr(item, 2) END), chr(31)), auth_method
+      FROM pg_hba_file_rules WHERE type <> 'local' AND error IS NULL
+      """;
+
+  /** A host's name, or a word such as {@code samenet}, has no mask. */
+  private static final String FROM_HERE =
+      """
+      AND CASE WHEN netmask IS NULL OR inet_client_addr() IS NULL THEN true
+        WHEN family(address::inet) <> family(inet_client_addr()) THEN false
+        ELSE (address::inet & netmask::inet) = (inet_client_addr() & netmask::inet) END
+      """;
+
   /** Empty unless the user is a superuser. */
   public static Optional<List<LoginRule>> all(Database database) {
-    if (!database.isSuperuser()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        database
-            .rows(
-                """
-                SELECT type, array_to_string(database, chr(31)), array_to_string(user_name, chr(31)), auth_method
-                FROM pg_hba_file_rules WHERE type <> 'local' AND error IS NULL
-                """)
-            .stream()
-            .map(row -> new LoginRule(row.get(0), items(row.get(1)), items(row.get(2)), row.get(3)))
-            .toList());
+    return database.isSuperuser() ? Optional.of(read(database, RULES)) : Optional.empty();
+  }
+
+  /** Those that may apply to the address of this superuser's session. */
+  public static List<LoginRule> fromHere(Database database) {
+    return read(database, RULES + FROM_HERE);
+  }
+
+  private static List<LoginRule> read(Database database, String query) {
+    return database.rows(query).stream()
+        .map(row -> new LoginRule(row.get(0), items(row.get(1)), items(row.get(2)), row.get(3)))
+        .toList();
+  }
+
+  public boolean isForAllUsers() {
+    return users.contains("all");
+  }
+
+  public boolean rejects() {
+    return method.equals("reject");
   }
 
   /** Whether it may decide a login of the user to a database with one of the names. */

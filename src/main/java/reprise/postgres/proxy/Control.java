@@ -8,6 +8,7 @@ import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Startup;
+import reprise.postgres.raw.Exposure;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.runtime.Method;
@@ -97,6 +98,12 @@ public final class Control {
 
   /** From another gateway: a client is about to make probing unsafe, for this cause. */
   static final Method<String, Done> VETO = Method.of("postgres.veto", Codec.STRING);
+
+  /** From another gateway: a client is about to make these names lead to passwords. */
+  static final Method<Exposed, Done> EXPOSED =
+      Method.of("postgres.exposed", Codec.json(Exposed.class));
+
+  record Exposed(Map<String, Exposure> names) {}
 
   /** From another gateway: what its clients have drawn lately. */
   static final Method<Drawn, Done> DRAWN = Method.of("postgres.drawn", Codec.json(Drawn.class));

@@ -322,7 +322,7 @@ final class Execution {
     record.set(Exchange.Flag.ABANDONED, true);
     Outcome outcome = OutcomeBuilder.failed("08006", "", micros());
     transcript.complete(
-        record, outcome, tap.secrets.follow(shape, transcript.arguments(record), outcome));
+        record, outcome, tap.secrets.follow(shape, transcript.values(record), outcome));
     return record;
   }
 
@@ -556,7 +556,7 @@ final class Execution {
 
   private void finish(Outcome outcome) {
     forgetPositions();
-    var arguments = transcript.arguments(exchange);
+    var arguments = transcript.values(exchange);
     transcript.complete(
         exchange,
         tap.secrets.censor(shape, arguments, outcome),

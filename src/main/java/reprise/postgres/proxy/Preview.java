@@ -1,6 +1,7 @@
 package reprise.postgres.proxy;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Sql;
@@ -9,6 +10,7 @@ import reprise.postgres.text.Sql;
 final class Preview {
   final @Nullable String veto;
   final boolean deallocates;
+  final List<NewCode> newCode;
 
   /** Set for a Query. */
   final @Nullable SimpleQuery query;
@@ -20,6 +22,7 @@ final class Preview {
     String text = sql.text();
     veto = Veto.calledForBy(text, recording.hazards.answering());
     deallocates = Deallocation.isBroughtBy(text, recording.hints.deallocating());
+    newCode = NewCode.in(text);
     query = simple ? new SimpleQuery(sql, settings, recording.hazards) : null;
   }
 

@@ -56,6 +56,8 @@ public final class Proxy implements FrontDoor.Service {
   private final Deallocation deallocation =
       new Deallocation(() -> announce(Control.DEALLOCATES, Done.DONE));
   private final Veto veto = new Veto(cause -> announce(Control.VETO, cause));
+  private final Exposures exposures =
+      new Exposures(names -> announce(Control.EXPOSED, new Control.Exposed(names)));
 
   /** How many sessions each worker has. */
   private final Map<Worker, Integer> loads = new LinkedHashMap<>();
@@ -100,7 +102,8 @@ public final class Proxy implements FrontDoor.Service {
     this.vault = vault;
     this.database = database;
     dialer = new Dialer(env, url);
-    var commons = new Worker.Commons(deallocation, veto, new Budget(env.heapBytes() / 2));
+    var commons =
+        new Worker.Commons(deallocation, veto, exposures, new Budget(env.heapBytes() / 2));
     loops.forEach(loop -> loads.put(new Worker(loop, url, commons), 0));
   }
 
@@ -121,6 +124,7 @@ public final class Proxy implements FrontDoor.Service {
         .answer(Control.DEALLOCATES, _ -> expectDeallocation())
         .answer(Control.DRAWN, this::hear)
         .answer(Control.VETO, this::veto)
+        .on(Control.EXPOSED, news -> exposures.hear(news.names()).thenApplyAsync(done -> done, env))
         .answer(Control.RECORD_EARLY, this::recordEarly)
         .on(Control.HOLD, this::hold)
         .answer(Control.REQUIRE_HOLD, this::requireHold)
@@ -233,6 +237,7 @@ public final class Proxy implements FrontDoor.Service {
     if (recording == null) {
       deallocation.setPossible(next.hazards().deallocatesUnnamed());
       veto.set(null);
+      exposures.reset(next.hazards());
     }
     RawWriter before = recording;
     warmingUp++;

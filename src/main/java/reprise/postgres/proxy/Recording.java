@@ -46,6 +46,7 @@ final class Recording {
   final PlainTables plainTables;
   final Positions positions;
   final Hazards hazards;
+  final Exposures exposures;
   Set<Integer> advisoryLockers = Set.of();
 
   /** The hashes of the recorded statements that were prepared before the capture. */
@@ -64,8 +65,9 @@ final class Recording {
   private boolean ending;
   private boolean closed;
 
-  Recording(Env env, Shared shared, RawWriter.Feed feed) {
+  Recording(Env env, Shared shared, RawWriter.Feed feed, Exposures exposures) {
     this.env = env;
+    this.exposures = exposures;
     this.feed = feed;
     clock = shared.clock;
     heard = new Heard(Long.toHexString(env.random().nextLong()), this::store);

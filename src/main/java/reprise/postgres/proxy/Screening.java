@@ -209,7 +209,7 @@ final class Screening {
     return Done.DONE;
   }
 
-  /** The other gateways learn of a change that concerns their probes before the server does. */
+  /** The other gateways learn of a change that concerns them before the server does. */
   private CompletableFuture<Done> announce(Preview read) {
     preview = read;
     if (read.veto != null) {
@@ -217,6 +217,9 @@ final class Screening {
     }
     CompletableFuture<Done> known =
         read.deallocates ? worker.commons.deallocation().announce() : Futures.done();
+    if (!read.newCode.isEmpty()) {
+      known = tap.recording.exposures.announce(read.newCode).thenCombine(known, (done, _) -> done);
+    }
     return known.isDone() ? known : known.thenApplyAsync(done -> done, worker.env);
   }
 

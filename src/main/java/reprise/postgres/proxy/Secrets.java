@@ -1,9 +1,11 @@
 package reprise.postgres.proxy;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.postgres.raw.Exposure;
@@ -17,21 +19,23 @@ import reprise.postgres.text.Tokens;
  */
 final class Secrets {
   private static final Set<String> RUN_EARLIER_CODE = Tokens.words("execute fetch");
-  private static final Set<String> DEFINED = Tokens.words("view function procedure");
 
   private final Shapes shapes;
-  private final Map<String, Exposure> exposing;
+  private final Exposures exposures;
   private final SessionMemory memory;
 
   /** A name outlasts its statement, since an EXECUTE that fails has its arguments all the same. */
   private final Set<String> names = new HashSet<>();
 
+  /** The text of each PREPARE that is not large, by its name. What it leads to may change. */
+  private final Map<String, String> prepares = new HashMap<>();
+
   /** The worst of the session so far, which a cursor or a prepared statement may still have. */
   private Exposure lingering = Exposure.NONE;
 
-  Secrets(Shapes shapes, Map<String, Exposure> exposing, SessionMemory memory) {
+  Secrets(Shapes shapes, Exposures exposures, SessionMemory memory) {
     this.shapes = shapes;
-    this.exposing = exposing;
+    this.exposures = exposures;
     this.memory = memory;
   }
 
@@ -39,60 +43,95 @@ final class Secrets {
   String earlier(String prepare) {
     Shapes.Shape shape = shapes.of(prepare);
     lingering = lingering.or(exposure(shape));
-    if (!shape.secret()) {
-      return prepare;
-    }
-    names.add(shape.tokens().name(1));
-    return Credentials.withoutStrings(shape.tokens());
+    boolean secret = holdsPassword(shape, _ -> null);
+    notePrepare(shape.tokens(), secret, true);
+    return secret ? Credentials.withoutStrings(shape.tokens()) : prepare;
   }
 
   /** Takes each statement as it ends. Returns whether it may hold a password. */
-  boolean follow(Shapes.Shape shape, List<byte @Nullable []> arguments, Outcome outcome) {
-    if (reach(shape).mayCompute() && Spliced.of(shape.tokens(), arguments).givesPassword()) {
-      return true;
+  boolean follow(Shapes.Shape shape, IntFunction<@Nullable String> values, Outcome outcome) {
+    Tokens sql = shape.tokens();
+    boolean secret = holdsPassword(shape, values);
+    if (sql.is(0, "prepare")) {
+      notePrepare(sql, secret, !outcome.failed());
+    } else if ((sql.is(0, "deallocate") || sql.is(0, "discard", "all")) && !outcome.failed()) {
+      forget(sql);
     }
-    if (shape.tokens().is(0, "prepare")) {
-      if (shape.secret()) {
-        names.add(shape.tokens().name(1));
-      } else if (!outcome.failed()) {
-        names.remove(shape.tokens().name(1));
-      }
+    if (secret || shape.executes().isEmpty()) {
+      return secret;
     }
-    if (shape.secret() || shape.executes().isEmpty()) {
-      return shape.secret();
-    }
-    Prepared parsed = memory.statement(shape.executes());
-    return parsed == null
-        ? names.contains(shape.executes())
-        : shapes.of(parsed.shapeText()).secret();
+    Shapes.Shape executed = executedBy(shape);
+    return (executed != null && holdsPassword(executed, passedBy(sql, values)))
+        || (names.contains(shape.executes()) && memory.statement(shape.executes()) == null)
+        || (lingering.mayCompute() && Spliced.of(sql, values).givesPassword());
   }
 
   /** Takes each statement as it ends. Returns what may be recorded of its outcome. */
-  Outcome censor(Shapes.Shape shape, List<byte @Nullable []> arguments, Outcome outcome) {
+  Outcome censor(Shapes.Shape shape, IntFunction<@Nullable String> values, Outcome outcome) {
     Tokens sql = shape.tokens();
-    Exposure exposure = exposure(shape);
-    if (reach(shape).mayCompute()) {
-      exposure = exposure.or(Exposure.of(Spliced.of(sql, arguments).text()));
+    Exposure exposure =
+        exposure(shape, values, sql.isAny(0, RUN_EARLIER_CODE) ? lingering : Exposure.NONE);
+    Shapes.Shape executed = executedBy(shape);
+    if (executed != null) {
+      exposure = exposure.or(exposure(executed, passedBy(sql, values), Exposure.NONE));
     }
     lingering = lingering.or(exposure);
-    if (exposure != Exposure.NONE && sql.is(0, "create") && !outcome.failed()) {
-      int kind = sql.find(0, DEFINED);
-      if (sql.isAny(kind, DEFINED)) {
-        exposing.merge(sql.name(kind + (sql.is(kind + 2, ".") ? 3 : 1)), exposure, Exposure::or);
-      }
-    }
-    return exposure.or(reach(shape)).censor(outcome);
+    return exposure.censor(outcome);
   }
 
-  private Exposure reach(Shapes.Shape shape) {
-    return shape.tokens().isAny(0, RUN_EARLIER_CODE) ? lingering : exposure(shape);
+  private void notePrepare(Tokens sql, boolean secret, boolean succeeded) {
+    if (succeeded) {
+      String text = sql.text();
+      names.remove(sql.name(1));
+      prepares.compute(sql.name(1), (_, _) -> Weight.isLarge(text) ? null : text);
+    }
+    if (secret) {
+      names.add(sql.name(1));
+    }
+  }
+
+  private void forget(Tokens deallocate) {
+    int last = deallocate.find(0, Set.of(";")) - 1;
+    if (deallocate.is(last, "all")) {
+      prepares.clear();
+    } else {
+      prepares.remove(deallocate.name(last));
+    }
+  }
+
+  private boolean holdsPassword(Shapes.Shape shape, IntFunction<@Nullable String> values) {
+    return shape.secret()
+        || (exposure(shape).mayCompute() && Spliced.of(shape.tokens(), values).givesPassword());
+  }
+
+  private Shapes.@Nullable Shape executedBy(Shapes.Shape shape) {
+    if (shape.executes().isEmpty()) {
+      return null;
+    }
+    Prepared parsed = memory.statement(shape.executes());
+    String text = parsed == null ? prepares.get(shape.executes()) : parsed.shapeText();
+    return text == null ? null : shapes.of(text);
+  }
+
+  /** The values that an EXECUTE gives to its statement's parameters. */
+  private static IntFunction<@Nullable String> passedBy(
+      Tokens sql, IntFunction<@Nullable String> values) {
+    List<Tokens> given = sql.inside(sql.find(0, Set.of("execute")) + 2).split(",");
+    return number ->
+        number > 0 && number <= given.size()
+            ? Spliced.of(given.get(number - 1), values).text()
+            : null;
+  }
+
+  private Exposure exposure(
+      Shapes.Shape shape, IntFunction<@Nullable String> values, Exposure least) {
+    Exposure named = exposure(shape).or(least);
+    return named.mayCompute()
+        ? named.or(Exposure.of(Spliced.of(shape.tokens(), values).text()))
+        : named;
   }
 
   private Exposure exposure(Shapes.Shape shape) {
-    Exposure worst = shape.exposure();
-    for (int i = 0; !exposing.isEmpty() && i < shape.tokens().size(); i++) {
-      worst = worst.or(exposing.getOrDefault(shape.tokens().name(i), Exposure.NONE));
-    }
-    return worst;
+    return shape.exposure().or(exposures.ofNamesIn(shape.tokens()));
   }
 }

@@ -107,7 +107,7 @@ final class Tap {
     setBacks = new SetBacks(recording);
     copySyncs = new CopySyncs(pipe);
     settings = new HeldSettings(reported);
-    secrets = new Secrets(recording.shapes, recording.hazards.exposing(), memory);
+    secrets = new Secrets(recording.shapes, recording.exposures, memory);
   }
 
   /** Whether a client's message of this type may go next. */

@@ -2,6 +2,7 @@ package reprise.postgres.proxy;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
@@ -16,6 +17,7 @@ import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
+import reprise.postgres.text.Spliced;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
@@ -76,8 +78,13 @@ final class Transcript {
   }
 
   /** Those that were bound, or the literals that were taken out of its text. */
-  List<byte @Nullable []> arguments(Exchange exchange) {
+  private List<byte @Nullable []> arguments(Exchange exchange) {
     return prepared.template == null ? exchange.arguments : prepared.template.arguments();
+  }
+
+  /** Those for the guess at its dynamic SQL, which few statements need. */
+  IntFunction<@Nullable String> values(Exchange exchange) {
+    return Spliced.values(arguments(exchange), prepared.template != null);
   }
 
   /** Writes it all into the record. */

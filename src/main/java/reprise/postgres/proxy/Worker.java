@@ -29,7 +29,7 @@ final class Worker {
   private static final Duration SURVEY_LIFE = Duration.ofMinutes(10);
 
   /** What all of a gateway's workers have in common, capture or not. */
-  record Commons(Deallocation deallocation, Veto veto, Budget budget) {}
+  record Commons(Deallocation deallocation, Veto veto, Exposures exposures, Budget budget) {}
 
   final Env env;
   final Commons commons;
@@ -148,7 +148,7 @@ final class Worker {
 
   void survey(Recording.Shared shared, RawWriter.Feed feed) {
     endSurvey();
-    var rehearsal = new Recording(env, shared, feed);
+    var rehearsal = new Recording(env, shared, feed, commons.exposures);
     rehearsal.open(Set.of());
     rehearsal.discard();
     var mine = new Surveyor(env, shared.survey(), rehearsal, sessions);
@@ -182,7 +182,7 @@ final class Worker {
 
   /** The survey goes on, since it tells when a session must be greeted afresh. */
   void record(Recording.Shared shared, RawWriter.Feed feed) {
-    recording = new Recording(env, shared, feed);
+    recording = new Recording(env, shared, feed, commons.exposures);
   }
 
   /** The capture's first snapshot has been taken. */

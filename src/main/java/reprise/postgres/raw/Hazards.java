@@ -3,7 +3,6 @@ package reprise.postgres.raw;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import reprise.postgres.text.GivenCommands;
 import reprise.postgres.text.Tokens;
@@ -16,8 +15,8 @@ import reprise.sqltext.Token;
  * @param rereading those that may lead to a change of {@link #READING_SETTINGS}
  * @param columns those of each table that has {@link Hints#keys}
  * @param answering the tables and views whose rules may add a query's rows to a write
- * @param exposing the names that may lead to a catalog which holds passwords. A gateway adds those
- *     that its clients make.
+ * @param exposing the names that may lead to a catalog which holds passwords.
+ * @param users for each table, view and routine, those whose code names it
  * @param deallocatesUnnamed whether a statement may reach one of {@link Hints#deallocating} without
  *     naming it, as through a trigger
  * @param planned what {@link #PLANNED} gave, or 0 if not every user may ask that
@@ -30,13 +29,10 @@ public record Hazards(
     Sequences sequences,
     Set<String> answering,
     Map<String, Exposure> exposing,
+    Map<String, Set<String>> users,
     boolean deallocatesUnnamed,
     long planned,
     long committing) {
-  public Hazards {
-    exposing = new ConcurrentHashMap<>(exposing);
-  }
-
   /** The settings by which a server reads a query's text. */
   public static final Pattern READING_SETTINGS =
       Pattern.compile(

@@ -63,11 +63,20 @@ final class Authentication {
       List<String> names =
           List.of(database.text("TABLE reprise.production"), database.url().database());
       for (List<LoginRule> after : LoginRule.all(database).stream().toList()) {
-        production.accounts().stream()
-            // That user's logins are the replay's own.
-            .filter(it -> users.contains(it.name()) && !it.name().equals(database.url().user()))
-            .filter(it -> asksMore(rulesFor(it, before, names), rulesFor(it, after, names)))
-            .forEach(it -> changes.add("the methods that pg_hba.conf has for " + it.name()));
+        List<LoginRule> fromHere = LoginRule.fromHere(database);
+        for (Role user : production.accounts()) {
+          // The logins of the URL's user are the replay's own.
+          if (!users.contains(user.name()) || user.name().equals(database.url().user())) {
+            continue;
+          }
+          List<LoginRule> old = rulesFor(user, before, names);
+          List<LoginRule> now = rulesFor(user, after, names);
+          if (asksMore(old, now)) {
+            changes.add("the methods that pg_hba.conf has for " + user.name());
+          } else if (singleOut(now) && !singleOut(old) && !admit(rulesFor(user, fromHere, names))) {
+            changes.add("the addresses that pg_hba.conf has for " + user.name());
+          }
+        }
       }
     }
     return changes.isEmpty()
@@ -83,6 +92,17 @@ final class Authentication {
 
   private static boolean asksMore(List<LoginRule> before, List<LoginRule> after) {
     return after.isEmpty() || !after.stream().allMatch(it -> it.asksNoMoreThan(before));
+  }
+
+  /** The addresses of the rules for all users belong to a site, and rightly differ. */
+  private static boolean singleOut(List<LoginRule> rules) {
+    return !rules.stream().allMatch(LoginRule::isForAllUsers);
+  }
+
+  private static boolean admit(List<LoginRule> rules) {
+    return rules.stream()
+        .takeWhile(it -> !(it.rejects() && it.type().equals("host")))
+        .anyMatch(it -> !it.rejects());
   }
 
   private static String query(Database database) {

@@ -52,6 +52,7 @@ record Disturbances(long commits, List<String> notes, String doubt) {
     state(database).storeIn(database, "reprise.begun");
     if (!isWatched(database)) {
       new Definitions(LeftAlone.outlinesOf(database)).storeIn(database, "reprise.begun");
+      new Definitions(LostRights.outlinesOf(database)).storeIn(database, "reprise.begun");
     }
   }
 
@@ -78,7 +79,7 @@ record Disturbances(long commits, List<String> notes, String doubt) {
     return new Disturbances(
         writes + changes.size(),
         changes.stream().distinct().sorted().map("Someone else %s."::formatted).toList(),
-        doubt(database, gone, () -> leftAlone.changedIn(database, kept)));
+        doubt(database, gone, () -> leftAlone.changedIn(database, kept, now)));
   }
 
   private static boolean isWatched(Database database) {

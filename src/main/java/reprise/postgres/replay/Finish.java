@@ -174,9 +174,10 @@ record Finish(
 
   private Disturbances disturbances(Database database) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    Needs needs = Needs.read(loop, vault, capture.folder());
     return Disturbances.of(
         database,
-        Needs.read(loop, vault, capture.folder()).changesSchema(),
+        needs.changesSchema(),
         LeftAlone.of(
             beginning.moment().catalog(),
             beginning.format().hasEnd()
@@ -184,7 +185,8 @@ record Finish(
                 : Optional.empty(),
             capture.opening().digests(),
             Objects.requireNonNull(capture.closing()).digests(),
-            ticket.changedCode()));
+            ticket.changedCode(),
+            needs.usage().roles()));
   }
 
   /** {@code byBadRow} is false if a table differs that no failure on a bad row can reach. */

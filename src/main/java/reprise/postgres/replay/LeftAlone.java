@@ -27,9 +27,13 @@ import reprise.postgres.server.Database;
  * @param objects tables, views and routines, in words
  * @param largeObjects their digest, unless production changed any
  * @param changedCode as {@link AsRestored#changedCode} gives them
+ * @param namedRoles those whose rights a request may have changed
  */
 record LeftAlone(
-    List<String> objects, Optional<TableDigests.Digest> largeObjects, Set<String> changedCode) {
+    List<String> objects,
+    Optional<TableDigests.Digest> largeObjects,
+    Set<String> changedCode,
+    Set<String> namedRoles) {
   static final String KIND = "outline";
 
   private static final Pattern WRITES_LARGE_OBJECTS =
@@ -41,14 +45,16 @@ record LeftAlone(
       Optional<Catalog> last,
       TableDigests opening,
       TableDigests closing,
-      Set<String> changedCode) {
+      Set<String> changedCode,
+      Set<String> namedRoles) {
     var same = new TreeMap<>(outlines(first));
     same.entrySet().retainAll(last.map(LeftAlone::outlines).orElse(Map.of()).entrySet());
     return new LeftAlone(
         List.copyOf(same.keySet()),
         Optional.ofNullable(opening.tables().get(Digests.LARGE))
             .filter(it -> it.equals(closing.tables().get(Digests.LARGE))),
-        changedCode);
+        changedCode,
+        namedRoles);
   }
 
   /** To be kept as a run begins. */
@@ -59,7 +65,7 @@ record LeftAlone(
   }
 
   /** The first that the test database no longer has as its run began, in words. */
-  Optional<String> changedIn(Database database, Definitions begun) {
+  Optional<String> changedIn(Database database, Definitions begun, Definitions now) {
     var changed = new TreeMap<String, String>();
     begun.only(KIND).all().forEach(it -> changed.put(it.id(), it.text()));
     if (!changed.isEmpty()) {
@@ -68,6 +74,7 @@ record LeftAlone(
     return objects.stream()
         .filter(changed::containsKey)
         .findFirst()
+        .or(() -> LostRights.in(database, begun, now, namedRoles))
         .or(() -> Optional.of("large objects").filter(_ -> hasOtherLargeObjects(database, begun)));
   }
 

@@ -120,6 +120,7 @@ final class HazardFinder {
             positions(database)),
         Set.copyOf(database.column(ANSWERING)),
         exposing(catalog, users),
+        ofObjects(catalog, users),
         database.column(CALLED_UNNAMED).stream().anyMatch(hints.deallocating()::contains),
         anyoneMayAsk ? database.number(Hazards.PLANNED) : 0,
         anyoneMayAsk ? database.number(Hazards.COMMITTING) : 0);
@@ -214,6 +215,15 @@ final class HazardFinder {
           .forEach(view -> sources.add(view.name()));
       leadingTo(users, sources).forEach(name -> found.put(name, kind));
     }
+    return found;
+  }
+
+  private static Map<String, Set<String>> ofObjects(
+      Catalog catalog, Map<String, Set<String>> users) {
+    var names = new HashSet<>(routines(catalog, _ -> true));
+    catalog.relations().forEach(it -> names.add(it.name()));
+    var found = new HashMap<>(users);
+    found.keySet().retainAll(names);
     return found;
   }
 

@@ -86,7 +86,7 @@ public final class Outside {
     boolean dynamic = code.has("execute");
     return hasUnsafeLanguage(code)
         || (dynamic ? List.of(code) : code.split(";"))
-            .stream().anyMatch(it -> Spliced.of(it, List.of()).givesPassword())
+            .stream().anyMatch(it -> Spliced.of(it, _ -> null).givesPassword())
         || IntStream.range(0, code.size())
             .anyMatch(
                 i ->

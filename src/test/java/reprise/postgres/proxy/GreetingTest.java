@@ -7,6 +7,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reprise.runtime.Futures;
 
 class GreetingTest {
   @Test
@@ -46,7 +47,9 @@ class GreetingTest {
   }
 
   private static List<String> prepares(String query, String... names) {
-    var secrets = new Secrets(new Shapes(ProxyTest.SURVEY), Map.of(), new SessionMemory());
+    var secrets =
+        new Secrets(
+            new Shapes(ProxyTest.SURVEY), new Exposures(_ -> Futures.done()), new SessionMemory());
     return Greeting.prepares(Map.of(query, List.of(names)), secrets);
   }
 }

@@ -34,6 +34,7 @@ class ProxyTest {
               new Hazards.Sequences(true, Set.of(), Map.of(), Map.of(), Map.of()),
               Set.of(),
               Map.of(),
+              Map.of(),
               false,
               0,
               0),

@@ -187,7 +187,10 @@ class SessionTest {
 
   private static Worker.Commons commons() {
     return new Worker.Commons(
-        new Deallocation(Futures::done), new Veto(_ -> Futures.done()), new Budget(1 << 20));
+        new Deallocation(Futures::done),
+        new Veto(_ -> Futures.done()),
+        new Exposures(_ -> Futures.done()),
+        new Budget(1 << 20));
   }
 
   private static Peer logIn(Peer client) {

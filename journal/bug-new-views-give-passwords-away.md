@@ -1,0 +1,17 @@
+# New and replaced views gave passwords away
+
+**Found by** an independent model-run test of passwords and rights.
+
+**How it showed.** A view over a catalog with passwords was made during a capture, and read through another gateway. Its rows were in the capture.
+So were those of a replaced view, and of the views, routines and prepared statements that use it.
+
+**Cause.** Only the gateway that a `CREATE` passed knew of it, and only under that one name.
+
+**Fix.** Gateways get from the start which code names which, and add what their clients make or rename. `Exposures` spreads a name's exposure to its users, and tells the other gateways
+before the server gets the command. Harmless code tells nobody. An earlier try masked the reads of ordinary new views and tables too.
+
+**Cost.** Code that newly leads to a password or to dynamic SQL waits for a round trip between the gateways, and for up to half a second if one does not answer.
+
+**Left.** Code that is made past the gateways or by dynamic SQL, and a gateway that the news does not reach.
+
+**Test.** `rights/new-views-give-passwords-away`.

@@ -1,0 +1,97 @@
+package reprise.postgres.proxy;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import reprise.model.Done;
+import reprise.postgres.raw.Exposure;
+import reprise.postgres.raw.Hazards;
+import reprise.postgres.text.Tokens;
+import reprise.runtime.Futures;
+
+/**
+ * The names that may lead to a password, as a capture's clients make and replace code. A name never
+ * becomes harmless again, since the command may fail or roll back. A gateway's workers share it.
+ */
+final class Exposures {
+  private static final int MOST_NEW_USES = 100_000;
+
+  private final Function<Map<String, Exposure>, CompletableFuture<Done>> tellPeers;
+  private final Map<String, Set<String>> newUsers = new HashMap<>();
+  private volatile Map<String, Exposure> byName = new ConcurrentHashMap<>();
+  private Map<String, Set<String>> firstUsers = Map.of();
+  private CompletableFuture<Done> announced = Futures.done();
+  private int newUses;
+
+  Exposures(Function<Map<String, Exposure>, CompletableFuture<Done>> tellPeers) {
+    this.tellPeers = tellPeers;
+  }
+
+  synchronized void reset(Hazards atStart) {
+    byName = new ConcurrentHashMap<>(atStart.exposing());
+    firstUsers = atStart.users();
+    newUsers.clear();
+    newUses = 0;
+  }
+
+  private Exposure of(String name) {
+    return byName.getOrDefault(name, Exposure.NONE);
+  }
+
+  Exposure ofNamesIn(Tokens sql) {
+    Exposure worst = Exposure.NONE;
+    for (int i = 0; !byName.isEmpty() && i < sql.size(); i++) {
+      worst = worst.or(of(sql.name(i)));
+    }
+    return worst;
+  }
+
+  /** Completes once every gateway knows what the code exposes. Harmless code waits for none. */
+  synchronized CompletableFuture<Done> announce(List<NewCode> brought) {
+    var news = new HashMap<String, Exposure>();
+    for (NewCode code : brought) {
+      Exposure worst = code.exposure();
+      for (String used : code.uses()) {
+        worst = worst.or(of(used));
+        if (newUses < MOST_NEW_USES
+            && newUsers.computeIfAbsent(used, _ -> new HashSet<>()).add(code.name())) {
+          newUses++;
+        }
+      }
+      spread(code.name(), worst, news);
+    }
+    if (!news.isEmpty()) {
+      announced = tellPeers.apply(news).thenCombine(announced, (done, _) -> done);
+    }
+    return brought.stream().allMatch(it -> of(it.name()) == Exposure.NONE)
+        ? Futures.done()
+        : announced;
+  }
+
+  /** Takes another gateway's news, and passes on what follows for code that only this one saw. */
+  synchronized CompletableFuture<Done> hear(Map<String, Exposure> heard) {
+    var news = new HashMap<String, Exposure>();
+    heard.forEach((name, exposure) -> spread(name, exposure, news));
+    news.entrySet().removeAll(heard.entrySet());
+    return news.isEmpty() ? Futures.done() : tellPeers.apply(news);
+  }
+
+  private void spread(String source, Exposure exposure, Map<String, Exposure> news) {
+    var due = new ArrayDeque<>(List.of(source));
+    while (!due.isEmpty()) {
+      String name = due.remove();
+      if (exposure.compareTo(of(name)) > 0) {
+        byName.put(name, exposure);
+        news.put(name, exposure);
+        due.addAll(firstUsers.getOrDefault(name, Set.of()));
+        due.addAll(newUsers.getOrDefault(name, Set.of()));
+      }
+    }
+  }
+}

@@ -1,0 +1,11 @@
+# Someone revokes a right during the replay of a capture that grants other rights to the same roles, and the test URL's user may make no event trigger.
+# The verdict is `regressions`. Right: `inconclusive`. Promise R8.
+# Cause: a capture does not say which rights production left alone, so the change may be the run's own.
+. "$CASES_LIB"; . "$(dirname "$0")/_meddling.sh"
+fee() { echo "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT $1'"; }
+roles='CREATE ROLE shop LOGIN; CREATE ROLE admin LOGIN CREATEDB CREATEROLE IN ROLE shop'
+servers; setup -c "$roles" -c 'ALTER DATABASE app OWNER TO shop'; q "$SERVER" -c "$roles"
+q "${DIRECT/postgres@/shop@}" -c "$(fee 1)"
+SERVER=${SERVER/postgres@/admin@}; cluster "${DIRECT/postgres@/admin@}"; GW=${GW/admin@/shop@}
+capture -c 'CREATE TABLE t ()' -c 'GRANT SELECT ON t TO PUBLIC, shop' -c 'SELECT 3' -c 'SELECT fee()'
+meddle inconclusive -c "REVOKE ALL ON FUNCTION fee FROM PUBLIC, shop"
