@@ -19,6 +19,7 @@ import reprise.postgres.objects.Survivors;
 import reprise.postgres.objects.Writer;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.replay.UnnamedPortals;
 import reprise.postgres.server.Raised;
 import reprise.postgres.server.Warnings;
 import reprise.postgres.text.Tokens;
@@ -37,6 +38,10 @@ final class Assembler {
   private final AccessModes modes;
   private final ArrayDeque<String> savepoints = new ArrayDeque<>();
   private final Touches deferred = new Touches();
+
+  /** The rows that its cursors lock, which they do only as they are fetched. */
+  private final Touches ofCursors = new Touches();
+
   private boolean aborted;
 
   private Assembler(Transaction transaction, Writer writer) {
@@ -180,6 +185,11 @@ final class Assembler {
       deferred.toList().forEach(footprint::need);
     }
     deferred.addAll(footprint.deferred);
+    if (sql.is(0, "fetch") || sql.is(0, "move")) {
+      ofCursors.toList().forEach(footprint::need);
+    } else if (sql.is(0, "declare") || UnnamedPortals.areIn(call.statement)) {
+      ofCursors.addAll(footprint.needs);
+    }
     var action = new Action(transaction, call, footprint, verb);
     action.tooLate = aborted && failed;
     action.spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);

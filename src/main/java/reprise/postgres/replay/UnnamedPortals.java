@@ -29,9 +29,14 @@ public final class UnnamedPortals {
   /** The test server's names, by production's. */
   private final LinkedHashMap<String, String> names = new LinkedHashMap<>();
 
+  /** Whether the statement's result has a column of cursors. */
+  public static boolean areIn(Statement statement) {
+    return statement.columnTypes().contains(REFCURSOR);
+  }
+
   /** Those in the first rows of a captured result. */
   public static List<String> returnedBy(Statement statement, Outcome outcome) {
-    return outcome.failed() || !statement.columnTypes().contains(REFCURSOR)
+    return outcome.failed() || !areIn(statement)
         ? List.of()
         : NAME.matcher(new String(outcome.sample(), ISO_8859_1))
             .results()
