@@ -1,0 +1,9 @@
+# A resume erases the verdict of a run that ended early
+
+**Found by** an independent model-run test of the operator's tools.
+
+**How it shows.** On PostgreSQL, a run finds a mismatch and ends at a far too slow statement, as `regressions`. `replay --resume` runs nothing, and `report` then says `inconclusive` and blames a lost gateway.
+
+**Cause.** `unlessFinished` in `Replays` keeps only a result with a final state. It claims a run that is not resumable, and saves its own failure over the verdict.
+
+**Test.** `operator/resume-erases-a-verdict`.
