@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `RollForward.flush` makes such updates with `reprise.apply`, which assigns every column, before `StandIns` has replaced the identity.
 
+**Fix.** An applied update leaves out an `ALWAYS` identity that keeps its value. One that sets such a column to its default is an untested lead.
+
 **Test.** `src/test/cases/lost-work/full-identity-table-cannot-be-cut.sh`.

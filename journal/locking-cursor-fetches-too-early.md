@@ -6,4 +6,6 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Cause.** `syntax/Statements` gives the cursor's reads and locks to its DECLARE. A FETCH gets only a doubt (`objects/Builtins`) and touches no table, so no edge orders it after the commit.
 
+**Fix.** A `FETCH` or `MOVE` needs the rows that its transaction's earlier `DECLARE`s, and calls that returned cursors, lock. A locking portal that a driver fetches in parts is still replayed as one step, so an update beside it is undecidable.
+
 **Test.** `pg-clients/locking-cursor-fetches-too-early`.

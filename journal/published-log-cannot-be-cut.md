@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `NetChanges.applyTo` sends its `DELETE` even if no row is to go, and the server checks the replica identity first.
 
+**Fix.** The statement has a `DELETE` only if a row is to go.
+
 **Test.** `src/test/cases/lost-work/published-log-cannot-be-cut.sh`.

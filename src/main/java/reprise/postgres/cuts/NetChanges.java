@@ -103,26 +103,32 @@ public final class NetChanges {
     String cell =
         "CASE WHEN jsonb_exists(reprise_row->'cells', %2$s) THEN"
             + " (reprise_row->'cells'->>%2$s)::%3$s ELSE gone.%1$s END";
+    // A published table with no replica identity refuses even a delete of no rows.
+    String delete =
+        gone.isEmpty()
+            ? "SELECT *, 0 AS reprise_number FROM ONLY %s WHERE false".formatted(table)
+            : """
+            DELETE FROM ONLY %s AS t
+            USING jsonb_array_elements(%s::jsonb) WITH ORDINALITY AS k (reprise_key, reprise_number)
+            WHERE %s RETURNING t.*, reprise_number
+            """
+                .formatted(table, Database.literal(Json.MAPPER.writeValueAsString(gone)), match);
     // The count in the WHERE clause makes all the deletes come before the first insert.
     String command =
         """
-        WITH gone AS (
-          DELETE FROM ONLY %1$s AS t
-          USING jsonb_array_elements(%5$s::jsonb) WITH ORDINALITY AS k (reprise_key, reprise_number)
-          WHERE %2$s RETURNING t.*, reprise_number),
+        WITH gone AS (%2$s),
         made AS (
           INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %4$s
-          FROM jsonb_array_elements(%6$s::jsonb) AS r (reprise_row)
+          FROM jsonb_array_elements(%5$s::jsonb) AS r (reprise_row)
             LEFT JOIN gone ON reprise_number = (reprise_row->>'origin')::bigint
           WHERE (SELECT count(*) FROM gone) >= 0)
         SELECT set_config('reprise.gone', count(*)::text, false) FROM gone
         """
             .formatted(
                 table,
-                match,
+                delete,
                 stored.stream().map(Database::quote).collect(joining(", ")),
                 stored.stream().map(it -> fill(cell, it, types)).collect(joining(", ")),
-                Database.literal(Json.MAPPER.writeValueAsString(gone)),
                 Database.literal(Json.MAPPER.writeValueAsString(left.values())));
     database.rows("SELECT reprise.as_owner(?::regclass, ?)", table, command);
     if (database.number("SHOW reprise.gone") != gone.size()) {

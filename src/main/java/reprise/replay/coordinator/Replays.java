@@ -260,13 +260,14 @@ public final class Replays {
                 .thenCompose(job -> unlessFinished(info, () -> goOn.apply(job))));
   }
 
+  /** A run that ended early and cannot go on keeps its result too. */
   private CompletableFuture<RunResult> unlessFinished(
       RunInfo info, Supplier<CompletableFuture<RunResult>> work) {
     return runs.result(info.run())
         .thenCompose(
             result ->
                 result
-                    .filter(RunResult::finished)
+                    .filter(it -> it.finished() || !(it.resumable() || database.canRepeat()))
                     .map(CompletableFuture::completedFuture)
                     .orElseGet(work));
   }
