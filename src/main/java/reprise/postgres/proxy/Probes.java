@@ -74,6 +74,7 @@ final class Probes {
       Map<String, List<String>> prepared,
       boolean hidden) {}
 
+  final Pipeline pipeline;
   private final Pipe pipe;
   private final Deallocation deallocation;
   private final Set<ProbeQuery> prepared = EnumSet.noneOf(ProbeQuery.class);
@@ -81,6 +82,7 @@ final class Probes {
   Probes(Pipe pipe, Deallocation deallocation) {
     this.pipe = pipe;
     this.deallocation = deallocation;
+    pipeline = new Pipeline(pipe);
   }
 
   /** After the client has deallocated the session's statements. */

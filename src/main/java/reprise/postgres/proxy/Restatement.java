@@ -26,8 +26,6 @@ final class Restatement {
   private static final Frame DESCRIBE = Piece.frameOf(new Frontend.Describe(true, ""));
   private static final Frame EXECUTE = Piece.frameOf(new Frontend.Execute("", 0));
   private static final Set<String> OPENS = Tokens.words("begin start");
-  private static final Set<String> CONTROL =
-      Tokens.words("begin start commit end rollback abort savepoint release");
   private static final Set<String> NOTICE_A_BLOCK = Tokens.words("declare call do");
 
   private final Tap tap;
@@ -123,12 +121,16 @@ final class Restatement {
         !execution.needsNoProbe()
             && !(execution.shape.mayMeetRules() && tap.ruleCheck.foundNewRule());
     Tokens sql = execution.tokens();
-    if (tap.diary.hasOnlyProbed()
-        && query.isSingle()
-        && (execution.shape.mayStandAlone() || execution.shape.mayCommit())) {
-      return List.of(Tap.OWN_SYNC);
+    if (query.isSingle() && !tap.diary.inBlock && tap.probes.pipeline.isOfProbesAlone()) {
+      boolean staysOpen = !probed && settings.isAtLeast(18) && query.mayLeaveABlockOpen();
+      if (staysOpen && noticesANewTransaction(execution.shape)) {
+        // As extended messages, it has the Sync behind it.
+        probed = true;
+      } else if (staysOpen || mustComeFirst(execution.shape)) {
+        return List.of(Tap.OWN_SYNC);
+      }
     }
-    if (!sql.isAny(0, CONTROL)) {
+    if (!sql.isAny(0, SimpleQuery.CONTROL)) {
       boolean needsBlock =
           !probed
               || execution.verb() == Verb.SCHEMA
@@ -151,6 +153,16 @@ final class Restatement {
     return checking
         ? pieces(List.of(parse, BIND), true)
         : ending(List.of(parse, BIND, DESCRIBE, EXECUTE), true);
+  }
+
+  /** Whether it uses a Bind's portal, or is a SET TRANSACTION that may come too late. */
+  private boolean noticesANewTransaction(Shapes.Shape shape) {
+    return (shape.verb() == Verb.SESSION && tap.namesWhatMessagesMade(shape.tokens()))
+        || (shape.verb() == Verb.BEGIN && shape.tokens().is(0, "set"));
+  }
+
+  private static boolean mustComeFirst(Shapes.Shape shape) {
+    return shape.mayStandAlone() || shape.mayCommit() || shape.verb() == Verb.TWO_PHASE;
   }
 
   private boolean isRun() {

@@ -304,6 +304,11 @@ final class Session {
     if (tap != null && screening != null) {
       return admitsTapped(tap, screening, next);
     }
+    if (meetsTheProbesBlock(type) && !pipe.isAnswered()) {
+      // An error that is still on its way would make the server skip it.
+      pipe.flush();
+      return false;
+    }
     return !(worker.isHolding() || (worker.recording() != null && worker.recording() != spoilt))
         || pipe.isCopyingIn()
         || "dcf".indexOf(type) >= 0
@@ -354,6 +359,9 @@ final class Session {
       return false;
     }
     String obstacle = screening.obstacle();
+    if (obstacle == null && meetsAnImplicitBlock(tap, next.type(), screening.query())) {
+      obstacle = "a client sent a simple query or a fast-path call with no Sync behind a pipeline";
+    }
     if (obstacle == null || pipe.isCopyingIn()) {
       return (!tap.isRestating() && tap.batch.admits(next)) || tap.isReadyFor(next.type());
     }
@@ -365,6 +373,29 @@ final class Session {
       dropTap();
     }
     return ready;
+  }
+
+  /** Whether the tap would end the client's block, or leave that of its probes open. */
+  private boolean meetsAnImplicitBlock(Tap tap, char type, @Nullable SimpleQuery query) {
+    if (!Pipeline.needsNoSync(type)
+        || !reported.isAtLeast(18)
+        || !tap.isReadyFor(type)
+        || tap.diary.inBlock) {
+      return false;
+    }
+    if (query == null) {
+      return type == 'F' && !pipe.isSettled();
+    }
+    Pipeline pipeline = probes.pipeline;
+    return (pipeline.isOfTheClient() || (pipeline.isOfProbesAlone() && query.mayGoUnrecorded()))
+        && query.mayLeaveABlockOpen();
+  }
+
+  /** A tap may leave in the middle of a pipeline. */
+  private boolean meetsTheProbesBlock(char type) {
+    return probes.pipeline.isOfProbesAlone()
+        && Pipeline.needsNoSync(type)
+        && reported.isAtLeast(18);
   }
 
   private void send(Frame frame) {
@@ -398,6 +429,9 @@ final class Session {
         pipe.send(Frontend.Signal.SYNC, toClient);
         return;
       }
+    }
+    if (meetsTheProbesBlock(frame.type())) {
+      pipe.send(Frontend.Signal.SYNC, Pipe.muted(this::showIfError));
     }
     pipe.send(frame, memory.listener(frame, toClient));
   }
@@ -570,6 +604,7 @@ final class Session {
             client.wire().close();
           }
         }
+        probes.pipeline.observe(frame, tap != null);
         pipe.received(frame);
         if (frame.type() == 'Z' && pipe.status() == 'I' && isBusy()) {
           // The next transaction was sent ahead.

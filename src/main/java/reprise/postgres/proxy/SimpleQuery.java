@@ -19,6 +19,9 @@ import reprise.sqltext.Token;
 
 /** A Query message's text, cut where each statement begins. The parts add up to the whole. */
 final class SimpleQuery {
+  static final Set<String> CONTROL =
+      Tokens.words("begin start commit end rollback abort savepoint release");
+
   private static final Pattern SETS = Pattern.compile("(?i)\\b((re)?set|set_config)\\b");
 
   /** The server's own view whose rule returns rows. */
@@ -38,6 +41,9 @@ final class SimpleQuery {
 
   /** Set if it has several statements, and can be split. */
   final @Nullable Outline outline;
+
+  /** Whether the server may end its strings elsewhere, and so find other statements. */
+  private final boolean unclear;
 
   private final Map<Integer, Prepared> readAhead = new HashMap<>(0);
 
@@ -60,14 +66,22 @@ final class SimpleQuery {
             || (SETTINGS.matcher(text).find() && mayWriteTo(text, Set.of(SETTINGS.pattern())));
     mayExecute =
         !answering.isEmpty() && parts.stream().anyMatch(it -> Tokens.of(it).is(0, "execute"));
-    canBeSplit =
-        !(innerSemicolon && text.contains("\\'") && !settings.hasPlainBackslashes())
-            && (isSingle() || readsAlike(settings, hazards.rereading()));
+    unclear = innerSemicolon && text.contains("\\'") && !settings.hasPlainBackslashes();
+    canBeSplit = !unclear && (isSingle() || readsAlike(settings, hazards.rereading()));
     outline = isSingle() || !canBeSplit ? null : new Outline(text, settings.hasPlainBackslashes());
   }
 
   boolean isSingle() {
     return parts.size() == 1;
+  }
+
+  /** Whether it may neither end a {@link Pipeline}'s implicit block nor make it a real one. */
+  boolean mayLeaveABlockOpen() {
+    return (isSingle() || unclear) && !Tokens.of(parts.getFirst()).isAny(0, CONTROL);
+  }
+
+  boolean mayGoUnrecorded() {
+    return mayAnswer || mayExecute || !canBeSplit;
   }
 
   boolean isAscii() {
