@@ -19,6 +19,7 @@ print(wire.say(ran(add), simple("BEGIN")), wire.say(simple("ROLLBACK")))
 print(wire.say(ran("BEGIN"), simple(add)), wire.say(ran("COMMIT"), simple(add)))
 print(wire.say(ran("DISCARD ALL"), simple(add)))
 print(wire.say(ran(add), parse("", "wrong"), simple(add), SYNC))
+print(wire.say(bound("SELECT 1", "p"), ran(""), ran("VACUUM t"), SYNC))
 wire.close()
 print(value("SELECT count(*) FROM t"))
 PY

@@ -31,9 +31,6 @@ final class Diary {
   /** The last statement, kept until it is known whether its transaction ended with it. */
   private @Nullable Exchange last;
 
-  /** Whether a command has committed by itself, and its pipeline goes on in a new transaction. */
-  private boolean pipelined;
-
   private long statements;
   private long busySince = Long.MAX_VALUE;
   private long syncedAt;
@@ -83,15 +80,9 @@ final class Diary {
     return inBlock || last == null;
   }
 
-  /** Whether probes alone have begun a pipeline, so that the client's next command is its first. */
-  boolean hasOnlyProbed() {
-    return !inBlock && last == null && !pipelined && !transaction.needsFirstProbe();
-  }
-
   /** Learns from a command's tag what it did to the transaction. */
   void tagged(Shapes.Shape shape, String tag, Exchange exchange) {
     Verb verb = shape.verb();
-    pipelined = verb == Verb.MAINTENANCE;
     if (tag.equals("BEGIN") || tag.equals("START TRANSACTION")) {
       inBlock = true;
     } else if (verb.endsTransaction() || verb == Verb.TWO_PHASE) {
@@ -170,7 +161,6 @@ final class Diary {
   /** Takes a ReadyForQuery's status. A transaction with no BEGIN ends there. */
   void ready(char status) {
     inBlock = status != 'I';
-    pipelined = false;
     long atSync = notices;
     notices = Raised.NONE;
     List<String> warnedAtSync = takeWarnings();

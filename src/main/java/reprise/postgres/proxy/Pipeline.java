@@ -45,8 +45,10 @@ final class Pipeline {
   /** Looks at a reply before the pipe takes it. An empty statement counts for nothing. */
   void observe(Frame reply, boolean tapped) {
     char type = reply.type();
-    if (type == 'Z' || type == 'E') {
+    if (type == 'Z') {
       end();
+    } else if (type == 'E') {
+      probed = false;
     } else if ((tapped || probed) && (type == 'C' || type == 's' || type == 'G')) {
       if (pipe.awaitsOwnReply()) {
         probed = true;
@@ -62,6 +64,7 @@ final class Pipeline {
     return probed && !executed;
   }
 
+  /** An error leaves this as it is, for a {@link Rerun} to ask. */
   boolean isOfTheClient() {
     return executed;
   }

@@ -40,7 +40,9 @@ final class Rerun {
   }
 
   private boolean restarts(Piece execute, List<Rerun> portals) {
-    if (!tap.diary.hasOnlyProbed()) {
+    if (tap.diary.inBlock
+        || tap.diary.transaction.needsFirstProbe()
+        || tap.probes.pipeline.isOfTheClient()) {
       return false;
     }
     var pieces = new ArrayList<Piece>();

@@ -380,6 +380,7 @@ final class Session {
     if (!Pipeline.needsNoSync(type)
         || !reported.isAtLeast(18)
         || !tap.isReadyFor(type)
+        || pipe.isSkipping()
         || tap.diary.inBlock) {
       return false;
     }
