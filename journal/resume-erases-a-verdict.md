@@ -6,6 +6,6 @@
 
 **Cause.** `unlessFinished` in `Replays` keeps only a result with a final state. It claims a run that is not resumable, and saves its own failure over the verdict.
 
-**Fix.** On PostgreSQL, `--resume` of a run whose result is not resumable gives that result again, and claims nothing.
+**Fix.** On PostgreSQL, `--resume` of a run whose result is not resumable gives that result again, and claims nothing. At first it did not say why it ran nothing, which `PostgresLossFaultsIT` caught. It now adds that the sessions are lost.
 
 **Test.** `operator/resume-erases-a-verdict`.

@@ -37,6 +37,21 @@ public record RunResult(
     return finalState != FinalState.UNKNOWN;
   }
 
+  public RunResult withReason(String other) {
+    return new RunResult(
+        verdict,
+        other,
+        captured,
+        counts,
+        finalState,
+        differingTables,
+        seconds,
+        longestStallMs,
+        takeovers,
+        attempts,
+        resumable);
+  }
+
   /** The answer, and its exit code. */
   public enum Verdict {
     CONSISTENT(0),

@@ -268,8 +268,15 @@ public final class Replays {
             result ->
                 result
                     .filter(it -> it.finished() || !(it.resumable() || database.canRepeat()))
+                    .map(it -> it.finished() ? it : notResumed(it))
                     .map(CompletableFuture::completedFuture)
                     .orElseGet(work));
+  }
+
+  private static RunResult notResumed(RunResult result) {
+    String why = "The run's sessions are lost, so it cannot be resumed.";
+    LOG.warn(why);
+    return result.withReason(result.reason().replaceFirst("\\.?$", ". ") + why);
   }
 
   /** Refused unless the capture holds requests that can be run. */
