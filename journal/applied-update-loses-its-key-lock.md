@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `reprise.unchanged_keys` leaves the column out, so no key is locked. `SerializationFailures` doubts only a 40001 that reached the client, of a statement that shares rows.
 
+**Fix.** `SerializationFailures` also watches `SET CONSTRAINTS`, and code that may catch the error under one snapshot. A caught one across a cut is an untested lead.
+
 **Test.** `src/test/cases/pg-record/applied-update-loses-its-key-lock.sh`.

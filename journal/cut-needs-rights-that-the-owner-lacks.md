@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `NetChanges.applyTo` runs as the owner a statement that calls `set_config` and names each type.
 
+**Fix.** A cut now loads rows as a restore does: as the test URL's user, while `OwnersRights` has users' functions run as their owners.
+
 **Test.** `src/test/cases/lost-work/cut-needs-rights-that-the-owner-lacks.sh`.

@@ -6,6 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `NetChanges.applyTo` writes the table as the test URL's user, with every schema on its path, and not through `reprise.as_owner`.
 
-**Fix.** The statement runs through `reprise.as_owner`, as every other applied write does. The session no longer has the users' schemas on its path.
+**Fix.** The first fix ran the statement through `reprise.as_owner`, which failed where the owner lacks a right or has forced row security. A cut now loads rows as a restore does: as the test URL's user, while `OwnersRights` has users' functions run as their owners.
 
 **Test.** `src/test/cases/guards/cut-runs-a-users-code-as-the-admin.sh`.

@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** The `FETCH` needs rows, so its failure is not forced. `Stamper.endTries` rolls back past the `DECLARE` before it tries the `FETCH`.
 
+**Fix.** A fetch's serialization failure is forced, and counts as interrupted.
+
 **Test.** `src/test/cases/pg-clients/failed-fetch-loses-its-cursor.sh`.

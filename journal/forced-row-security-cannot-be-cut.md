@@ -6,4 +6,6 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `NetChanges.applyTo` deletes and inserts through `reprise.as_owner`, which keeps to the owner of such a table.
 
+**Fix.** A cut now loads rows as a restore does: as the test URL's user, while `OwnersRights` has users' functions run as their owners.
+
 **Test.** `src/test/cases/lost-work/forced-row-security-cannot-be-cut.sh`.

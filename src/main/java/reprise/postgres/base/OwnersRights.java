@@ -5,10 +5,10 @@ import java.util.List;
 import reprise.postgres.server.Database;
 
 /**
- * Has the database's code run as its owners while a restore loads and checks rows. The server then
+ * Has the database's code run as its owners while rows are loaded and checked. The server then
  * allows it no change of role, which it would after a {@code SET ROLE}.
  */
-final class OwnersRights {
+public final class OwnersRights {
   private static final String LESSER = "NOT pg_has_role(%s, current_user, 'MEMBER')";
 
   /** Any other SQL function can be in an index only while it is inlined, and so is never called. */
@@ -23,17 +23,17 @@ final class OwnersRights {
   private final Database database;
   private final List<String> lent = new ArrayList<>();
 
-  OwnersRights(Database database) {
+  public OwnersRights(Database database) {
     this.database = database;
   }
 
-  void lend() {
+  public void lend() {
     List<String> functions = database.column(INVOKERS);
     database.execute(SearchPaths.alter(functions, "SECURITY DEFINER"));
     lent.addAll(functions);
   }
 
-  void takeBack() {
+  public void takeBack() {
     database.execute(SearchPaths.alter(lent, "SECURITY INVOKER"));
   }
 

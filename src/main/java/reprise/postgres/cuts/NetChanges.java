@@ -106,32 +106,32 @@ public final class NetChanges {
     // A published table with no replica identity refuses even a delete of no rows.
     String delete =
         gone.isEmpty()
-            ? "SELECT *, 0 AS reprise_number FROM ONLY %s WHERE false".formatted(table)
-            : """
-            DELETE FROM ONLY %s AS t
-            USING jsonb_array_elements(%s::jsonb) WITH ORDINALITY AS k (reprise_key, reprise_number)
-            WHERE %s RETURNING t.*, reprise_number
-            """
-                .formatted(table, Database.literal(Json.MAPPER.writeValueAsString(gone)), match);
+            ? "SELECT t.*, reprise_number FROM ONLY %s AS t, reprise_keys WHERE false"
+                .formatted(table)
+            : "DELETE FROM ONLY %s AS t USING reprise_keys WHERE %s RETURNING t.*, reprise_number"
+                .formatted(table, match);
     // The count in the WHERE clause makes all the deletes come before the first insert.
-    String command =
-        """
-        WITH gone AS (%2$s),
-        made AS (
-          INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %4$s
-          FROM jsonb_array_elements(%5$s::jsonb) AS r (reprise_row)
-            LEFT JOIN gone ON reprise_number = (reprise_row->>'origin')::bigint
-          WHERE (SELECT count(*) FROM gone) >= 0)
-        SELECT set_config('reprise.gone', count(*)::text, false) FROM gone
-        """
-            .formatted(
-                table,
-                delete,
-                stored.stream().map(Database::quote).collect(joining(", ")),
-                stored.stream().map(it -> fill(cell, it, types)).collect(joining(", ")),
-                Database.literal(Json.MAPPER.writeValueAsString(left.values())));
-    database.rows("SELECT reprise.as_owner(?::regclass, ?)", table, command);
-    if (database.number("SHOW reprise.gone") != gone.size()) {
+    long found =
+        database.number(
+            """
+            WITH reprise_keys (reprise_key, reprise_number) AS (
+              SELECT * FROM jsonb_array_elements(?::jsonb) WITH ORDINALITY),
+            gone AS (%2$s),
+            made AS (
+              INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %4$s
+              FROM jsonb_array_elements(?::jsonb) AS r (reprise_row)
+                LEFT JOIN gone ON reprise_number = (reprise_row->>'origin')::bigint
+              WHERE (SELECT count(*) FROM gone) >= 0)
+            SELECT count(*) FROM gone
+            """
+                .formatted(
+                    table,
+                    delete,
+                    stored.stream().map(Database::quote).collect(joining(", ")),
+                    stored.stream().map(it -> fill(cell, it, types)).collect(joining(", "))),
+            Json.MAPPER.writeValueAsString(gone),
+            Json.MAPPER.writeValueAsString(left.values()));
+    if (found != gone.size()) {
       throw Failure.failed("the capture's row changes are of rows that " + table + " lacks");
     }
   }

@@ -61,6 +61,7 @@ public record Residue(Footprint footprint) {
   /** Whether it may share rows, as the check of a foreign key or FOR KEY SHARE does. */
   public boolean sharesRows() {
     return locksRows()
+        || footprint.effects.command.is(0, "set", "constraints")
         || footprint.effects.accesses.stream().anyMatch(it -> it.mode() == Effects.Mode.SHARE);
   }
 

@@ -315,6 +315,11 @@ final class Action {
     return call.outcome.sqlState().equals(CONFLICT) && !Raised.isByCode(call.outcome);
   }
 
+  /** It cannot be tried again, since its failure closes the cursor. */
+  private boolean isFetch() {
+    return Cursors.isFetch(footprint.effects.command());
+  }
+
   boolean needsOneRow() {
     List<Touch> needs = footprint.needs;
     return needs.size() == 1 && needs.getFirst().isRow();
@@ -382,6 +387,7 @@ final class Action {
     return call.outcome.sqlState().equals(CONFLICT)
         && (call.is(Exchange.Flag.SERIALIZABLE)
             || !transaction.oneSnapshot
+            || isFetch()
             || footprint.needs.isEmpty());
   }
 }

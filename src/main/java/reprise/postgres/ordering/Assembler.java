@@ -185,7 +185,7 @@ final class Assembler {
       deferred.toList().forEach(footprint::need);
     }
     deferred.addAll(footprint.deferred);
-    if (sql.is(0, "fetch") || sql.is(0, "move")) {
+    if (Cursors.isFetch(sql)) {
       ofCursors.toList().forEach(footprint::need);
     } else if (sql.is(0, "declare") || UnnamedPortals.areIn(call.statement)) {
       ofCursors.addAll(footprint.needs);

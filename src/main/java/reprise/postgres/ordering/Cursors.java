@@ -28,6 +28,10 @@ final class Cursors {
     }
   }
 
+  static boolean isFetch(Tokens sql) {
+    return sql.is(0, "fetch") || sql.is(0, "move");
+  }
+
   boolean isSureFetch(Action action) {
     Tokens sql = action.footprint.effects.command();
     return sql.is(0, "fetch")

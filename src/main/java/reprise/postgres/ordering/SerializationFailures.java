@@ -24,7 +24,7 @@ final class SerializationFailures {
           && serializable.size() > 1) {
         accompanied.addAll(serializable.size() == 2 ? serializable : Set.of(transaction));
       }
-      if (action.metConflict() && new Residue(action.footprint).sharesRows()) {
+      if (mayHaveFailedKeyCheck(action)) {
         failedKeyChecks.watch(action, Watchlist.allColumns(action.footprint.reads));
       }
     }
@@ -37,11 +37,17 @@ final class SerializationFailures {
       behindStrays.addAll(failedKeyChecks.find(Watchlist.allColumns(transaction.held())));
     }
     for (Action action : transaction.actions) {
-      if (action.failed()) {
+      if (mayHaveFailedKeyCheck(action)) {
         failedKeyChecks.remove(action);
         behindStrays.remove(action);
       }
     }
+  }
+
+  private static boolean mayHaveFailedKeyCheck(Action action) {
+    boolean mayHaveCaught =
+        action.transaction.oneSnapshot && action.footprint.effects.catchesConflicts();
+    return (mayHaveCaught || action.metConflict()) && new Residue(action.footprint).sharesRows();
   }
 
   boolean mayHaveMetOne(Action action) {

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import reprise.model.Failure;
+import reprise.postgres.base.OwnersRights;
+import reprise.postgres.base.SearchPaths;
 import reprise.postgres.cuts.CutIndex;
 import reprise.postgres.cuts.NetChanges;
 import reprise.postgres.rows.Edit;
@@ -45,8 +47,11 @@ final class RollForward {
   }
 
   void to(long cut) {
+    var owners = new OwnersRights(database);
+    owners.lend();
     index.commits(position, cut).forEachOrdered(this::take);
     flush();
+    owners.takeBack();
     position = cut;
   }
 
@@ -67,8 +72,11 @@ final class RollForward {
   }
 
   private void flush() {
-    database.execute("SET reprise.applying = 'on'");
+    database.execute(
+        "SELECT set_config('reprise.applying', 'on', false), set_config('search_path', concat_ws(', ', 'pg_catalog', %s), false)"
+            .formatted(SearchPaths.EVERY_SCHEMA));
     tables.values().forEach(it -> it.applyTo(database));
+    database.execute("SET search_path = pg_catalog");
     for (byte[] edits : keyless.isEmpty() ? List.<byte[]>of() : Edit.inSteps(keyless, rows.keys)) {
       if (database
           .rows("SELECT WHERE reprise.apply(?, 'CUT', ?::bytea)", folder, RowFunctions.bytea(edits))
