@@ -6,4 +6,12 @@
 
 **Cause.** `knows` in `Lineage` takes a folder without a mark for one of every history, and `Repair` copies its deletions.
 
-**Test.** `operator/earlier-releases-disk-deletes-a-restored-capture`.
+**Fix.** A folder with data and no `marks` file carries a fixed mark that only such folders know. The rule is otherwise the same. In an upgrade, however slow, no recorder
+gets a mark of its own before the third has noted it, so the third fits. A copy from before the upgrade has noted nothing, and stops. An empty folder
+gets the file before any data, so that it never passes for an earlier release's.
+
+**Not chosen.** Ignoring only that folder's deletions: it would still tell clients that the capture is deleted.
+
+**Cost.** A folder from before the upgrade is refused even if it is of the same history, and must be emptied. An empty disk that cannot take a file serves nothing until it can.
+
+**Tests.** `operator/earlier-releases-disk-deletes-a-restored-capture`, and three upgrades in `VaultTest`.

@@ -7,7 +7,7 @@ import java.util.List;
  * three note it before any disk carries it. So of two disks of one history, at least one knows the
  * other's mark, however old either is. See journal/disks-of-another-history.md.
  *
- * @param mark the last that the disk carries, or 0 if it is empty or from an earlier release
+ * @param mark the last that the disk carries, or 0 if it has none
  */
 public record Lineage(long mark, List<Long> known) {
   public boolean knows(Lineage other) {

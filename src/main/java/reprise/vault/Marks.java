@@ -22,17 +22,26 @@ final class Marks {
   private static final Logger LOG = LoggerFactory.getLogger(Marks.class);
   private static final String FILE = "marks";
 
+  /**
+   * What a disk from before the marks carries until it gets one of its own. It says nothing of the
+   * disk's history, so only other such disks know it.
+   */
+  private static final long EARLIER_RELEASE = 1;
+
   private final Env env;
   private final Set<Long> known = new LinkedHashSet<>();
   private long mark;
+  private boolean blank;
   private CompletableFuture<Boolean> turn = CompletableFuture.completedFuture(true);
 
   Marks(Env env) {
     this.env = env;
   }
 
-  CompletableFuture<Done> load() {
+  CompletableFuture<Done> load(boolean holdsData) {
     if (!env.disk().list("").contains(FILE)) {
+      mark = holdsData ? EARLIER_RELEASE : 0;
+      blank = !holdsData;
       return Futures.done();
     }
     Disk.File file = env.disk().open(FILE);
@@ -49,8 +58,23 @@ final class Marks {
             });
   }
 
+  /** An empty disk gets the file before any data, or it would pass for an earlier release's. */
+  void create() {
+    if (blank) {
+      try {
+        env.disk().open(FILE).close();
+      } catch (UncheckedIOException error) {
+        throw Failure.unreachable("cannot write to its disk: " + Failure.describe(error));
+      }
+      blank = false;
+    }
+  }
+
   Lineage lineage() {
-    return new Lineage(mark, List.copyOf(known));
+    var marks = new LinkedHashSet<>(known);
+    marks.remove(EARLIER_RELEASE);
+    marks.add(mark);
+    return new Lineage(mark, List.copyOf(marks));
   }
 
   /** False if the disk did not take it. */

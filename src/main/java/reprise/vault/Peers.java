@@ -42,8 +42,8 @@ final class Peers {
     this.members = members;
   }
 
-  CompletableFuture<Done> load() {
-    return marks.load();
+  CompletableFuture<Done> load(boolean holdsData) {
+    return marks.load(holdsData);
   }
 
   /** Until a peer has fitted, what its disk holds may be of another history. */
@@ -58,9 +58,12 @@ final class Peers {
 
   /** Answers a peer's {@link #meet}, and is vouched for by it if it fits. */
   CompletableFuture<Account> receive(Account theirs) {
-    if (!misfit(theirs).isEmpty()) {
+    // A slow request may be from before its sender noted this disk's first mark.
+    boolean fitted = all.stream().anyMatch(peer -> hasMet(peer, theirs.incarnation()));
+    if (!fitted && !misfit(theirs).isEmpty()) {
       return completedFuture(account(false));
     }
+    marks.create();
     vouchedFor = true;
     return marks.note(theirs.incarnation()).thenApply(this::account);
   }
@@ -108,6 +111,7 @@ final class Peers {
       throw Failure.unreachable(peer.name + " " + misfit);
     }
     strangers.remove(peer);
+    marks.create();
     met.put(peer, theirs);
     vouchedFor = true;
     if (marked || met.size() < all.size()) {

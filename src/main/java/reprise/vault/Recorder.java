@@ -73,7 +73,7 @@ public final class Recorder {
     return recorder
         .store
         .load()
-        .thenCompose(_ -> recorder.peers.load())
+        .thenCompose(_ -> recorder.peers.load(recorder.store.lastChange() > 0))
         .thenApply(
             done -> {
               recorder.repair.start();

@@ -236,6 +236,72 @@ class VaultTest {
   }
 
   @Test
+  void anEarlierReleasesDiskIsRefusedOnceAllThreeHaveBeenUpgraded() {
+    sim.await(client.put("f", "k", BLOB));
+    vault.settle();
+    var monday = IntStream.range(0, 3).mapToObj(this::withoutMarks).toList();
+    sim.await(client.delete("f"));
+    vault.settle();
+    SimDisk.Image tuesday = withoutMarks(0);
+    IntStream.range(0, 3).forEach(at -> vault.recorder(at).disk().putBack(monday.get(at)));
+    vault.settle();
+
+    vault.recorder(0).disk().putBack(tuesday);
+    for (int start = 0; start < 2; start++) {
+      vault.recorder(0).start();
+      sim.runFor(Duration.ofSeconds(5));
+      assertThat(sim.await(client.get("f", "k"))).hasValue(BLOB);
+      assertThat(vault.recorder(0).isUp()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecorderMayBeUpgradedLongAfterTheOthers(boolean full) {
+    vault.putOnOne(0, "f", "k", BLOB);
+    sim.await(client.put("g", "k", BLOB));
+    IntStream.range(0, 3).forEach(at -> vault.recorder(at).disk().putBack(withoutMarks(at)));
+    for (int start = 0; start < 2; start++) {
+      vault.recorder(1).restart();
+      vault.recorder(2).restart();
+      sim.runFor(Duration.ofSeconds(5));
+      assertThat(sim.await(client.get("g", "k"))).hasValue(BLOB);
+    }
+    vault.recorder(0).disk().setFull(full);
+    vault.recorder(0).start();
+    sim.runFor(Duration.ofSeconds(5));
+    assertThat(vault.recorders).allMatch(SimVault::isCurrent);
+    vault.recorders.forEach(Machine::restart);
+    vault.settle();
+    assertThat(sim.await(client.folders(""))).containsExactly("f", "g");
+  }
+
+  @Test
+  void anUpgradeMayLosePowerAtAnyMoment() {
+    sim.await(client.put("f", "k", BLOB));
+    vault.settle();
+    var before = IntStream.range(0, 3).mapToObj(this::withoutMarks).toList();
+    for (int millis = 0; millis < 120; millis++) {
+      IntStream.range(0, 3).forEach(at -> vault.recorder(at).disk().putBack(before.get(at)));
+      if (millis % 2 == 1) {
+        vault.recorder(0).disk().wipe();
+      }
+      vault.recorders.forEach(Machine::start);
+      sim.runFor(Duration.ofMillis(millis));
+      vault.recorders.forEach(Machine::losePower);
+      vault.settle();
+      assertThat(vault.holds(0, "f", "k")).isTrue();
+    }
+  }
+
+  private SimDisk.Image withoutMarks(int recorder) {
+    SimDisk.Image image = vault.recorder(recorder).disk().save();
+    var files = new TreeMap<>(image.files());
+    files.remove("marks");
+    return new SimDisk.Image(files, image.folders());
+  }
+
+  @Test
   void aDiskFromBeforeARestoreOfAllIsRefusedWithItsDeletions() {
     sim.await(client.put("f", "k", BLOB));
     vault.settle();
