@@ -45,6 +45,15 @@ public interface TestDatabase {
    */
   CompletableFuture<String> beginAttempt(Manifest capture, String run, boolean first, String fault);
 
+  /**
+   * The same, and refused if the database has gone back to before {@code reached}, which is an
+   * answer of {@link #forgetBelow}, or 0.
+   */
+  default CompletableFuture<String> beginAttempt(
+      Manifest capture, String run, boolean first, String fault, long reached) {
+    return beginAttempt(capture, run, first, fault);
+  }
+
   /** Whether a run can go on in a later attempt. If not, a silent gateway is worth waiting for. */
   boolean canRepeat();
 
@@ -52,8 +61,10 @@ public interface TestDatabase {
    * Promises that no later attempt will repeat a request below this position. Where attempts can be
    * repeated, it completes only once all earlier answers are durable, and fails if the attempt is
    * over.
+   *
+   * @return the timestamp up to which its commits are durable, or 0 if it has none
    */
-  CompletableFuture<Done> forgetBelow(String attempt, long position);
+  CompletableFuture<Long> forgetBelow(String attempt, long position);
 
   /**
    * Tells up to which positions results are saved and judged. A database that keeps old rows for

@@ -34,6 +34,7 @@ public record Checkpoint(
    *
    * @param gateways the names of those that hold the attempt's sessions
    * @param differingAtCut the tables that differed at a slice's end; null until they are compared
+   * @param storeTimestamp the last that the test store confirmed; null before version 5
    */
   public record Standing(
       String attempt,
@@ -43,7 +44,13 @@ public record Checkpoint(
       long longestStallMs,
       int takeovers,
       int attempts,
-      @Nullable List<String> differingAtCut) {}
+      @Nullable List<String> differingAtCut,
+      @Nullable Long storeTimestamp) {
+    /** A test store that is not this far lacks commits that the run has counted. */
+    public long reached() {
+      return storeTimestamp == null ? 0 : storeTimestamp;
+    }
+  }
 
   /** Every request up to this position has been judged, in every lane. */
   public long compared() {

@@ -219,12 +219,12 @@ final class StrictDatabase implements TestDatabase {
   }
 
   @Override
-  public CompletableFuture<Done> forgetBelow(String name, long position) {
+  public CompletableFuture<Long> forgetBelow(String name, long position) {
     if (Integer.parseInt(name) != attempt) {
       return failedFuture(Failure.refused("the attempt is over"));
     }
     forgottenBelow = Math.max(forgottenBelow, position);
-    return durable;
+    return durable.thenApply(_ -> 0L);
   }
 
   @Override

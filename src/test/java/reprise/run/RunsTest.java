@@ -111,7 +111,7 @@ class RunsTest {
 
   private static Checkpoint.Standing standing(long undecidable) {
     var counts = new Counts(1 + undecidable, 0, 0, 0, 1, undecidable, 0);
-    return new Checkpoint.Standing("attempt", List.of("gateway"), counts, 0, 0, 0, 1, null);
+    return new Checkpoint.Standing("attempt", List.of("gateway"), counts, 0, 0, 0, 1, null, 0L);
   }
 
   @Test

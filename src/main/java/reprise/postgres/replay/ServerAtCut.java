@@ -22,7 +22,7 @@ record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start) implements
   @Override
   public CompletableFuture<String> beginAttempt(
       Manifest capture, String run, boolean first, String fault) {
-    return server.beginAttempt(capture, run, first, fault, start);
+    return server.beginAttemptAt(capture, run, first, fault, start);
   }
 
   @Override
@@ -31,7 +31,7 @@ record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start) implements
   }
 
   @Override
-  public CompletableFuture<Done> forgetBelow(String attempt, long position) {
+  public CompletableFuture<Long> forgetBelow(String attempt, long position) {
     return server.forgetBelow(attempt, position);
   }
 

@@ -152,11 +152,11 @@ public final class TestServer implements TestDatabase {
   @Override
   public CompletableFuture<String> beginAttempt(
       Manifest capture, String run, boolean first, String fault) {
-    return beginAttempt(capture, run, first, fault, null);
+    return beginAttemptAt(capture, run, first, fault, null);
   }
 
   /** {@code start} is null for the base. */
-  CompletableFuture<String> beginAttempt(
+  CompletableFuture<String> beginAttemptAt(
       Manifest capture, String run, boolean first, String fault, @Nullable Cut start) {
     if (!fault.isEmpty()) {
       return CompletableFuture.failedFuture(
@@ -348,8 +348,8 @@ public final class TestServer implements TestDatabase {
   }
 
   @Override
-  public CompletableFuture<Done> forgetBelow(String attempt, long position) {
-    return Futures.done();
+  public CompletableFuture<Long> forgetBelow(String attempt, long position) {
+    return CompletableFuture.completedFuture(0L);
   }
 
   @Override

@@ -90,7 +90,7 @@ final class Attempt {
             .toList();
     sliceEnd = job.end();
     writes = new WriteHorizon(job, changes);
-    var confirmations = new Confirmations(job, name);
+    var confirmations = new Confirmations(job, ledger, name);
     confirmations.refused.thenAccept(why -> ended.complete(new Ending.Lost(why, List.of())));
     agents = new AgentPool(job, ledger, confirmations);
   }
@@ -290,6 +290,7 @@ final class Attempt {
     return job.log()
         .checkCurrent()
         .thenCompose(_ -> job.database().forgetBelow(name, settled + 1))
+        .thenApply(_ -> Done.DONE)
         .whenComplete((_, error) -> forgotten = error == null ? settled : forgotten);
   }
 

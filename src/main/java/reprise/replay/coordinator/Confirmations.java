@@ -20,11 +20,13 @@ final class Confirmations {
   final CompletableFuture<String> refused = new CompletableFuture<>();
 
   private final Job job;
+  private final Ledger ledger;
   private final String attempt;
   private @Nullable CompletableFuture<Done> next;
 
-  Confirmations(Job job, String attempt) {
+  Confirmations(Job job, Ledger ledger, String attempt) {
     this.job = job;
+    this.ledger = ledger;
     this.attempt = attempt;
   }
 
@@ -43,6 +45,11 @@ final class Confirmations {
     next = null;
     return job.database()
         .forgetBelow(attempt, 0)
+        .thenApply(
+            timestamp -> {
+              ledger.noteDurable(timestamp);
+              return Done.DONE;
+            })
         .whenComplete(
             (_, error) -> {
               if (error != null) {

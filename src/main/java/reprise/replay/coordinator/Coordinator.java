@@ -58,7 +58,7 @@ final class Coordinator {
   }
 
   /** Fences the test database's earlier attempt, and names the next. */
-  static CompletableFuture<String> beginAttempt(Job job, boolean first) {
+  static CompletableFuture<String> beginAttempt(Job job, boolean first, long reached) {
     return job.log()
         .checkCurrent()
         .thenCompose(
@@ -69,7 +69,11 @@ final class Coordinator {
                     () ->
                         job.database()
                             .beginAttempt(
-                                job.capture(), job.info().run(), first, job.info().fault())));
+                                job.capture(),
+                                job.info().run(),
+                                first,
+                                job.info().fault(),
+                                reached)));
   }
 
   /** Goes on with the attempt that the gateways still hold. */
@@ -224,7 +228,7 @@ final class Coordinator {
       return completedFuture(new Ending.Stopped(lost.why(), true));
     }
     return Futures.sleep(env, advanced ? Duration.ZERO : PAUSE)
-        .thenCompose(_ -> beginAttempt(job, false))
+        .thenCompose(_ -> beginAttempt(job, false, ledger.standing().reached()))
         .thenCompose(attempt -> join(attempt, lost.suspects()))
         // Gateways that kept a refused attempt would have every resume go on with it.
         .exceptionallyCompose(

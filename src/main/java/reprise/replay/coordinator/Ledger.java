@@ -50,6 +50,7 @@ final class Ledger {
   private @Nullable List<String> differingAtCut;
   private long attemptBeganMillis;
   private long epochs;
+  private long reached;
   private long timingsSavedMillis;
   private Checkpoint saved;
   private CompletableFuture<Done> saving = Futures.done();
@@ -69,6 +70,7 @@ final class Ledger {
     takeovers = standing.takeovers();
     attempts = standing.attempts();
     differingAtCut = standing.differingAtCut();
+    reached = standing.reached();
     timingsSavedMillis = standing.elapsedMillis();
     originNanos = env.nanoTime() - standing.elapsedMillis() * 1_000_000;
   }
@@ -93,7 +95,7 @@ final class Ledger {
     var marks = new ArrayList<>(Collections.nCopies(Step.LANES, Mark.END));
     lanesWithSteps.forEach(lane -> marks.set(lane, start));
     return new Checkpoint(
-        new Checkpoint.Standing("", List.of(), Counts.ZERO, 0, 0, 0, 0, null),
+        new Checkpoint.Standing("", List.of(), Counts.ZERO, 0, 0, 0, 0, null, 0L),
         marks,
         List.of(),
         Undecidable.NONE);
@@ -135,6 +137,10 @@ final class Ledger {
 
   void noteCut(List<String> differing) {
     differingAtCut = differing;
+  }
+
+  void noteDurable(long timestamp) {
+    reached = Math.max(reached, timestamp);
   }
 
   void countTakeover() {
@@ -188,7 +194,8 @@ final class Ledger {
         longestStallMs,
         takeovers,
         attempts,
-        differingAtCut);
+        differingAtCut,
+        reached);
   }
 
   /** The last checkpoint that the vault has confirmed. */

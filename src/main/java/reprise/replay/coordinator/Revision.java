@@ -100,7 +100,8 @@ final class Revision {
             old.longestStallMs(),
             old.takeovers(),
             old.attempts(),
-            old.differingAtCut()),
+            old.differingAtCut(),
+            old.storeTimestamp()),
         last.marks(),
         List.copyOf(mismatches.values()),
         new Undecidable(groups, kept));

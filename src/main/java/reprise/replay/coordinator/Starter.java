@@ -77,7 +77,7 @@ final class Starter {
                         : job.log().checkCurrent())
                     .thenCompose(_ -> job.database().checkReady(capture))
                     .thenCompose(_ -> requireReserved()))
-        .thenCompose(_ -> Coordinator.beginAttempt(job, true))
+        .thenCompose(_ -> Coordinator.beginAttempt(job, true, 0))
         .handle(
             (attempt, error) ->
                 error == null
@@ -143,7 +143,7 @@ final class Starter {
     if (standing.gateways().stream().allMatch(holds)) {
       return coordinator(job, last).thenCompose(Coordinator::carryOn);
     }
-    return Coordinator.beginAttempt(job, false)
+    return Coordinator.beginAttempt(job, false, standing.reached())
         .handle(
             (attempt, error) ->
                 error != null

@@ -201,12 +201,18 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
             });
   }
 
-  /** Foreign writes are counted from the first attempt on. One before it is caught here. */
   @Override
   public CompletableFuture<String> beginAttempt(
       Manifest capture, String run, boolean first, String fault) {
+    return beginAttempt(capture, run, first, fault, 0);
+  }
+
+  /** Foreign writes are counted from the first attempt on. One before it is caught here. */
+  @Override
+  public CompletableFuture<String> beginAttempt(
+      Manifest capture, String run, boolean first, String fault, long reached) {
     return admin
-        .beginAttempt(run, first, fault)
+        .beginAttempt(run, first, fault, reached)
         .thenCompose(
             attempt ->
                 (first ? checkStillReady(capture) : Futures.done())
@@ -227,7 +233,7 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
   }
 
   @Override
-  public CompletableFuture<Done> forgetBelow(String attempt, long position) {
+  public CompletableFuture<Long> forgetBelow(String attempt, long position) {
     return admin.forgetBelow(Long.parseLong(attempt), position);
   }
 

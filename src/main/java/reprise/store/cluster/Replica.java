@@ -78,7 +78,9 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.OPEN_WINDOW, (it, folder) -> it.openWindow(folder, env.wallMicros()));
     ask(SequencerCalls.OPEN_FOLDER, (it, _) -> it.openFolder());
     ask(SequencerCalls.CLOSE_WINDOW, Ledger::closeWindow);
-    ask(SequencerCalls.BEGIN_ATTEMPT, (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault()));
+    ask(
+        SequencerCalls.BEGIN_ATTEMPT,
+        (it, a) -> it.beginAttempt(a.run(), a.first(), a.fault(), a.reached()));
     ask(SequencerCalls.END_RUN, (it, end) -> it.endRun(end.run(), end.attempt()));
     server.on(SequencerCalls.ADMIT, ask -> serving().admit(ask));
     ask(SequencerCalls.WRITE_AHEAD, (_, _) -> tuning.runAheadBytes());

@@ -229,16 +229,12 @@ final class Sequencer {
   }
 
   /** Completes once every answer so far is durable, the snapshots of this node's loops included. */
-  CompletableFuture<Done> forgetBelow(Ticket lowest) {
+  CompletableFuture<Long> forgetBelow(Ticket lowest) {
     LocalAttempt attempt = local;
     if (attempt != null) {
       attempt.drain();
     }
-    return gathered(
-        () -> {
-          ledger.forgetBelow(lowest.attempt(), lowest.position());
-          return Done.DONE;
-        });
+    return gathered(() -> ledger.forgetBelow(lowest.attempt(), lowest.position()));
   }
 
   private void endLocal() {

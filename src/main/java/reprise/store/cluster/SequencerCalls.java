@@ -141,15 +141,16 @@ final class SequencerCalls {
       Method.of(
           "store.beginAttempt",
           new Codec<>(
-              (it, out) -> out.string(it.run).bool(it.first).string(it.fault),
-              in -> new Attempt(in.string(), in.bool(), in.string())),
+              (it, out) -> out.string(it.run).bool(it.first).string(it.fault).varint(it.reached),
+              in -> new Attempt(in.string(), in.bool(), in.string(), in.varint())),
           Codec.LONG);
-  static final Method<Ticket, Done> FORGET_BELOW =
+  static final Method<Ticket, Long> FORGET_BELOW =
       Method.of(
           "store.forgetBelow",
           new Codec<>(
               (it, out) -> out.varint(it.attempt()).varint(it.position()),
-              in -> new Ticket(in.varint(), in.varint())));
+              in -> new Ticket(in.varint(), in.varint())),
+          Codec.LONG);
   static final Method<Progress, Done> PROGRESS =
       Method.of(
           "store.progress",
@@ -205,7 +206,7 @@ final class SequencerCalls {
 
   record Reserve(String sequence, int count) {}
 
-  record Attempt(String run, boolean first, String fault) {}
+  record Attempt(String run, boolean first, String fault, long reached) {}
 
   private static void writeWindow(@Nullable Window window, ByteWriter out) {
     out.bool(window != null);

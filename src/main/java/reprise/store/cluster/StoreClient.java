@@ -186,13 +186,14 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Long> beginAttempt(String run, boolean first, String fault) {
-    var attempt = new SequencerCalls.Attempt(run, first, fault);
+  public CompletableFuture<Long> beginAttempt(
+      String run, boolean first, String fault, long reached) {
+    var attempt = new SequencerCalls.Attempt(run, first, fault, reached);
     return sequencer.call(SequencerCalls.BEGIN_ATTEMPT, attempt);
   }
 
   @Override
-  public CompletableFuture<Done> forgetBelow(long attempt, long position) {
+  public CompletableFuture<Long> forgetBelow(long attempt, long position) {
     return sequencer.call(SequencerCalls.FORGET_BELOW, new Ticket(attempt, position));
   }
 

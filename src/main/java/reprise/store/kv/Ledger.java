@@ -250,10 +250,10 @@ public final class Ledger {
     return Failure.failed("run " + by.name + " has begun on the test store since this restore did");
   }
 
-  public long beginAttempt(String name, boolean first, String fault) {
+  public long beginAttempt(String name, boolean first, String fault, long reached) {
     PlantedFault.parse(fault, timestamp);
     if (!first) {
-      runNamed(name);
+      runNamed(name, timestamp < reached);
     }
     decide(new LogRecord.AttemptBegun(name, fault));
     return attempt;
@@ -283,14 +283,15 @@ public final class Ledger {
     liveRun(ofAttempt);
   }
 
-  public void forgetBelow(long ofAttempt, long position) {
+  public long forgetBelow(long ofAttempt, long position) {
     if (position > liveRun(ofAttempt).forgottenBelow) {
       decide(new LogRecord.TicketsForgotten(position));
     }
+    return timestamp;
   }
 
   public long endRun(String name, long ofAttempt) {
-    Run ended = runNamed(name);
+    Run ended = runNamed(name, attempt < ofAttempt);
     // A command that was taken over must not remove the planted fault under its successor.
     if (ofAttempt == attempt) {
       decide(new LogRecord.RunEnded());
@@ -448,8 +449,9 @@ public final class Ledger {
     return Objects.requireNonNull(run);
   }
 
-  private Run runNamed(String name) {
-    if (run == null || !run.name.equals(name)) {
+  /** A backup from earlier in the run has its name, but is {@code behind}. */
+  private Run runNamed(String name, boolean behind) {
+    if (run == null || !run.name.equals(name) || behind) {
       throw Failure.refused(
           "the test store has been restored or replayed on since run " + name + " began");
     }

@@ -159,13 +159,14 @@ public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Long> beginAttempt(String run, boolean first, String fault) {
-    return answer(() -> ledger.beginAttempt(run, first, fault));
+  public CompletableFuture<Long> beginAttempt(
+      String run, boolean first, String fault, long reached) {
+    return answer(() -> ledger.beginAttempt(run, first, fault, reached));
   }
 
   @Override
-  public CompletableFuture<Done> forgetBelow(long attempt, long position) {
-    return perform(() -> ledger.forgetBelow(attempt, position));
+  public CompletableFuture<Long> forgetBelow(long attempt, long position) {
+    return answer(() -> ledger.forgetBelow(attempt, position));
   }
 
   @Override

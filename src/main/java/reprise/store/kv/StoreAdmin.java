@@ -55,11 +55,19 @@ public interface StoreAdmin {
    * ones keep its tickets' answers, and are refused if the store has since left that run.
    *
    * @param fault a fault to plant for this run, as {@code --inject} names it, or empty
+   * @param reached a timestamp that the store has confirmed, or 0. One from a backup may lack it.
    */
-  CompletableFuture<Long> beginAttempt(String run, boolean first, String fault);
+  CompletableFuture<Long> beginAttempt(String run, boolean first, String fault, long reached);
 
-  /** Promises that no ticket below this position will be repeated, so its versions can go. */
-  CompletableFuture<Done> forgetBelow(long attempt, long position);
+  default CompletableFuture<Long> beginAttempt(String run, boolean first, String fault) {
+    return beginAttempt(run, first, fault, 0);
+  }
+
+  /**
+   * Promises that no ticket below this position will be repeated, so its versions can go. Answers
+   * with the latest timestamp, once that is durable.
+   */
+  CompletableFuture<Long> forgetBelow(long attempt, long position);
 
   /** Tells up to which positions results are saved and judged, which moves the allowance on. */
   CompletableFuture<Done> reportProgress(long attempt, long saved, long judged);

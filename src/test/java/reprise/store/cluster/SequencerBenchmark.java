@@ -36,7 +36,7 @@ final class SequencerBenchmark {
 
   private void run() {
     ledger.takeOver("benchmark");
-    long attempt = ledger.beginAttempt("benchmark", true, "");
+    long attempt = ledger.beginAttempt("benchmark", true, "", 0);
     var runAhead = new RunAhead(attempt, BUDGET);
     for (long commit = 1; commit <= COMMITS; commit++) {
       long position = commit * REQUESTS_PER_COMMIT;

@@ -115,6 +115,17 @@ class MemoryStoreTest {
   }
 
   @Test
+  void aRunCannotGoOnOrEndInAStoreThatIsBehindIt() {
+    long last = store.beginAttempt("run", true, "").join();
+    Snapshot snapshot = store.snapshot(new Ticket(last, 1)).join();
+    long now = store.commit(snapshot, put("t", 1, "won"), new Ticket(last, 2)).join().timestamp();
+    assertThat(store.forgetBelow(last, 0).join()).isEqualTo(now);
+    assertFails(store.beginAttempt("run", false, "", now + 1), Failure.Kind.REFUSED, "restored");
+    assertFails(store.endRun("run", last + 1), Failure.Kind.REFUSED, "restored");
+    assertThat(store.beginAttempt("run", false, "", now).join()).isEqualTo(last + 1);
+  }
+
+  @Test
   void onlyTheLatestAttemptEndsAPlantedFault() {
     long first = store.beginAttempt("run", true, "phantom").join();
     long second = store.beginAttempt("run", false, "phantom").join();
