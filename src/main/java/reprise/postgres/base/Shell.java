@@ -20,6 +20,7 @@ import reprise.postgres.server.Database;
  * @param accounts the server's roles
  * @param omissions what no restore has as it was, in words
  * @param loginRules null if the capture did not record them
+ * @param extensions their names and versions, or null before format 7
  */
 public record Shell(
     String options,
@@ -30,7 +31,8 @@ public record Shell(
     @Nullable Rights rights,
     List<Role> accounts,
     List<String> omissions,
-    @Nullable List<LoginRule> loginRules) {
+    @Nullable List<LoginRule> loginRules,
+    @Nullable List<String> extensions) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -79,7 +81,13 @@ public record Shell(
         Rights.of(database),
         Role.all(database),
         Omissions.of(database),
-        LoginRule.all(database).orElse(null));
+        LoginRule.all(database).orElse(null),
+        extensionsOf(database));
+  }
+
+  public static List<String> extensionsOf(Database database) {
+    return database.column(
+        "SELECT extname || ' ' || extversion FROM pg_extension ORDER BY extname");
   }
 
   /** The command that gives a database one of the settings. */

@@ -129,6 +129,7 @@ final class Transcript {
     exchange.columnNames = ResultColumns.hashOfNames(columns);
     exchange.modifiers = prepared.modifiers;
     exchange.warnings = prepared.warnings;
+    exchange.keptParameters = prepared.named ? prepared.describedParameters : List.of();
     if (!outcome.failed() && !prepared.parametersRecorded) {
       exchange.describedParameters = prepared.describedParameters;
       prepared.parametersRecorded = !prepared.describedParameters.isEmpty();

@@ -97,6 +97,7 @@ final class UnrunStatements {
     record.columnNames = ResultColumns.hashOfNames(columns);
     record.modifiers = ResultColumns.modifiers(columns);
     record.describedParameters = statement.describedParameters;
+    record.keptParameters = statement.describedParameters;
     recording.append(record);
   }
 }

@@ -52,7 +52,8 @@ public final class Exchange {
           .with(Codec.LONG, e -> e.loggedFrom, (e, v) -> e.loggedFrom = v)
           .with(Codec.LONG, e -> e.loggedTo, (e, v) -> e.loggedTo = v)
           .with(Codec.BYTES, e -> e.columnSums, (e, v) -> e.columnSums = v)
-          .with(Codecs.listOf(Codec.STRING), e -> e.commitWarnings, (e, v) -> e.commitWarnings = v);
+          .with(Codecs.listOf(Codec.STRING), e -> e.commitWarnings, (e, v) -> e.commitWarnings = v)
+          .with(Codecs.listOf(Codecs.HASH), e -> e.keptParameters, (e, v) -> e.keptParameters = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -163,6 +164,9 @@ public final class Exchange {
 
   /** The types of its parameters, if the server described them to the client. Given once. */
   public List<Integer> describedParameters = List.of();
+
+  /** The same in every record of a named statement, which keeps them through schema changes. */
+  public List<Integer> keptParameters = List.of();
 
   /** The server's own {@link Warnings}. */
   public List<String> warnings = List.of();

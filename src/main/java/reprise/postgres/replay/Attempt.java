@@ -286,9 +286,16 @@ public final class Attempt implements ReplayBackend.Sessions {
     return migration.join();
   }
 
-  /** The server infers the type of a parameter whose own was made during the capture. */
-  List<Integer> typesOf(Statement captured) {
-    return captured.parameterTypes().stream()
+  /**
+   * The types to parse a statement with: those that production inferred, unless they could hide a
+   * change. The server infers the type of a parameter whose own was made during the capture.
+   */
+  List<Integer> typesOf(Statement captured, Directions directions) {
+    // A control must show what a statement's age does to a test server that cannot keep them.
+    boolean kept =
+        ticket.overrides.infersAlike() && !ticket.onControl && !directions.keptParameters.isEmpty();
+    List<Integer> types = kept ? directions.keptParameters : captured.parameterTypes();
+    return types.stream()
         .map(
             oid ->
                 oid >= 0 && oid < Catalog.FIRST_USER_OID ? oid : ticket.types.getOrDefault(oid, 0))

@@ -167,7 +167,8 @@ public final class Directions {
           .with(Codecs.listOf(Codecs.NATURAL), d -> d.summedColumns, (d, v) -> d.summedColumns = v)
           .with(Codec.BYTES, d -> d.firstRows, (d, v) -> d.firstRows = v)
           .with(Codec.LONG, d -> d.races, (d, v) -> d.races = v)
-          .with(Codec.LONG, d -> d.ownRace, (d, v) -> d.ownRace = v);
+          .with(Codec.LONG, d -> d.ownRace, (d, v) -> d.ownRace = v)
+          .with(Codecs.listOf(Codecs.HASH), d -> d.keptParameters, (d, v) -> d.keptParameters = v);
 
   public Action action;
   public Race race = Race.NONE;
@@ -198,6 +199,9 @@ public final class Directions {
 
   /** The types of its parameters, if production described them to its client. */
   public List<Integer> describedParameters = List.of();
+
+  /** As {@link Exchange#keptParameters}. */
+  public List<Integer> keptParameters = List.of();
 
   /** Production's own {@link Warnings}. */
   public List<String> warnings = List.of();
@@ -264,6 +268,7 @@ public final class Directions {
     columnNames = record.columnNames;
     modifiers = record.modifiers;
     describedParameters = record.describedParameters;
+    keptParameters = record.keptParameters;
   }
 
   /** If so, it has no messages, warnings or modifiers. */

@@ -17,14 +17,17 @@ import reprise.postgres.objects.Catalog;
  * @param untested those that keep a run from being consistent
  * @param mayLock those that may take locks which production did not
  * @param hasNotices whether the capture has the server's notices about schema changes
+ * @param infersAlike as {@link Inference#isProductions} tells it
  */
-record Overrides(List<String> untested, List<String> mayLock, Boolean hasNotices) {
-  static final Overrides NONE = new Overrides(List.of(), List.of(), false);
+record Overrides(
+    List<String> untested, List<String> mayLock, Boolean hasNotices, Boolean infersAlike) {
+  static final Overrides NONE = new Overrides(List.of(), List.of(), false, false);
 
   private static final int MAX_NAMED = 10;
 
   Overrides {
     hasNotices = Objects.requireNonNullElse(hasNotices, false);
+    infersAlike = Objects.requireNonNullElse(infersAlike, false);
   }
 
   /** {@code changes} are those to settings and users, in words. */
@@ -61,7 +64,11 @@ record Overrides(List<String> untested, List<String> mayLock, Boolean hasNotices
               + " failures that these changes add: "
               + String.join(", ", mayConflict));
     }
-    return new Overrides(untested, mayLock, defaults.beginning.format().hasNotices());
+    return new Overrides(
+        untested,
+        mayLock,
+        defaults.beginning.format().hasNotices(),
+        Inference.isProductions(defaults, restored, changes));
   }
 
   /** {@code any} is true if even an unchanged one may treat other users otherwise. */

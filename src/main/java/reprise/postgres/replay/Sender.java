@@ -110,7 +110,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   Batch prepare(Call call, Shape shape, Answer answer) {
     begin("READ COMMITTED", answer);
     link.waitBriefly(answer::noteError);
-    link.describe(sql(shape, call), attempt.typesOf(call.statement()), answer);
+    link.describe(sql(shape, call), attempt.typesOf(call.statement(), directions), answer);
     link.sync(UNHEARD);
     link.send("ROLLBACK", List.of(), UNHEARD);
     return link.finish(UNHEARD);
@@ -211,6 +211,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   private void plan(Call call, Answer answer) {
     Statement explain = call.statement().withText("EXPLAIN " + call.statement().text(), List.of());
     var plainly = new Directions(Directions.Action.RUN);
+    plainly.keptParameters = directions.keptParameters;
     if (directions.is(Directions.Flag.FOREIGN_TEXT)) {
       plainly.flags.add(Directions.Flag.FOREIGN_TEXT);
     }
@@ -329,7 +330,8 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
 
   private void sendStatement(Call call, Answer answer) {
     Shape shape = attempt.shapeOf(call.statement());
-    link.send(sql(shape, call), attempt.typesOf(call.statement()), call, directions, answer);
+    link.send(
+        sql(shape, call), attempt.typesOf(call.statement(), directions), call, directions, answer);
     answer.resetsUser = shape.resetsUser;
     if (shape.verb == Verb.COPY) {
       link.sendCopy(CopyData.decode(directions.copyData), attempt::copyPiece);

@@ -1,0 +1,33 @@
+package reprise.postgres.replay;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import reprise.postgres.base.ServerSettings;
+import reprise.postgres.base.Shell;
+
+/**
+ * Tells whether a test database infers parameters' types as production would at the same point of
+ * the capture. If so, a type can differ only because production parsed its statement earlier.
+ */
+final class Inference {
+  /** The kinds of definitions that the server does not consult for that. */
+  private static final String IRRELEVANT =
+      "index|check|constraint|not null|trigger|policy|row"
+          + " security|default|sequence|identity|right|role";
+
+  private Inference() {}
+
+  /**
+   * A request can carry a changed type to another table, so a change anywhere counts.
+   *
+   * @param changes to settings and users, in words
+   */
+  static boolean isProductions(Defaults defaults, AsRestored restored, List<String> changes) {
+    return Objects.equals(defaults.production.majorVersion(), defaults.test.majorVersion())
+        && Shell.extensionsOf(restored.database).equals(defaults.beginning.shell().extensions())
+        && changes.stream().allMatch(it -> ServerSettings.onlyTunes(it.split(" ", 2)[0]))
+        && Stream.concat(restored.changed().all().stream(), restored.replaced().all().stream())
+            .allMatch(it -> it.kind().matches(IRRELEVANT));
+  }
+}

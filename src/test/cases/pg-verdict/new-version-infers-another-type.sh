@@ -1,0 +1,10 @@
+# A pooled session's parameter is an integer on PostgreSQL 15, and a smallint on 18. Right: a mismatch that says so. Promise V6.
+. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+NEW=$P18; servers
+clients <<'PY'
+link = a.connection.pgconn
+link.prepare(b's', b'SELECT (NULL::pg_attribute).attndims = $1'); link.describe_prepared(b's')
+start()
+assert link.exec_prepared(b's', [b'1']).ntuples == 1
+PY
+expect regressions
