@@ -6,4 +6,8 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Cause.** `replay/UnnamedPortals`, `returnedBy`, finds production's names only in the 2 KiB sample. Later ones keep the test server's numbers, and no doubt covers them.
 
-**Test.** `pg-clients/cursor-name-past-the-sample`.
+**Fix.** The gateway records the first 256 names of a result with a column of cursors, wherever they lie (`raw/PortalNames`). Later ones are paired by the distance between the two servers' counters.
+That replaces the exception for such names in censored samples. A session also forgot all but its last 1,024 names while their cursors were open, and now does so only between transactions.
+Past the 256th name of one result, changed code that opens more cursors for each row is still a mismatch.
+
+**Tests.** `pg-clients/cursor-name-past-the-sample` and `pg-verdict/fetch-from-any-of-many-cursors`.

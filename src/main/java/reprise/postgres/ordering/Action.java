@@ -346,7 +346,7 @@ final class Action {
       directions.flags.add(Directions.Flag.EXTENDED);
     }
     directions.now = footprint.effects.readsClock() ? call.now : 0;
-    directions.portals = UnnamedPortals.returnedBy(call.statement, call.outcome);
+    directions.portals = UnnamedPortals.returnedBy(call);
     directions.rowLimit = call.is(Exchange.Flag.SUSPENDED) ? (int) call.outcome.rowCount() : 0;
     directions.given = footprint.values.given;
     directions.sortColumns = call.sortColumns;

@@ -142,6 +142,7 @@ final class Assembler {
     first.rowOrder = later.rowOrder;
     first.chosenRows = later.chosenRows;
     first.columnSums = later.columnSums;
+    first.portals = later.portals;
     first.orderHash = later.orderHash;
     first.notices = Raised.both(first.notices, later.notices);
     first.warnings = Warnings.both(first.warnings, later.warnings);

@@ -13,6 +13,7 @@ import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.raw.PortalNames;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.OrderBy;
@@ -35,6 +36,7 @@ final class Transcript {
   private List<Integer> resultFormats = List.of();
   private @Nullable ResultDigest digest;
   private @Nullable CopyIn copied;
+  private @Nullable PortalNames portals;
 
   Transcript(Prepared prepared, Shapes.Shape shape, Hints hints) {
     this.prepared = prepared;
@@ -67,10 +69,16 @@ final class Transcript {
   /** Takes a part of the result. */
   void add(Frame reply) {
     digest().add(reply);
+    if (portals != null && reply.type() == 'D') {
+      portals.add(reply);
+    }
   }
 
   void addRest(Frame part) {
     digest().addRest(part);
+    if (portals != null) {
+      portals.add(part);
+    }
   }
 
   Outcome success(long micros) {
@@ -142,6 +150,7 @@ final class Transcript {
       if (exchange.is(Exchange.Flag.SUSPENDED) || prepared.hasLimit(shape.tokens())) {
         exchange.chosenRows = digest.rowOrder();
       }
+      exchange.portals = portals == null ? List.of() : portals.all();
       exchange.columnSums = digest.columnSums();
       exchange.orderHash = orderBy().isAbsent() ? digest.orderHash() : 0;
     }
@@ -177,6 +186,11 @@ final class Transcript {
       digest = new ResultDigest(orderBy().shown(), orderBy().hides() || shape.verb() == Verb.QUERY);
       if (shape.verb() == Verb.QUERY) {
         digest.sumColumns();
+      }
+      for (Backend.Column column : prepared.columnsOrNone()) {
+        if (column.type() == PortalNames.REFCURSOR) {
+          portals = new PortalNames();
+        }
       }
     }
     return digest;

@@ -53,7 +53,8 @@ public final class Exchange {
           .with(Codec.LONG, e -> e.loggedTo, (e, v) -> e.loggedTo = v)
           .with(Codec.BYTES, e -> e.columnSums, (e, v) -> e.columnSums = v)
           .with(Codecs.listOf(Codec.STRING), e -> e.commitWarnings, (e, v) -> e.commitWarnings = v)
-          .with(Codecs.listOf(Codecs.HASH), e -> e.keptParameters, (e, v) -> e.keptParameters = v);
+          .with(Codecs.listOf(Codecs.HASH), e -> e.keptParameters, (e, v) -> e.keptParameters = v)
+          .with(Codecs.listOf(Codec.STRING), e -> e.portals, (e, v) -> e.portals = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -167,6 +168,9 @@ public final class Exchange {
 
   /** The same in every record of a named statement, which keeps them through schema changes. */
   public List<Integer> keptParameters = List.of();
+
+  /** The {@link PortalNames} in its result. */
+  public List<String> portals = List.of();
 
   /** The server's own {@link Warnings}. */
   public List<String> warnings = List.of();

@@ -28,10 +28,6 @@ public enum Exposure {
               + "|stat_\\w*activity|read_file|get_(\\w*def|expr|function_\\w+))"
               + "|information_schema|primary_conninfo)\\b");
 
-  /** Rows with nothing but the server's names for cursors, which a replay needs. */
-  private static final Pattern ONLY_CURSORS =
-      Pattern.compile("(?s)(\\x00.(\\x00{3}.<unnamed portal \\d+>)++)++");
-
   /** A statement that begins with EXECUTE runs a prepared one. */
   private static final Pattern COMPUTES =
       Pattern.compile("(?i)\\S(\\s++|\\b)(execute|\\w+_to_xml\\w*|crosstab|ts_stat)\\b");
@@ -57,7 +53,7 @@ public enum Exposure {
     boolean shows =
         this == BARE
             || (this != NONE && Credentials.areIn(new String(outcome.sample(), ISO_8859_1)));
-    return shows && !ONLY_CURSORS.matcher(new String(outcome.sample(), ISO_8859_1)).matches()
+    return shows
         ? new Outcome(
             outcome.sqlState(), outcome.rowCount(), outcome.digest(), new byte[0], outcome.micros())
         : outcome;

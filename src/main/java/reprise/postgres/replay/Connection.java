@@ -225,6 +225,9 @@ final class Connection implements Wire.Handler {
     return frame -> {
       listener.reply(frame);
       if (frame.type() == 'Z') {
+        if (isIdle()) {
+          portals.forgetOldest();
+        }
         long began = turnNanos;
         turnNanos = env.nanoTime();
         unanswered.remove().answered.complete((turnNanos - began) / 1000);

@@ -1,20 +1,22 @@
 package reprise.postgres.replay;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static reprise.postgres.raw.PortalNames.NAME;
+import static reprise.postgres.raw.PortalNames.REFCURSOR;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
-import reprise.model.Outcome;
 import reprise.model.Statement;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.Pipe;
 
 /**
@@ -22,9 +24,7 @@ import reprise.postgres.server.Pipe;
  * one returns a number from a counter, which began long before the capture.
  */
 public final class UnnamedPortals {
-  private static final int REFCURSOR = 1790;
   private static final int MAX_KEPT = 1024;
-  private static final Pattern NAME = Pattern.compile("<unnamed portal \\d+>");
 
   /** The test server's names, by production's. */
   private final LinkedHashMap<String, String> names = new LinkedHashMap<>();
@@ -34,11 +34,11 @@ public final class UnnamedPortals {
     return statement.columnTypes().contains(REFCURSOR);
   }
 
-  /** Those in the first rows of a captured result. */
-  public static List<String> returnedBy(Statement statement, Outcome outcome) {
-    return outcome.failed() || !areIn(statement)
-        ? List.of()
-        : NAME.matcher(new String(outcome.sample(), ISO_8859_1))
+  /** The first ones of a captured result. An earlier release's gateway kept only its sample. */
+  public static List<String> returnedBy(Exchange call) {
+    return call.outcome.failed() || !areIn(call.statement) || !call.portals.isEmpty()
+        ? call.portals
+        : NAME.matcher(new String(call.outcome.sample(), ISO_8859_1))
             .results()
             .map(MatchResult::group)
             .distinct()
@@ -65,7 +65,10 @@ public final class UnnamedPortals {
     return translated;
   }
 
-  /** Passes a result on with production's names, which are {@code captured} in their order. */
+  /**
+   * Passes a result on with production's names. The first are {@code captured}, in their order, and
+   * from there on both servers count alike.
+   */
   Pipe.Listener renaming(List<String> captured, Pipe.Listener next) {
     var unpaired = new ArrayDeque<>(captured);
     var paired = new LinkedHashMap<String, String>();
@@ -77,9 +80,11 @@ public final class UnnamedPortals {
       var row = new ArrayList<byte @Nullable []>();
       for (byte[] value : Fields.values(frame.body())) {
         String text = value == null ? "" : new String(value, ISO_8859_1);
-        if (!paired.containsKey(text) && !unpaired.isEmpty() && NAME.matcher(text).matches()) {
-          paired.put(text, unpaired.element());
-          remember(unpaired.remove(), text);
+        if (!paired.containsKey(text) && NAME.matcher(text).matches()) {
+          String name =
+              unpaired.isEmpty() ? countedOn(text, paired.lastEntry()) : unpaired.remove();
+          paired.put(text, name);
+          names.put(name, text);
         }
         String production = paired.get(text);
         row.add(production == null ? value : production.getBytes(ISO_8859_1));
@@ -90,10 +95,19 @@ public final class UnnamedPortals {
     };
   }
 
-  private void remember(String production, String test) {
-    names.put(production, test);
-    if (names.size() > MAX_KEPT) {
+  /** Call it between transactions, when their cursors are closed. */
+  void forgetOldest() {
+    while (names.size() > MAX_KEPT) {
       names.pollFirstEntry();
     }
+  }
+
+  private static String countedOn(String name, Map.Entry<String, String> pair) {
+    long lead = number(pair.getValue()) - number(pair.getKey());
+    return "<unnamed portal " + (number(name) + lead) + ">";
+  }
+
+  private static long number(String name) {
+    return Long.parseLong(NAME.matcher(name).replaceFirst("$1"));
   }
 }
