@@ -318,7 +318,8 @@ final class ReplaySession implements ReplayBackend.Session {
     }
     if (answer.resetsUser && !outcome.failed() && state != null) {
       Outcome reset = outcome;
-      return setUp(link, SessionSetup.login(state)).thenApply(_ -> reset);
+      return setUp(link, SessionSetup.login(state, attempt.ticket.databaseName().setter()))
+          .thenApply(_ -> reset);
     }
     return CompletableFuture.completedFuture(outcome);
   }

@@ -29,10 +29,13 @@ import reprise.postgres.text.Verb;
 /** Turns one step's directions into messages on its session's connection. */
 record Sender(Attempt attempt, Connection link, Directions directions) {
   private static final Pipe.Listener UNHEARD = _ -> {};
-  private static final String SET_CLOCK = "SELECT pg_catalog.set_config('reprise.now', $1, true)";
+
+  /** This and the next go on from {@link #setting}. */
+  private static final String SET_CLOCK = "('reprise.now', $1, true)";
+
   private static final String GIVE =
       """
-      SELECT pg_catalog.set_config(reprise.slot(relation, pg_catalog.convert_from($2, 'UTF8')),
+      (reprise.slot(relation, pg_catalog.convert_from($2, 'UTF8')),
         pg_catalog.convert_from($3, 'UTF8'), true)
       FROM pg_catalog.to_regclass(pg_catalog.convert_from($1, 'UTF8')) AS relation
       WHERE relation IS NOT NULL
@@ -317,15 +320,19 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   private void giveValues(Answer answer) {
     if (directions.now != 0) {
       String now = Instant.EPOCH.plus(directions.now, ChronoUnit.MICROS).toString();
-      link.send(SET_CLOCK, List.of(now), answer::noteError);
+      link.send(setting(SET_CLOCK), List.of(now), answer::noteError);
     }
     for (Values.Given given : directions.given) {
       String values = String.join("\u001F", given.values());
       link.send(
-          GIVE,
+          setting(GIVE),
           Stream.of(given.relation(), given.column(), values).map(SessionSetup::bytea).toList(),
           answer::noteError);
     }
+  }
+
+  private String setting(String rest) {
+    return "SELECT " + attempt.ticket.databaseName().setter() + rest;
   }
 
   private void sendStatement(Call call, Answer answer) {

@@ -106,15 +106,17 @@ public final class SessionSetup {
 
   /** The statements that bring a new connection to the session's state. */
   static List<String> statements(SessionState state, DatabaseName database) {
+    String setter = database.setter();
     var statements = new ArrayList<String>();
     state.settings().keySet().stream()
         .filter(name -> !OWN_SETTINGS.containsKey(name) && !IDENTITY.contains(name))
-        .forEach(name -> statements.add(set(name, state.settings().getOrDefault(name, ""))));
-    statements.addAll(login(state));
+        .forEach(
+            name -> statements.add(set(setter, name, state.settings().getOrDefault(name, ""))));
+    statements.addAll(login(state, setter));
     for (String name : IDENTITY) {
       String value = state.settings().getOrDefault(name, "none");
       if (!value.equals("none")) {
-        statements.add(set(name, value));
+        statements.add(set(setter, name, value));
       }
     }
     state.prepared().stream()
@@ -130,24 +132,24 @@ public final class SessionSetup {
    * start-up or its defaults gave it. The start-up may have had a superuser's rights, so what it
    * set is set again with the user's.
    */
-  static List<String> login(SessionState state) {
+  static List<String> login(SessionState state, String setter) {
     if (state.user().isEmpty()) {
       return List.of();
     }
-    var statements = new ArrayList<>(List.of(set("session_authorization", state.user())));
+    var statements = new ArrayList<>(List.of(set(setter, "session_authorization", state.user())));
     state.options().keySet().stream()
         .filter(name -> !name.equalsIgnoreCase("role"))
-        .forEach(name -> statements.add(setAgainIfRestricted(name)));
+        .forEach(name -> statements.add(setAgainIfRestricted(setter, name)));
     // A login fails if its client asks for a role that it lacks, and ignores such a default.
     boolean asked = state.options().containsKey("role") || state.startup().containsKey("role");
     statements.add("RESET ROLE");
     statements.add(
         """
-        SELECT pg_catalog.set_config('role', CASE
+        SELECT %s('role', CASE
           WHEN %s OR pg_catalog.pg_has_role(session_user, current_user, 'MEMBER')
           THEN pg_catalog.current_setting('role') ELSE 'none' END, false)
         """
-            .formatted(asked));
+            .formatted(setter, asked));
     return statements;
   }
 
@@ -156,17 +158,19 @@ public final class SessionSetup {
     return sql.is(0, "discard", "all") || SessionUser.isResetBy(sql);
   }
 
-  private static String setAgainIfRestricted(String name) {
-    return "SELECT pg_catalog.set_config(name, setting, false) FROM pg_catalog.pg_settings"
+  private static String setAgainIfRestricted(String setter, String name) {
+    return "SELECT "
+        + setter
+        + "(name, setting, false) FROM pg_catalog.pg_settings"
         + " WHERE context = 'superuser' AND name = "
         + Database.literal(name);
   }
 
   /** A session that has only borrowed its user's role cannot become another user. */
-  private static String set(String name, String value) {
+  private static String set(String setter, String name, String value) {
     String command =
-        "SELECT pg_catalog.set_config(%s, pg_catalog.convert_from(%s, 'UTF8'), false)"
-            .formatted(Database.literal(name), Database.literal(bytea(value)));
+        "SELECT %s(%s, pg_catalog.convert_from(%s, 'UTF8'), false)"
+            .formatted(setter, Database.literal(name), Database.literal(bytea(value)));
     return name.equals("session_authorization")
         ? command + " WHERE pg_catalog.current_setting('" + Defaults.BORROWED + "', true) IS NULL"
         : command;

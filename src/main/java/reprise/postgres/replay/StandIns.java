@@ -26,6 +26,10 @@ final class StandIns {
           + " WHERE proname = 'set_config' AND pronargs >= 3 AND "
           + OURS;
 
+  private static final String PUBLIC_SET_CONFIG =
+      "SELECT WHERE has_function_privilege('public',"
+          + " 'pg_catalog.set_config(text, text, boolean)', 'EXECUTE')";
+
   private static final String NOTE_IDENTITIES =
       """
       TRUNCATE reprise.identities;
@@ -53,7 +57,8 @@ final class StandIns {
                     + " WHERE nspname = ?",
                 production)),
         !database.isSuperuser(),
-        !database.rows(OWN_SET_CONFIG).isEmpty());
+        !database.rows(OWN_SET_CONFIG).isEmpty(),
+        database.rows(PUBLIC_SET_CONFIG).isEmpty());
   }
 
   /** The routines whose bare names a replay takes for those of the built-in ones. */
@@ -74,7 +79,12 @@ final class StandIns {
     var standIns = new StandIns(database);
     database.muteEventTriggers();
     database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
-    database.execute(Database.script(StandIns.class, "stand-ins.sql"));
+    if (standIns.name.deniesSetConfig()) {
+      database.execute(Database.script(StandIns.class, "assign.sql"));
+    }
+    database.execute(
+        Database.script(StandIns.class, "stand-ins.sql")
+            .replace("{setter}", standIns.name.setter()));
     Fences.install(database);
     defaults.install();
     Identities.convert(database, replaced);

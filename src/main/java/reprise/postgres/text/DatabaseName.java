@@ -12,14 +12,17 @@ import reprise.sqltext.Token;
  *     and only take their own users' roles. Those users' names need a stand-in too.
  * @param hasSetConfig whether the database has a routine of its own that is called like the
  *     server's set_config, and takes as many arguments
+ * @param deniesSetConfig whether not every user may call the server's
  */
 public record DatabaseName(
     String production,
     String test,
     Set<String> namesakes,
     boolean borrowsRoles,
-    Boolean hasSetConfig) {
-  public static final DatabaseName UNKNOWN = new DatabaseName("", "", Set.of(), false, false);
+    Boolean hasSetConfig,
+    Boolean deniesSetConfig) {
+  public static final DatabaseName UNKNOWN =
+      new DatabaseName("", "", Set.of(), false, false, false);
 
   /** What a string that holds SQL, or an object's name, comes before or is the argument of. */
   private static final String TAKES_A_NAME =
@@ -32,9 +35,15 @@ public record DatabaseName(
   private static final Set<String> BEFORE_A_ROLE =
       Tokens.words("to authorization role for user as .");
 
-  /** A run that an earlier release began lacks the last. */
+  /** A run that an earlier release began lacks the last two. */
   public DatabaseName {
     hasSetConfig = Objects.requireNonNullElse(hasSetConfig, false);
+    deniesSetConfig = Objects.requireNonNullElse(deniesSetConfig, false);
+  }
+
+  /** The function with which the replay itself changes a session's settings. */
+  public String setter() {
+    return deniesSetConfig ? "reprise.assign" : "pg_catalog.set_config";
   }
 
   /** Whether a statement may hold the name in a string. */

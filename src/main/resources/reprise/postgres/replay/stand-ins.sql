@@ -50,9 +50,10 @@ BEGIN
   END LOOP;
 END $$;
 
+-- SET would cut a name short at 63 bytes.
 CREATE OR REPLACE FUNCTION reprise.slot(relation regclass, col text) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$
-  SELECT 'reprise.given' || relation::oid::text || '_' || pg_catalog.encode(col::bytea, 'hex')
+  SELECT 'reprise.given' || relation::oid::text || '_' || pg_catalog.left(pg_catalog.encode(pg_catalog.sha256(col::bytea), 'hex'), 32)
 $$;
 
 -- Takes the next of the values that were given, which are separated by chr(31).
@@ -62,7 +63,7 @@ DECLARE
   given text := nullif(pg_catalog.current_setting(reprise.slot(relation, col), true), '');
   head text := pg_catalog.split_part(given, pg_catalog.chr(31), 1);
 BEGIN
-  given := pg_catalog.set_config(reprise.slot(relation, col),
+  given := {setter}(reprise.slot(relation, col),
     coalesce(pg_catalog.substr(given, pg_catalog.length(head) + 2), ''), true);
   RETURN head;
 END $$;

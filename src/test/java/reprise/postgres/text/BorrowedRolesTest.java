@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BorrowedRolesTest {
   private static final DatabaseName BORROWING =
-      new DatabaseName("app", "test", Set.of(), true, false);
+      new DatabaseName("app", "test", Set.of(), true, false, false);
 
   @ParameterizedTest
   @CsvSource(
