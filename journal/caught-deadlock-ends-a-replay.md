@@ -6,4 +6,11 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** No lock was freed while the statement ran, so `Stamper.end` runs it where it began, in no doubt, while the other transaction still holds the row.
 
+**Fix.** A statement is in doubt, like one that caught a lock timeout, if its code has a handler for deadlocks, it ran for as long as `deadlock_timeout`, and it ended while another transaction held a lock that it may need.
+`LockTimeouts` follows that setting as it does `lock_timeout`. The time alone would put every slow routine with `WHEN OTHERS` in doubt.
+
+**Cost.** Such a statement is undecidable even if it was only slow.
+
+**Left.** A handler in code that Reprise cannot read, and a deadlock with a session that passes no gateway.
+
 **Test.** `src/test/cases/lost-work/caught-deadlock-ends-a-replay.sh`.

@@ -11,6 +11,8 @@ final class CaughtErrors {
   private static final Set<String> HANDLERS = Tokens.words("when or sqlstate");
   private static final Set<String> CONFLICTS =
       Tokens.words("others serialization_failure transaction_rollback 40001 40000");
+  private static final Set<String> DEADLOCKS =
+      Tokens.words("others deadlock_detected transaction_rollback 40P01 40000");
 
   enum Use {
     NONE,
@@ -23,9 +25,17 @@ final class CaughtErrors {
 
   /** Whether the code has a handler for serialization failures. */
   static boolean includeConflicts(Tokens code) {
+    return include(code, CONFLICTS);
+  }
+
+  static boolean includeDeadlocks(Tokens code) {
+    return include(code, DEADLOCKS);
+  }
+
+  private static boolean include(Tokens code, Set<String> conditions) {
     return IntStream.range(1, code.size())
         .anyMatch(
-            i -> code.isAny(i - 1, HANDLERS) && CONFLICTS.contains(code.name(i) + code.string(i)));
+            i -> code.isAny(i - 1, HANDLERS) && conditions.contains(code.name(i) + code.string(i)));
   }
 
   static Use useIn(Tokens code) {

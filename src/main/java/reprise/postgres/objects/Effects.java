@@ -149,6 +149,7 @@ public final class Effects {
 
   boolean maySubcommit;
   boolean catchesConflicts;
+  boolean catchesDeadlocks;
 
   /** It takes table locks that keep readers out. */
   boolean exclusive;
@@ -332,6 +333,10 @@ public final class Effects {
   /** Whether its code may catch a serialization failure. */
   public boolean catchesConflicts() {
     return catchesConflicts;
+  }
+
+  public boolean catchesDeadlocks() {
+    return catchesDeadlocks;
   }
 
   /** Whether it may open subtransactions, whose IDs no probe shows. */

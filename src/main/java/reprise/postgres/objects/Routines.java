@@ -184,6 +184,7 @@ final class Routines {
     effects.maySubcommit |= code.catches();
     effects.loose |= code.catches();
     effects.catchesConflicts |= code.catches() && CaughtErrors.includeConflicts(Tokens.of(text));
+    effects.catchesDeadlocks |= code.catches() && CaughtErrors.includeDeadlocks(Tokens.of(text));
     var order = new Order[1];
     Trace trace = analysis.trace(() -> order[0] = steps(code, triggeredBy, firstRow));
     if (code.catches() && trace.mayMeetBadRows) {

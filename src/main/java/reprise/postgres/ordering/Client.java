@@ -2,8 +2,10 @@ package reprise.postgres.ordering;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import reprise.postgres.objects.CurrentValues;
 import reprise.postgres.objects.SessionRoutines;
@@ -62,8 +64,9 @@ final class Client {
   /** All of its transactions' {@link Transaction#causes}. */
   long causes;
 
-  /** The shortest {@code lock_timeout} that its statements have set, in milliseconds. */
-  long shortestLockTimeout = Long.MAX_VALUE;
+  /** The shortest values that its statements have set, in milliseconds. */
+  final Map<LockTimeouts.Setting, Long> shortestTimeouts =
+      new EnumMap<>(LockTimeouts.Setting.class);
 
   /** Which of the replay's connections it has, once it has connected. */
   int connection;

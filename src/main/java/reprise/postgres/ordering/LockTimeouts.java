@@ -1,6 +1,7 @@
 package reprise.postgres.ordering;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -15,20 +16,24 @@ import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /**
- * Finds the statements whose code may have caught a lock timeout, on a lock that a replay need not
- * have. A session's shortest timeout so far counts, since a rollback or a RESET may bring it back.
+ * Finds the statements whose code may have caught the end of a wait for a lock, by one of the two
+ * settings that limit it. A session's shortest timeout so far counts, since a rollback or a RESET
+ * may bring it back.
  */
 final class LockTimeouts {
-  private static final String NAME = "lock_timeout";
+  enum Setting {
+    LOCK_TIMEOUT,
+    DEADLOCK_TIMEOUT
+  }
 
   private static final Set<String> ROUTINES = Tokens.words("function procedure routine");
 
   /** Stands for a value that is computed. */
   private static final String SHORTEST = "1ms";
 
-  private static final Pattern SET_IN_CODE =
-      Pattern.compile("(?i)\\block_timeout\\b'*\\s*(?:=|,|to\\b)\\s*'*(\\d[\\w. ]*)?");
-
+  private final Setting setting;
+  private final String name;
+  private final Pattern setInCode;
   private final Catalog catalog;
 
   /** The shortest that a routine may set. */
@@ -39,7 +44,10 @@ final class LockTimeouts {
 
   private final Map<String, String> serverDefaults;
 
-  LockTimeouts(Catalog catalog, Map<String, String> serverDefaults) {
+  LockTimeouts(Setting setting, Catalog catalog, Map<String, String> serverDefaults) {
+    this.setting = setting;
+    name = setting.name().toLowerCase(Locale.ROOT);
+    setInCode = Pattern.compile("(?i)\\b" + name + "\\b'*\\s*(?:=|,|to\\b)\\s*'*(\\d[\\w. ]*)?");
     this.catalog = catalog;
     this.serverDefaults = serverDefaults;
     ofRoutines =
@@ -52,14 +60,14 @@ final class LockTimeouts {
     Exchange call = action.call;
     Tokens sql = action.footprint.effects.command();
     SetCommand.of(sql)
-        .filter(it -> it.name().equals(NAME))
+        .filter(it -> it.name().equals(name))
         .flatMap(SetCommand::value)
         .ifPresent(value -> note(client, value));
     for (int i = 0; i < sql.size(); i++) {
       if (sql.is(i, "set_config", "(")) {
         List<Tokens> given = sql.inside(i + 1).split(",");
         if (given.size() > 1
-            && Arguments.valueOf(given.get(0), call).orElse("").equalsIgnoreCase(NAME)) {
+            && Arguments.valueOf(given.get(0), call).orElse("").equalsIgnoreCase(name)) {
           note(client, Arguments.valueOf(given.get(1), call).orElse(SHORTEST));
         }
       }
@@ -67,8 +75,7 @@ final class LockTimeouts {
     if (action.verb != Verb.SESSION
         && (action.footprint.effects.changesSession() || action.footprint.effects.isOpaque())) {
       long inBlock = sql.is(0, "do") ? setBy(call.statement.text()) : Long.MAX_VALUE;
-      client.shortestLockTimeout =
-          Math.min(client.shortestLockTimeout, Math.min(ofRoutines, inBlock));
+      client.shortestTimeouts.merge(setting, Math.min(ofRoutines, inBlock), Math::min);
     }
     if (action.verb == Verb.SCHEMA && sql.hasAny(ROUTINES)) {
       ofDefinitions = Math.min(ofDefinitions, setBy(call.statement.text()));
@@ -78,23 +85,21 @@ final class LockTimeouts {
     }
     Exchange end = action.footprint.effects.defersCode() ? action.transaction.end : null;
     long millis = Math.max(millis(call), end == null ? 0 : millis(end));
-    return millis >= client.shortestLockTimeout
+    return millis >= client.shortestTimeouts.getOrDefault(setting, Long.MAX_VALUE)
         || action.footprint.effects.routines().stream().anyMatch(it -> millis >= ofClauses(it))
         || initial(client.state).map(LockTimeouts::limit).anyMatch(it -> millis >= it);
   }
 
   private long ofClauses(Catalog.Routine routine) {
-    return routine.settings().stream()
-        .mapToLong(LockTimeouts::setBy)
-        .reduce(ofDefinitions, Math::min);
+    return routine.settings().stream().mapToLong(this::setBy).reduce(ofDefinitions, Math::min);
   }
 
   private static long millis(Exchange call) {
     return Math.max(call.outcome.micros(), call.end - call.start) / 1000;
   }
 
-  private static long setBy(String code) {
-    return SET_IN_CODE
+  private long setBy(String code) {
+    return setInCode
         .matcher(code)
         .results()
         .mapToLong(it -> limit(Objects.requireNonNullElse(it.group(1), SHORTEST)))
@@ -106,14 +111,14 @@ final class LockTimeouts {
     String user = state.user().isEmpty() ? catalog.user() : state.user();
     return Stream.concat(
         catalog.settings().stream()
-            .filter(it -> it.name().equals(NAME) && (it.role().isEmpty() || it.role().equals(user)))
+            .filter(it -> it.name().equals(name) && (it.role().isEmpty() || it.role().equals(user)))
             .map(Catalog.Setting::value),
         Stream.of(serverDefaults, state.askedFor(), state.settings())
-            .map(it -> it.getOrDefault(NAME, "0")));
+            .map(it -> it.getOrDefault(name, "0")));
   }
 
-  private static void note(Client client, String value) {
-    client.shortestLockTimeout = Math.min(client.shortestLockTimeout, limit(value));
+  private void note(Client client, String value) {
+    client.shortestTimeouts.merge(setting, limit(value), Math::min);
   }
 
   private static long limit(String value) {

@@ -108,10 +108,15 @@ public final class Ordering {
             batches);
     doubts =
         new Doubts(
-            schema, lockers, new LockTimeouts(schema.catalog(), serverDefaults), storedTimes);
+            schema,
+            lockers,
+            new LockTimeouts(LockTimeouts.Setting.LOCK_TIMEOUT, schema.catalog(), serverDefaults),
+            storedTimes);
     mender =
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
-    stamper = new Stamper(output, doubts, ledger, mender);
+    var deadlockTimeouts =
+        new LockTimeouts(LockTimeouts.Setting.DEADLOCK_TIMEOUT, schema.catalog(), serverDefaults);
+    stamper = new Stamper(output, doubts, deadlockTimeouts, ledger, mender);
     failures = new PendingFailures(stamper);
     departures =
         new Departures(

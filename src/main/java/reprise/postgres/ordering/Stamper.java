@@ -29,6 +29,7 @@ import reprise.postgres.text.Verb;
 final class Stamper {
   private final Output output;
   private final Doubts doubts;
+  private final LockTimeouts deadlockTimeouts;
   private final Ledger ledger;
   private final @Nullable Mender mender;
 
@@ -44,10 +45,16 @@ final class Stamper {
   private long schemaChanges;
 
   /** {@code mender} is null without row changes. */
-  Stamper(Output output, Doubts doubts, Ledger ledger, @Nullable Mender mender) {
+  Stamper(
+      Output output,
+      Doubts doubts,
+      LockTimeouts deadlockTimeouts,
+      Ledger ledger,
+      @Nullable Mender mender) {
     this.mender = mender;
     this.output = output;
     this.doubts = doubts;
+    this.deadlockTimeouts = deadlockTimeouts;
     this.ledger = ledger;
   }
 
@@ -410,6 +417,11 @@ final class Stamper {
     }
     if (stalePlans.mayHaveRun(action) || serializationFailures.mayHaveMetOne(action)) {
       reasons.add(Doubt.RACED);
+    }
+    if (deadlockTimeouts.follow(action)
+        && action.footprint.effects.catchesDeadlocks()
+        && isLockedByOthers(action)) {
+      reasons.add(Doubt.SKIPS_LOCKED);
     }
     return reasons;
   }
