@@ -6,4 +6,8 @@
 
 **Cause.** `endForgottenWindow` in `StoreSource` ends a window only if its folder is gone, and not if its capture has a verdict.
 
+**Fix.** A start ends any window whose capture the recorders do not know to be recording.
+
+**Left.** Until that start, or an abort, the window stays open. A repeated `capture stop` does not end it, so that it still works without production.
+
 **Test.** `operator/restored-store-records-a-stopped-capture`.

@@ -86,6 +86,11 @@ public final class Captures {
     return new CaptureFolder(env, vault, folder).isLive();
   }
 
+  /** Whether this is one of the {@link #openFolders}. */
+  public CompletableFuture<Boolean> isRecording(String folder) {
+    return new CaptureFolder(env, vault, folder).isRecording();
+  }
+
   /** The folders into which production may be recording, those of starts under way included. */
   public CompletableFuture<List<String>> openFolders() {
     var open = new ArrayList<String>();

@@ -105,7 +105,10 @@ public final class StoreSource implements CaptureSource {
                     .thenCompose(CompletableFuture::failedFuture));
   }
 
-  /** A start makes its folder first, so a window without one outlived the recorders' data. */
+  /**
+   * A start makes its folder first, so a window without one outlived the recorders' data. That of a
+   * stopped capture has come back with a backup of the store.
+   */
   private CompletableFuture<Done> endForgottenWindow() {
     return admin
         .openFolder()
@@ -113,9 +116,9 @@ public final class StoreSource implements CaptureSource {
             open ->
                 open.isEmpty()
                     ? Futures.done()
-                    : vault
-                        .keys(open, "")
-                        .thenCompose(keys -> keys.isEmpty() ? abandon(open) : Futures.done()));
+                    : new Captures(env, vault)
+                        .isRecording(open)
+                        .thenCompose(yes -> yes ? Futures.done() : abandon(open)));
   }
 
   @Override
