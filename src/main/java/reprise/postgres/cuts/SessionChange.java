@@ -36,6 +36,9 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
     private static final Pattern OF_USER =
         Pattern.compile("(?i)\\b(role|authorization|session_authorization|discard)\\b");
 
+    private static final Pattern OF_SESSION_USER =
+        Pattern.compile("(?i)\\b(session[\\s_]+authorization|discard)\\b");
+
     /** The settings that decide how a statement's text is read, or a value is cast. */
     private static final Pattern OF_READING =
         Pattern.compile(
@@ -57,7 +60,7 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
     private final Map<Key, Long> numbers = new HashMap<>();
     private final TreeMap<Long, SessionChange> changes = new TreeMap<>();
 
-    /** Settings under which a SET that still counts may have got its value. */
+    /** Settings under which a SET that still counts may have got its value, or its role. */
     private final List<Superseded> superseded = new ArrayList<>();
 
     private int neededLastTime;
@@ -94,14 +97,17 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
         return;
       }
       SessionChange old = Objects.requireNonNull(changes.remove(number));
-      if (old.kind == Kind.SET && !isOfUser(old) && OF_READING.matcher(old.name).find()) {
+      if (isOfSessionUser(old)
+          || (old.kind == Kind.SET && !isOfUser(old) && OF_READING.matcher(old.name).find())) {
         superseded.add(new Superseded(number, count, old));
       }
     }
 
     private void dropUnneeded() {
       superseded.removeIf(
-          it -> changes.subMap(it.from, it.until).values().stream().noneMatch(History::setsAValue));
+          it ->
+              changes.subMap(it.from, it.until).values().stream()
+                  .noneMatch(isOfUser(it.change) ? History::isOfRole : History::setsAValue));
       neededLastTime = superseded.size();
     }
 
@@ -110,22 +116,39 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
           || change.kind == Kind.SET_AND_ROLL_BACK;
     }
 
-    /** Changes of the user supersede each other once nothing is left between them. */
+    /**
+     * Changes of the user supersede each other once nothing is left between them. The session user
+     * decides which role may be taken.
+     */
     List<SessionChange> inOrder() {
       dropUnneeded();
       var all = new TreeMap<>(changes);
       superseded.forEach(it -> all.put(it.from, it.change));
       var kept = new ArrayList<SessionChange>();
-      var later = new HashSet<String>();
+      var laterRoles = new HashSet<String>();
+      var laterSessionUsers = new HashSet<String>();
       for (SessionChange change : all.descendingMap().values()) {
         if (!isOfUser(change)) {
-          later.clear();
-          kept.add(change);
-        } else if (later.add(change.name)) {
+          laterRoles.clear();
+        }
+        if (isOfSessionUser(change)) {
+          if (laterSessionUsers.add(change.name)) {
+            kept.add(change);
+          }
+        } else if (!isOfUser(change) || laterRoles.add(change.name)) {
+          laterSessionUsers.clear();
           kept.add(change);
         }
       }
       return kept.reversed();
+    }
+
+    private static boolean isOfRole(SessionChange change) {
+      return isOfUser(change) && !isOfSessionUser(change);
+    }
+
+    private static boolean isOfSessionUser(SessionChange change) {
+      return isOfUser(change) && OF_SESSION_USER.matcher(change.name).find();
     }
 
     private static boolean isOfUser(SessionChange change) {
