@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -273,6 +274,13 @@ public final class Captures {
                                     return Proof.verify(vault, capture.folder(), keys, progress);
                                   });
                         })
+                    .thenCompose(
+                        own ->
+                            new ReplayedChanges(env, vault)
+                                .verify(capture, progress)
+                                .thenApply(
+                                    adopted ->
+                                        Stream.concat(own.stream(), adopted.stream()).toList()))
                     .thenApply(parts -> new Verified(capture, parts)));
   }
 

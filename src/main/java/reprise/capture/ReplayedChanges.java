@@ -14,6 +14,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /**
@@ -100,6 +101,22 @@ public final class ReplayedChanges {
     return folders(capture)
         .thenCompose(folders -> Futures.all(folders.stream().map(this::adopted).toList()))
         .thenApply(all -> all.stream().flatMap(Optional::stream).findFirst());
+  }
+
+  /** Checks and repairs the copies of those that slices use. */
+  CompletableFuture<List<Vault.Copies>> verify(Manifest capture, Progress progress) {
+    return find(capture)
+        .thenCompose(
+            found -> {
+              if (found.isEmpty()) {
+                return completedFuture(List.of());
+              }
+              var keys = new ArrayList<>(List.of(ADOPTED));
+              found.get().blocks.stream()
+                  .filter(ChangeBlock::isKept)
+                  .forEach(it -> keys.add(it.key()));
+              return Proof.verify(vault, found.get().folder, keys, progress);
+            });
   }
 
   private CompletableFuture<Optional<Adopted>> adopted(String folder) {

@@ -29,7 +29,7 @@ class StoredCaptureIT {
     try (var cluster =
         LocalCluster.up("--gateways", "1", "--planners", "1", "--agents", "1").withWarmCommands()) {
       StoredCaptures.load(cluster, List.of(stored));
-      cluster.json("capture", "verify", "stored");
+      int parts = cluster.json("capture", "verify", "stored").get("parts").asInt();
       assertThat(cluster.run("capture", "export", "stored").expect(0).out())
           .isEqualTo(Files.readString(stored.resolve("export.jsonl")));
       if (stored.endsWith("format-1")) {
@@ -42,6 +42,11 @@ class StoredCaptureIT {
       JsonNode sliced = cluster.json("replay", "stored", "--speed", "max", "--slices", "3");
       assertThat(sliced.get("verdict").asString()).isEqualTo("consistent");
       assertThat(sliced.get("reads_compared")).isEqualTo(run.get("reads_compared"));
+      if (stored.endsWith("format-1")) {
+        assertThat(cluster.json("capture", "verify", "stored").get("parts").asInt())
+            .as("with the list and the blocks of the row changes from the replay")
+            .isGreaterThanOrEqualTo(parts + 2);
+      }
     }
   }
 }
