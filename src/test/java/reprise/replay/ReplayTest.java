@@ -270,7 +270,7 @@ class ReplayTest {
     replay.await();
     assertThat(replay.sim.await(replay.steering.cancel())).isEqualTo("run");
     assertThatThrownBy(() -> replay.sim.await(replay.steering.cancel()))
-        .hasMessageContaining("no replay is running");
+        .hasMessageContainingAll("no replay is running", "interrupt its command");
   }
 
   @Test

@@ -97,8 +97,9 @@ public final class TestGateways {
             .orElseThrow(
                 () ->
                     Failure.badInput(
-                        "no replay is running; `reprise replay NAME --resume` takes up one that"
-                            + " has stopped"));
+                        "no replay is running requests. To end one that still plans or restores,"
+                            + " interrupt its command; `reprise replay NAME --resume` takes up one"
+                            + " that has stopped"));
     var driven = new TreeMap<>(holdings);
     driven.values().removeIf(holding -> holding.status() == null);
     return Futures.retry(
