@@ -7,7 +7,6 @@ Behind an Execute of a statement from `PREPARE` it was the other way round: the 
 
 **Fix.** It asks `proxy/Pipeline`, which follows the server's replies. The diary's own account is deleted.
 
-**Left open.** For `ALTER SYSTEM`, `CREATE SUBSCRIPTION` and, on PostgreSQL 18, a call that may commit, it asks before the command goes. Behind an unused Bind, it then misses
-an Execute from `PREPARE`, or an error, that is still unanswered.
+For a few commands it still [asked too early](rerun-ahead-of-replies.md).
 
 **Test.** `pg-clients/query-behind-a-bind-is-recorded`.

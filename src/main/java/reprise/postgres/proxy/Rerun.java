@@ -33,16 +33,25 @@ final class Rerun {
 
   /**
    * Takes an Execute whose refusal would come after its effects, or put its text in the server's
-   * log. Returns whether it runs afresh instead.
+   * log. Returns whether it goes later instead.
    */
   boolean precludes(Piece execute) {
+    if (followsProbesAlone() && !tap.pipe.isAnswered()) {
+      // A reply may yet show a write that the Sync would commit, or an error that it would clear.
+      tap.postpone(execute.copy());
+      return true;
+    }
     return restarts(execute.copy(), tap.diary.transaction.bound());
   }
 
+  private boolean followsProbesAlone() {
+    return !tap.diary.inBlock
+        && !tap.diary.transaction.needsFirstProbe()
+        && !tap.probes.pipeline.isOfTheClient();
+  }
+
   private boolean restarts(Piece execute, List<Rerun> portals) {
-    if (tap.diary.inBlock
-        || tap.diary.transaction.needsFirstProbe()
-        || tap.probes.pipeline.isOfTheClient()) {
+    if (!followsProbesAlone()) {
       return false;
     }
     var pieces = new ArrayList<Piece>();

@@ -75,6 +75,7 @@ final class Tap {
 
   private Piece lastSync = CLIENT_SYNC;
   private boolean flushed;
+  private boolean postponed;
   private boolean timeoutKnown;
   private boolean sawTheEnd;
 
@@ -207,6 +208,13 @@ final class Tap {
     pieces.reversed().forEach(restated::addFirst);
   }
 
+  /** Takes a message again, once all before it is answered. */
+  void postpone(Piece piece) {
+    restated.addFirst(piece);
+    postponed = true;
+    pipe.flush();
+  }
+
   /** {@code query} is set for a Query that can be read. */
   void take(Frame frame, @Nullable SimpleQuery query) {
     if (!copySyncs.passes(frame)) {
@@ -322,7 +330,7 @@ final class Tap {
   }
 
   private boolean mayTake(char type) {
-    if (pipe.awaitsReady() || pipe.isCopyingIn()) {
+    if (pipe.awaitsReady() || pipe.isCopyingIn() || (postponed && !pipe.isAnswered())) {
       return false;
     }
     if (binding != null) {
@@ -368,6 +376,7 @@ final class Tap {
     Execution justParsed = parsed;
     parsed = null;
     flushed = false;
+    postponed = false;
     switch (pipe.isSkipping() && frame.type() != 'S' ? 0 : frame.type()) {
       case 'Q' -> query(piece);
       case 'P' -> parse(piece);
