@@ -431,10 +431,12 @@ final class Session {
         return;
       }
     }
+    Pipe.Listener listener = memory.listener(frame, toClient);
     if (meetsTheProbesBlock(frame.type())) {
-      pipe.send(Frontend.Signal.SYNC, Pipe.muted(this::showIfError));
+      new LeftBlock(pipe, listener).endWith(frame);
+    } else {
+      pipe.send(frame, listener);
     }
-    pipe.send(frame, memory.listener(frame, toClient));
   }
 
   /**
