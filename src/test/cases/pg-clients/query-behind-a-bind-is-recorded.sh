@@ -12,6 +12,8 @@ add = "INSERT INTO t VALUES (1)"
 for ahead in bound("SELECT 1", "p"), bound("SELECT 1", "p") + ran(""):
     for sql in "SET work_mem = '8MB'", "NOTIFY news", "LOCK t", "", "VACUUM t", add:
         print(wire.say(ahead, simple(sql)))
+    for mode in "READ ONLY", "ISOLATION LEVEL SERIALIZABLE":
+        print(wire.say(ahead, simple(f"SET TRANSACTION {mode}")), wire.say(simple(add)))
 print(wire.say(bound("SELECT 1", "p"), simple("BEGIN")), wire.say(execute("p"), simple("COMMIT")))
 for sql in "COMMIT", "ROLLBACK", f"{add}; {add}":
     print(wire.say(ran(add), simple(sql)))

@@ -39,6 +39,9 @@ final class Restatement {
   private boolean failed;
   private boolean ownBlock;
 
+  /** Whether the proxy's Sync has dropped a Bind's snapshot, which the statement would notice. */
+  private boolean owesSnapshot;
+
   /** Whether the current statement is bound, and waits for its {@link RuleCheck}. */
   private boolean checking;
 
@@ -98,6 +101,13 @@ final class Restatement {
     if (isRun()) {
       return ownBlock && pipe.isSettled() ? own("COMMIT") : List.of(Tap.OWN_SYNC);
     }
+    if (owesSnapshot) {
+      owesSnapshot = false;
+      // A Parse takes one and opens no block, so that SET TRANSACTION warns and fails as it would.
+      tap.probes.markTransaction(error -> tap.stray().fail(Tap.OWN_SYNC, error));
+      pipe.flush();
+      return List.of();
+    }
     Frame rejection = check.rejection();
     if (rejection != null) {
       return reject(rejection);
@@ -123,10 +133,11 @@ final class Restatement {
     Tokens sql = execution.tokens();
     if (query.isSingle() && !tap.diary.inBlock && tap.probes.pipeline.isOfProbesAlone()) {
       boolean staysOpen = !probed && settings.isAtLeast(18) && query.mayLeaveABlockOpen();
-      if (staysOpen && noticesANewTransaction(execution.shape)) {
-        // As extended messages, it has the Sync behind it.
+      if (staysOpen && execution.verb() == Verb.SESSION && tap.namesWhatMessagesMade(sql)) {
+        // As extended messages, it has the Sync behind it, and still finds the Bind's portal.
         probed = true;
       } else if (staysOpen || mustComeFirst(execution.shape)) {
+        owesSnapshot = execution.verb() == Verb.BEGIN && sql.is(0, "set");
         return List.of(Tap.OWN_SYNC);
       }
     }
@@ -153,12 +164,6 @@ final class Restatement {
     return checking
         ? pieces(List.of(parse, BIND), true)
         : ending(List.of(parse, BIND, DESCRIBE, EXECUTE), true);
-  }
-
-  /** Whether it uses a Bind's portal, or is a SET TRANSACTION that may come too late. */
-  private boolean noticesANewTransaction(Shapes.Shape shape) {
-    return (shape.verb() == Verb.SESSION && tap.namesWhatMessagesMade(shape.tokens()))
-        || (shape.verb() == Verb.BEGIN && shape.tokens().is(0, "set"));
   }
 
   private static boolean mustComeFirst(Shapes.Shape shape) {
