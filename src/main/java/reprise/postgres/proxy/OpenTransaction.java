@@ -3,7 +3,6 @@ package reprise.postgres.proxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
@@ -11,6 +10,10 @@ import reprise.postgres.raw.Snapshot;
 /** A session's current transaction: its portals, and what the probes have shown of it. */
 final class OpenTransaction {
   final Map<String, Execution> portals = new HashMap<>();
+
+  /** The portals of statements from PREPARE, which are not recorded. */
+  final Map<String, Rerun> otherPortals = new HashMap<>(0);
+
   private Probes.@Nullable Reading latest;
   private @Nullable Snapshot unrecorded;
   private long unrecordedStart;
@@ -26,11 +29,14 @@ final class OpenTransaction {
 
   /** The means to bind each of its portals again. */
   List<Rerun> bound() {
-    return portals.values().stream()
-        .map(Execution::portal)
-        .filter(Objects::nonNull)
-        .map(Execution::rerun)
-        .toList();
+    var all = new HashMap<>(otherPortals);
+    for (String name : portals.keySet()) {
+      Execution portal = portal(name);
+      if (portal != null) {
+        all.put(name, portal.rerun());
+      }
+    }
+    return List.copyOf(all.values());
   }
 
   boolean needsFirstProbe() {

@@ -2,6 +2,7 @@ package reprise.postgres.proxy;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
@@ -15,10 +16,11 @@ final class Rerun {
   private static final String STATEMENT = "reprise_again";
 
   private final Tap tap;
-  private final Prepared prepared;
+  private final @Nullable Prepared prepared;
   private final Frontend.Bind bind;
 
-  Rerun(Tap tap, Prepared prepared, Frontend.Bind bind) {
+  /** {@code prepared} is null for a statement from PREPARE. */
+  Rerun(Tap tap, @Nullable Prepared prepared, Frontend.Bind bind) {
     this.tap = tap;
     this.prepared = prepared;
     this.bind = bind;
@@ -68,7 +70,7 @@ final class Rerun {
 
   /** The client may have closed or replaced the statement since. */
   private List<Frame> bindAgain() {
-    if (tap.memory.keeps(bind.statement(), prepared)) {
+    if (prepared == null || tap.memory.keeps(bind.statement(), prepared)) {
       return List.of(Piece.frameOf(bind));
     }
     Frame close = Piece.frameOf(new Frontend.Close(false, STATEMENT));

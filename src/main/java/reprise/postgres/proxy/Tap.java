@@ -289,7 +289,9 @@ final class Tap {
       return !sql.name(1).isEmpty() && memory.statement(sql.name(1)) != null;
     }
     String cursor = sql.isAny(0, USE_A_CURSOR) ? sql.name(sql.find(0, Set.of(";")) - 1) : "";
-    return !cursor.isEmpty() && diary.transaction.portal(cursor) != null;
+    OpenTransaction open = diary.transaction;
+    return !cursor.isEmpty()
+        && (open.portal(cursor) != null || open.otherPortals.containsKey(cursor));
   }
 
   void release(Execution execution) {
@@ -453,6 +455,7 @@ final class Tap {
                   piece,
                   _ -> {
                     diary.transaction.portals.remove(bind.portal());
+                    diary.transaction.otherPortals.put(bind.portal(), new Rerun(this, null, bind));
                     recording.gap("a client bound a statement that it had made with PREPARE");
                   }));
       return;
@@ -500,6 +503,7 @@ final class Tap {
                 _ -> {
                   if (close.portal()) {
                     diary.transaction.portals.remove(close.name(), portal);
+                    diary.transaction.otherPortals.remove(close.name());
                   }
                 });
     pipe.send(piece.frame(), memory.closing(close, closed));
