@@ -146,9 +146,10 @@ final class Execution {
     transcript.bound(bind);
     boundAfter = tap.statementsSent;
     rerun = new Rerun(tap, prepared, bind);
-    mayRunAgain = shape.mayStandAlone() || rules.mustComeFirst();
     limit.sending();
     boundUnprobed = piece.audience() == Piece.Audience.PROXY_UNPROBED;
+    // Only once, and never a call, which may have committed before it failed.
+    mayRunAgain = shape.mayStandAlone() && !boundUnprobed;
     if (boundUnprobed) {
       if (rules.isProbed() && !rules.mustComeFirst() && bindTakesASnapshot()) {
         diary.transaction.parsing(exchange.start);
@@ -193,8 +194,7 @@ final class Execution {
   }
 
   void execute(Piece sent, String portal) {
-    if (mayRunAgain
-        && !executed
+    if (!executed
         && (rules.mustComeFirst() || shape.standsAloneWithSecrets())
         && rerun().precludes(sent)) {
       return;
