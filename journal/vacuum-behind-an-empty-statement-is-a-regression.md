@@ -1,0 +1,8 @@
+# VACUUM behind an empty statement was a regression
+
+**Found by** an independent model-run test of pipelines. `VACUUM` or `DISCARD ALL` followed an empty statement with no Sync between, and succeeded.
+In a replay on an unchanged server it failed with 25001.
+
+**Cause.** The empty statement is recorded in the command's transaction, which the replay then runs in a block.
+
+**Test.** `pg-clients/vacuum-behind-an-empty-statement-is-a-regression`.
