@@ -70,7 +70,6 @@ final class Assembler {
     transaction.closing = transaction.committed ? last.closing : last.start;
     transaction.commitNotices = last.commitNotices;
     transaction.commitWarnings = last.commitWarnings;
-    transaction.block = records.size() > 1;
     var statements = new ArrayList<Effects>(records.size());
     var schemas = new ArrayList<Schema>(records.size());
     for (Exchange record : records) {
@@ -79,6 +78,11 @@ final class Assembler {
       schemas.add(client.routines.follow(schema, record));
       statements.add(schemas.getLast().effects(record.statement.text()).in(record));
     }
+    // A command such as VACUUM may follow empty statements, and cannot run in a block.
+    transaction.block =
+        statements.getLast().verb().commitsUnseen()
+            ? statements.stream().limit(records.size() - 1L).anyMatch(it -> it.command().size() > 0)
+            : records.size() > 1;
     client.routines.endTransaction(schema, transaction.committed);
     if (ended && ENDS_SESSION.matcher(last.outcome.sqlState()).matches()) {
       backdateLoss(transaction, records, statements.getLast().verb());
