@@ -10,5 +10,3 @@ Behind an Execute of a statement from `PREPARE` it was the other way round: the 
 For a few commands it still [asked too early](rerun-ahead-of-replies.md).
 
 **Test.** `pg-clients/query-behind-a-bind-is-recorded`.
-
-**Fix.** `Assembler` opens no block for a command that commits by itself, if only empty statements precede it.
