@@ -1,6 +1,6 @@
-# Other sessions' open transactions fill the gateway's memory. One query reads a row of 8 MB and one of 16 KiB, and ends in SHOW. That succeeds with no row.
+# Other sessions' open transactions fill the gateway's memory. One query reads a row of 8 MB and one of 16 KiB, and ends in SHOW. That succeeded with no row.
 # Right: SHOW gives its row, or the query gets 53200. Promises S8, S10. With CONTROL=1 nobody else holds memory.
-# Cause: Portal.row leaves out a row that has no room, and interrupts the statement under way. SHOW is no such statement, so nothing fails.
+# Cause: Portal.row left out a row that had no room, and interrupted the statement under way. SHOW is no such statement, so nothing failed.
 . "$CASES_LIB"
 store
 heap 256 production-gateway

@@ -225,6 +225,10 @@ final class Portal implements RowSink {
     try {
       send(body, offset, length, false);
     } catch (SqlError noRoom) {
+      if (parsed.kind() == Parsed.Kind.SHOW) {
+        // The session answers it on the spot, so there is no request to interrupt.
+        throw noRoom;
+      }
       session.interrupt(noRoom);
     }
   }
