@@ -10,6 +10,6 @@
 
 **Fix.** The step leaves out the defaults of `admin`, and has the server hash the password for each user that it makes. The password travels as `COPY` data, since a statement with it in could be logged.
 
-**Cost.** The server sees the password in clear, as does the network without TLS. Users who were there before get none.
+**Cost.** The server sees the password in clear, as does the network without TLS. Users who were there before get none. The password could still leak, so psql [now hashes it](guide-leaks-the-admins-password.md).
 
 **Tests.** `operator/guide-with-md5-passwords` and `operator/guide-without-a-superuser`.

@@ -1,6 +1,6 @@
 # Step 1 of the upgrade guide, on a test server that has pg_stat_statements with track = all. A monitoring user can then read the superuser's password.
 # With passwordcheck, which refuses it for one user, it is in the server's log, and no user gets it. Right: it is in neither. With CONTROL=1 there is no module.
-# Cause: add_roles puts the password in clear into the text of ALTER ROLE, inside one DO block.
+# Cause: add_roles put the password in clear into the text of ALTER ROLE, inside one DO block.
 . "$CASES_LIB"
 guide=$(sed -n '/^## Testing an upgrade$/,/^ *reprise up /p' "${GUIDE:-docs/postgres.md}" | sed -n '/^ *OLD=/,$p' | sed '1d;$d')
 export REPRISE_PRODUCTION_PASSWORD=old REPRISE_TEST_PASSWORD=orders-sesame-7 REPRISE_CONTROL_PASSWORD=orders-sesame-7
