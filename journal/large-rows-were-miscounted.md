@@ -9,6 +9,8 @@
 **Fix.** `UnsentRows` counts a row before it is sent, and sends none that has no room. A row that begins in a client's first 2 MiB counts whole in `Backlog`, which makes further large reads wait.
 Waiting alone is not enough, since a read's size is an estimate. So rows that come after `Backlog` is full count as their sessions' memory.
 
-**Cost.** Fewer slow readers of large rows make other large reads wait: five with 8 MB each, at a heap of 256 MiB.
+**Cost.** Fewer slow readers of large rows make other large reads wait, and fail with 53200 after 15 s. An independent model-run test of this fix measured it at a heap of 256 MiB:
+two clients that stall on a `bytea` of 9 MB (18 MB as text) are enough, or one on a row of 40 MB. The limit grows with the heap.
+Counting such a row as its session's memory first might spare those reads, but would take room from transactions. That was not tried.
 
 **Tests.** `store-sql/prompt-read-of-a-large-row` and `store-sql/slow-readers-of-large-rows`.
