@@ -1,0 +1,9 @@
+# A set_config leaves a default in doubt
+
+**Found by** an independent model-run test of verdicts on PostgreSQL.
+
+**How it shows.** `set_config` is granted to the application and not to `PUBLIC`. A session from before the start runs `DISCARD ALL`, sets its tenant with `set_config` and reads. A changed policy shows it the rows of another tenant, and the run is only `inconclusive`.
+
+**Cause.** `UnknownDefaults.follow` ends the doubt only at a `SET` command.
+
+**Test.** `pg-verdict/set-config-leaves-a-default-in-doubt`.
