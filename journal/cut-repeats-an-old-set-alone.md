@@ -6,4 +6,8 @@
 
 **Cause.** `SessionChange.History.dropUnneeded` keeps a superseded `SET` for a later one, but not the superseded ones under which it ran itself.
 
+**Fix.** A repeated text search configuration may fail if another replaces it before anything may use it. If a `PREPARE` or a computed value lies between them, the run still ends with that error.
+
+Keeping all that a superseded `SET` ran under lost on paper: on a pooled session that chain is the whole history.
+
 **Test.** `false-alarms/cut-repeats-an-old-set-alone`.

@@ -6,4 +6,8 @@
 
 **Cause.** `UnknownDefaults.follow` ends the doubt only at a `SET` command.
 
-**Test.** `pg-verdict/set-config-leaves-a-default-in-doubt`.
+**Fix.** A `set_config` counts as a `SET` or `SET LOCAL` if it is a whole item of a bare select list, and its name and value are strings or parameters.
+
+Any other call, such as one in a routine, may not have run or may have been given a null. So it leaves the doubt.
+
+**Tests.** `pg-verdict/set-config-leaves-a-default-in-doubt` and `set-config-ends-a-doubt-only-if-it-ran`.

@@ -6,4 +6,8 @@
 
 **Cause.** `NewCode.addCommand` looks for `VIEW` only at the head of a command, and `BEFORE_KIND` lacks `LOCAL` and `GLOBAL`.
 
-**Test.** `rights/view-within-a-schema-gives-passwords-away`.
+**Fix.** Each element of a `CREATE SCHEMA` is read as a command, and the list has those words.
+
+The same code took `AS` for the name in a faulty `CREATE VIEW AS SELECT …`, and so marked that keyword as exposing. The common reserved words now count as names only if quoted or qualified.
+
+**Tests.** `rights/view-within-a-schema-gives-passwords-away` and `NewCodeTest`.

@@ -1,6 +1,6 @@
 # A client makes a view over a catalog with passwords as a part of CREATE SCHEMA, or as a LOCAL TEMPORARY view, and reads it.
 # The rows are in the capture. Right: it holds no such password, as after a plain CREATE VIEW (the control). Promise E7.
-# Cause: NewCode looks for VIEW only at the head of a command, behind a list of words that lacks LOCAL and GLOBAL.
+# Cause: NewCode looked for VIEW only at the head of a command, behind a list of words that lacked LOCAL and GLOBAL.
 . "$CASES_LIB"
 servers
 setup <<'SQL'

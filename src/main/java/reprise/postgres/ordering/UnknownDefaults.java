@@ -3,6 +3,7 @@ package reprise.postgres.ordering;
 import static reprise.postgres.raw.SessionState.DEFAULT_OF;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Effects;
+import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /**
@@ -23,6 +25,13 @@ final class UnknownDefaults {
   private static final Pattern RESETS = Pattern.compile("\\b(reset|default|null)\\b");
   private static final Pattern SETS =
       Pattern.compile("set\\s+(?:session\\s+|(local)\\s+)?(\\w+\\.[\\w.]+)\\s*(=|to\\b)");
+
+  /** What can keep a select list from being computed. */
+  private static final Set<String> CLAUSES =
+      Tokens.words("from where having limit offset fetch union intersect except");
+
+  /** As a keyword, as text and as a byte. */
+  private static final Set<String> FALSE = Tokens.words("false f off no n 0 \0");
 
   private final Set<String> reset = new HashSet<>(0);
 
@@ -43,13 +52,10 @@ final class UnknownDefaults {
     }
     String command = plain(effects.command().text());
     Matcher set = SETS.matcher(command);
-    if (set.lookingAt() && !action.transaction.rollsBackTo) {
-      if (set.group(1) == null && action.transaction.committed) {
-        reset.remove(set.group(2));
-      } else {
-        overlaid.add(set.group(2));
-        open = action.transaction;
-      }
+    if (set.lookingAt()) {
+      set(set.group(2), set.group(1) == null, action.transaction);
+    } else if (!effects.readsSettings()) {
+      followCalls(effects.command(), action);
     }
     for (String entry : action.transaction.client.state.unsure()) {
       if (!entry.startsWith(DEFAULT_OF)) {
@@ -64,6 +70,38 @@ final class UnknownDefaults {
         reset.add(name);
         overlaid.remove(name);
       }
+    }
+  }
+
+  /** Only a {@code set_config} that is a whole item of a bare select list is sure to have run. */
+  private void followCalls(Tokens sql, Action action) {
+    if (!sql.is(0, "select") || sql.hasAny(CLAUSES)) {
+      return;
+    }
+    for (Tokens item : sql.slice(1, sql.find(1, Set.of(";"))).split(",")) {
+      Tokens call = item.slice(item.is(0, "pg_catalog", ".") ? 2 : 0, item.find(0, Set.of("as")));
+      Tokens inside = call.inside(1);
+      List<Tokens> given = inside.split(",");
+      if (call.is(0, "set_config", "(")
+          && call.size() == inside.size() + 3
+          && given.size() == 3
+          && Arguments.valueOf(given.get(1), action.call).isPresent()) {
+        String local = Arguments.valueOf(given.get(2), action.call).orElse(given.get(2).text());
+        Arguments.valueOf(given.get(0), action.call)
+            .ifPresent(it -> set(plain(it), FALSE.contains(plain(local)), action.transaction));
+      }
+    }
+  }
+
+  private void set(String name, boolean forSession, Transaction transaction) {
+    if (transaction.rollsBackTo) {
+      return;
+    }
+    if (forSession && transaction.committed) {
+      reset.remove(name);
+    } else {
+      overlaid.add(name);
+      open = transaction;
     }
   }
 

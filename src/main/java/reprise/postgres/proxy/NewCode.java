@@ -20,7 +20,11 @@ record NewCode(String name, Exposure exposure, Set<String> uses) {
   private static final Pattern WORTH_A_LOOK = Pattern.compile("(?i)\\b(create|rename)\\b");
   private static final Set<String> KINDS = Tokens.words("view function procedure routine");
   private static final Set<String> BEFORE_KIND =
-      Tokens.words("or replace temp temporary recursive materialized");
+      Tokens.words("or replace local global temp temporary unlogged recursive materialized");
+
+  /** Reserved words that most queries have. As exposed names they would hide most results. */
+  private static final Set<String> KEYWORDS =
+      Tokens.words("as select with table from where group order limit and or not in on user");
 
   static List<NewCode> in(String query) {
     if (!WORTH_A_LOOK.matcher(query).find()) {
@@ -47,6 +51,10 @@ record NewCode(String name, Exposure exposure, Set<String> uses) {
   }
 
   private static void addCommand(Tokens sql, List<NewCode> found) {
+    if (sql.is(0, "create", "schema")) {
+      addElements(sql, found);
+      return;
+    }
     int kind = 1;
     while (sql.isAny(kind, BEFORE_KIND)) {
       kind++;
@@ -56,14 +64,28 @@ record NewCode(String name, Exposure exposure, Set<String> uses) {
     while (sql.is(name + 1, ".")) {
       name += 2;
     }
-    if (sql.is(0, "create") && sql.isAny(kind, KINDS) && !sql.name(name).isEmpty()) {
+    if (sql.is(0, "create") && sql.isAny(kind, KINDS) && isName(sql, name)) {
       found.add(created(sql, name));
     } else if (sql.is(0, "alter") && (sql.isAny(kind, KINDS) || sql.is(kind, "table"))) {
       int rename = sql.find(name + 1, Set.of("rename"));
-      if (sql.is(rename, "rename", "to") && !sql.name(rename + 2).isEmpty()) {
+      if (sql.is(rename, "rename", "to") && isName(sql, rename + 2)) {
         found.add(new NewCode(sql.name(rename + 2), Exposure.NONE, Set.of(sql.name(name))));
       }
     }
+  }
+
+  private static void addElements(Tokens schema, List<NewCode> found) {
+    int at = schema.find(1, Set.of("create"));
+    while (schema.is(at, "create")) {
+      int end = schema.find(at + 1, Set.of("create"));
+      addCommand(schema.slice(at, end), found);
+      at = end;
+    }
+  }
+
+  private static boolean isName(Tokens sql, int index) {
+    boolean qualified = sql.is(index - 1, ".") && !sql.is(index, "as", "select");
+    return !sql.name(index).isEmpty() && (qualified || !sql.isAny(index, KEYWORDS));
   }
 
   private static NewCode created(Tokens sql, int name) {

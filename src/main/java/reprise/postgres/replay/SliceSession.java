@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Done;
@@ -96,8 +97,11 @@ final class SliceSession implements ReplayBackend.Session {
     if (Directions.decode(work.call().context()).action == Directions.Action.DISCONNECT) {
       return completedFuture(Outcome.ELSEWHERE);
     }
+    List<SessionChange> changes = cuts.sessions().getOrDefault(id, List.of());
     return Futures.forEach(
-            cuts.sessions().getOrDefault(id, List.of()), 1, it -> repeat(position, it))
+            IntStream.range(0, changes.size()).boxed().toList(),
+            1,
+            i -> repeatFirst(position, changes.subList(i, changes.size())))
         .thenCompose(
             _ -> {
               ownUntil = cuts.ownUntil().getOrDefault(id, slice.until());
@@ -105,7 +109,8 @@ final class SliceSession implements ReplayBackend.Session {
             });
   }
 
-  private CompletableFuture<Done> repeat(long position, SessionChange change) {
+  private CompletableFuture<Done> repeatFirst(long position, List<SessionChange> changes) {
+    SessionChange change = changes.getFirst();
     CompletableFuture<Outcome> done = session.runUnjudged(position, work(change.call()));
     return switch (change.kind()) {
       // Its PREPARE is left out, unless that came before the capture.
@@ -113,7 +118,10 @@ final class SliceSession implements ReplayBackend.Session {
       case SET_AND_ROLL_BACK ->
           done.thenCompose(
               _ -> own(session, position, new Directions(Directions.Action.ROLL_BACK)));
-      default -> done.thenApply(SliceSession::require);
+      default ->
+          done.thenApply(
+              it ->
+                  it.failed() && SearchConfigurations.isUnused(changes) ? Done.DONE : require(it));
     };
   }
 
