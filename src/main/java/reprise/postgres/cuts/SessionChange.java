@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import reprise.model.Call;
@@ -67,14 +68,21 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
     private long count;
     private int prepares;
     private int others;
+    private final Set<String> prepared = new HashSet<>();
 
     void add(SessionChange change) {
       switch (change.kind) {
-        case PREPARE -> prepares++;
-        case DEALLOCATE -> remove(new Key(Kind.PREPARE, change.name, 0));
+        case PREPARE -> {
+          prepares++;
+          prepared.add(change.name);
+        }
+        case DEALLOCATE -> {
+          remove(new Key(Kind.PREPARE, change.name, 0));
+          prepared.remove(change.name);
+        }
         case DEALLOCATE_ALL -> {
-          numbers.keySet().removeIf(it -> it.kind == Kind.PREPARE);
-          changes.values().removeIf(it -> it.kind == Kind.PREPARE);
+          prepared.forEach(name -> remove(new Key(Kind.PREPARE, name, 0)));
+          prepared.clear();
         }
         default -> {}
       }
@@ -86,7 +94,8 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
       remove(key);
       numbers.put(key, count);
       changes.put(count++, change);
-      if (superseded.size() > 2 * neededLastTime) {
+      // A sweep may walk all the changes, so the more there are, the rarer it is.
+      if (superseded.size() > 2 * neededLastTime + changes.size()) {
         dropUnneeded();
       }
     }

@@ -1,5 +1,6 @@
 package reprise.postgres.ordering;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static reprise.postgres.raw.SessionState.DEFAULT_OF;
 
 import java.util.HashSet;
@@ -63,6 +64,7 @@ final class UnknownDefaults {
       }
       String name = entry.substring(DEFAULT_OF.length());
       if (mayReset(command, name)
+          || (RESETS.matcher(command).find() && isGiven(action, name))
           || action.call.arguments.stream().anyMatch(Objects::isNull)
           || effects.routines().stream()
               .map(Catalog.Routine::body)
@@ -108,6 +110,12 @@ final class UnknownDefaults {
   /** The settings that may have such a default in the latest statement. */
   Stream<String> inForce() {
     return reset.stream().filter(it -> !overlaid.contains(it));
+  }
+
+  /** A statement's literals may be among its arguments, and not in its text. */
+  private static boolean isGiven(Action action, String name) {
+    return action.call.arguments.stream()
+        .anyMatch(it -> it != null && plain(new String(it, UTF_8)).contains(name));
   }
 
   private static boolean mayReset(String code, String name) {
