@@ -15,9 +15,9 @@ SET = "SELECT set_config('app.region', 'east', false)"
 run(a, 'RESET ALL', SET + ' WHERE false', UNSURE)
 run(a, 'BEGIN', "SELECT pg_catalog.set_config('App.region', 'up', true) AS region;", SURE, 'COMMIT', UNSURE)
 run(a, 'BEGIN', SET, 'ROLLBACK', UNSURE, SET, SURE)
-run(a, "SELECT set_config('app.region', NULL, false) IS NULL", UNSURE)
 assert a.connection.pgconn.exec_params(b'SELECT set_config($1, $2, $3)', [b'app.region', b'south', b'f']).ntuples
 run(a, SURE)
+run(a, "SELECT set_config('app.region', NULL, false) IS NULL", UNSURE)
 PY
 unchanged
 change -c "CREATE OR REPLACE FUNCTION region() RETURNS text LANGUAGE sql STABLE AS \$\$SELECT upper(current_setting('app.region', true))\$\$"
