@@ -42,7 +42,7 @@ record RunFolder(Env env, Vault vault, String run) {
   private static final String TRIES = "try/";
 
   private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** A checkpoint and the key of the one before it, which is empty for the first. */

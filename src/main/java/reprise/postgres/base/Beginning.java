@@ -17,7 +17,7 @@ import reprise.vault.Vault;
 public record Beginning(
     int version, Moment moment, Shell shell, List<String> roster, @Nullable Parts parts) {
   public static final String BACKEND = "postgres";
-  public static final int VERSION = 7;
+  public static final int VERSION = 8;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);
 
   public Format format() {
