@@ -8,4 +8,4 @@
 
 **Cost.** A database with an unlogged table gets a doubt if autovacuum and a client both analyse in a window.
 
-**Test.** `faults/analyze-covers-an-unlogged-write`. Its first form passed without the fix, since autovacuum's truncation of the empty table gave a doubt by itself.
+**Test.** `capture/analyze-covers-an-unlogged-write`. Its first form passed without the fix, since autovacuum's truncation of the empty table gave a doubt by itself.

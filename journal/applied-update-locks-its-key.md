@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** On a table with such a trigger, `reprise.make` leaves out the unique columns that keep their values. That costs one more read of the row.
 
-**Test.** `src/test/cases/pg-record/applied-update-locks-its-key.sh`, `src/test/cases/pg-record/applied-update-waits-for-a-key-check.sh`.
+**Test.** `src/test/cases/row-changes/applied-update-locks-its-key.sh`, `src/test/cases/row-changes/applied-update-waits-for-a-key-check.sh`.

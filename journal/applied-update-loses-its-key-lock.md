@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** `SerializationFailures` also watches `SET CONSTRAINTS`, and code that may catch the error under one snapshot. A caught one across a cut is an untested lead.
 
-**Test.** `src/test/cases/pg-record/applied-update-loses-its-key-lock.sh`.
+**Test.** `src/test/cases/row-changes/applied-update-loses-its-key-lock.sh`.

@@ -10,4 +10,4 @@ Found by an independent model-run test of verdicts on PostgreSQL.
 
 **Cost.** The stop keeps one more set of taints in a capture with such writes.
 
-**Test.** `pg-verdict/known-changed-code-writes-a-bad-row`. The script `bad-rows-write-beside-change` has the harmless change that must stay `inconclusive`.
+**Test.** `judging/known-changed-code-writes-a-bad-row`. The script `bad-rows-write-beside-change` has the harmless change that must stay `inconclusive`.

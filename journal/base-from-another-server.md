@@ -10,4 +10,4 @@ ordering pass makes a gap of any snapshot that is older than the last one by the
 
 **Cost.** One connection from each gateway at a start.
 
-**Test.** `operator/capture-takes-its-base-from-another-server`.
+**Test.** `capture/capture-takes-its-base-from-another-server`.

@@ -9,4 +9,4 @@
 **Fix.** That error is judged like a missing tablespace: a lone read is undecidable, and any other statement ends the run as `inconclusive`.
 Rewriting parameters lost, since one may be data too, and the name can also come from a table.
 
-**Test.** `false-alarms/bound-name-of-the-database`.
+**Test.** `replay/bound-name-of-the-database`.

@@ -10,4 +10,4 @@
 
 **Cost.** The first statement after that which draws several values may lack its proof. Its values then come from row changes, `RETURNING` or the surviving rows, or are in doubt.
 
-**Tests.** `pg-verdict/restarted-sequence-proves-a-false-run`, `PositionsTest`.
+**Tests.** `ordering/restarted-sequence-proves-a-false-run`, `PositionsTest`.

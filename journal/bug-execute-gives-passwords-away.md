@@ -13,4 +13,4 @@ An earlier try masked ordinary `EXECUTE`s too.
 
 **Wrong guess.** Marking routines that are made during the capture and set a password proved needless, since the stop blanks their arguments.
 
-**Test.** `rights/execute-gives-passwords-away`. Two older cases of this kind never looked at their last request, since sessions' beginnings have numbers too. Now they do.
+**Test.** `security/execute-gives-passwords-away`. Two older cases of this kind never looked at their last request, since sessions' beginnings have numbers too. Now they do.

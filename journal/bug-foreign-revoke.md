@@ -9,6 +9,6 @@
 **Fix.** `LostRights` keeps the rights as a run begins. A difference is in doubt if a role that no captured statement names has lost one on an object that is still there,
 under the same owner. A `REVOKE` in a routine or a `DO` block, or with `CASCADE`, may explain any loss. Recording production's rights at both ends would be exact, but needs a new format.
 
-**Left.** A `REVOKE` from a role that the capture names, or beside such code: `faults/foreign-revoke-beside-captured-grants`, expected to fail.
+**Left.** A `REVOKE` from a role that the capture names, or beside such code: `judging/foreign-revoke-beside-captured-grants`, expected to fail.
 
-**Tests.** `faults/foreign-revoke-beside-captured-changes`. `faults/own-revokes-are-no-foreign-work` guards against needless doubt.
+**Tests.** `judging/foreign-revoke-beside-captured-changes`. `judging/own-revokes-are-no-foreign-work` guards against needless doubt.

@@ -13,7 +13,7 @@ before the server gets the command. Harmless code tells nobody. An earlier try m
 **Cost.** Code that newly leads to a password or to dynamic SQL waits for a round trip between the gateways, and for up to half a second if one does not answer.
 
 **Left.** Code that is made past the gateways or by dynamic SQL, and a gateway that the news does not reach.
-`rights/unseen-views-give-passwords-away` shows it for dynamic SQL, and is marked open. No client's text need have such a view's name. Masking every unknown name is the try that failed above,
+`security/unseen-views-give-passwords-away` shows it for dynamic SQL, and is marked open. No client's text need have such a view's name. Masking every unknown name is the try that failed above,
 so a fix has to ask the server what a name stands for before a row is recorded. That has not been tried.
 
-**Test.** `rights/new-views-give-passwords-away`.
+**Test.** `security/new-views-give-passwords-away`.

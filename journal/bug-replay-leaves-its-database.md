@@ -21,7 +21,7 @@ All three guards worked before the run: the restore cut code off once, and the a
   `RESET session_authorization`, spelled as a setting, is now known as a reset too.
 
 At first the stand-in also took the place of an application's own `set_config` with three arguments. A database that has one now keeps its bare calls, which
-`rights/own-set-config-is-kept` shows.
+`security/own-set-config-is-kept` shows.
 
 ## What the server cannot enforce
 
@@ -35,7 +35,7 @@ At first the stand-in also took the place of an application's own `set_config` w
 | `session_authorization` in the start-up packet | The server overrides it with the login. |
 
 So the checks still read text, though at run time. Code that is written to evade them can: by `query_to_xml`, PL/Perl, or setting `reprise.login`.
-`rights/evasive-code-becomes-the-admin` shows that, and is expected to fail.
+`security/evasive-code-becomes-the-admin` shows that, and is expected to fail.
 
 ## Cost
 
@@ -43,5 +43,5 @@ Three regular expressions for each such dynamic command, and a PL/pgSQL call for
 
 ## Tests
 
-`guards/replay-writes-to-another-server`, `dynamic-sql-calls-a-server-command`, `denied-change-of-user-is-a-regression`; `rights/dynamic-sql-reaches-the-server`,
+`security/replay-writes-to-another-server`, `dynamic-sql-calls-a-server-command`, `denied-change-of-user-is-a-regression`; `security/dynamic-sql-reaches-the-server`,
 `dynamic-sql-cannot-leave-the-database`, `new-extensions-are-cut-off`, `replayed-session-becomes-the-admin`, `session-keeps-its-user`.

@@ -27,5 +27,5 @@ function in a check or an index, is no longer mended.
 
 ## Tests
 
-`rights/capture-runs-a-users-code-as-the-admin`, `planned-code-is-not-run-as-the-admin`, `mending-calls-no-users-overload`, `stand-ins-give-no-rights`;
-`guards/start-runs-an-index-function-as-the-admin`, `restore-runs-a-users-code-as-the-admin`, `mending-runs-a-users-code-as-the-admin`, `restore-opens-schemas`.
+`security/capture-runs-a-users-code-as-the-admin`, `planned-code-is-not-run-as-the-admin`, `mending-calls-no-users-overload`, `stand-ins-give-no-rights`;
+`security/start-runs-an-index-function-as-the-admin`, `restore-runs-a-users-code-as-the-admin`, `mending-runs-a-users-code-as-the-admin`, `restore-opens-schemas`.

@@ -18,5 +18,5 @@ recorder would then end a capture, because gateways cannot restart in one.
 
 **Cost.** One small message for each connection. While the voters are restarted with a moved one, the store waits until the last has the new file.
 
-**Tests.** `operator/moved-voter-splits-the-store`, `added-store-node-hides-rows` and `one-recorder-counts-as-two`. A script that gave one voter two host names
+**Tests.** `operations/moved-voter-splits-the-store`, `added-store-node-hides-rows` and `one-recorder-counts-as-two`. A script that gave one voter two host names
 showed no loss on release 4776682 either, so it was not kept.

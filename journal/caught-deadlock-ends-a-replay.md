@@ -13,4 +13,4 @@ Found by an independent model-run test of recording and replay.
 
 **Left.** A handler in code that Reprise cannot read, and a deadlock with a session that passes no gateway.
 
-**Test.** `src/test/cases/lost-work/caught-deadlock-ends-a-replay.sh`.
+**Test.** `src/test/cases/replay/caught-deadlock-ends-a-replay.sh`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** `SerializationFailures` doubts a SERIALIZABLE statement whose code has a handler for that error or for `OTHERS`, if another such transaction was open beside its own. A real change in such a statement is then undecidable.
 
-**Test.** `src/test/cases/pg-record/caught-serialization-failure-is-a-regression.sh`.
+**Test.** `src/test/cases/judging/caught-serialization-failure-is-a-regression.sh`.

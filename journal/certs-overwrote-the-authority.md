@@ -8,4 +8,4 @@ Found by an independent model-run test of the operator's tools.
 
 **Fix.** An authority is made only if the folder has nothing of it or of the hosts. Otherwise both of its files must be there and belong together, or `certs` exits 2 and changes nothing.
 
-**Tests.** `operator/certs-overwrites-the-authoritys-key` and `certs-without-their-authority`.
+**Tests.** `security/certs-overwrites-the-authoritys-key` and `certs-without-their-authority`.

@@ -17,4 +17,4 @@ Treating a row with a star as a query lost: it would excuse all of a history tab
 
 **Cost.** After an `EXECUTE`, a default or a cursor with chance in it, whole writes are excused and not single columns.
 
-**Tests.** `false-alarms/mend-of-a-whole-row-in-values`, `mend-of-a-write-in-execute`, `mend-of-a-default-argument` and `mend-loses-track-of-a-value`.
+**Tests.** `row-changes/mend-of-a-whole-row-in-values`, `mend-of-a-write-in-execute`, `mend-of-a-default-argument` and `mend-loses-track-of-a-value`.

@@ -12,4 +12,4 @@ The tester also saw a direct job's draws pass a lowered `MAXVALUE` once. That wa
 
 **Cost.** About 30 more definitions.
 
-**Tests.** `hidden-changes/direct-delete-hides-a-switched-off-foreign-key`, `mend-hides-a-switched-off-foreign-key`, `direct-insert-hides-a-changed-built-in-search`.
+**Tests.** `row-changes/direct-delete-hides-a-switched-off-foreign-key`, `mend-hides-a-switched-off-foreign-key`, `direct-insert-hides-a-changed-built-in-search`.

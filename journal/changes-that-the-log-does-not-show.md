@@ -16,6 +16,6 @@ given a doubt to each capture of a database with an unlogged table.
 
 **Cost.** A few catalog queries and one more connection at each end. Two new passwords in a window are a doubt, and so is any reload if Reprise's user is no superuser.
 
-**Tests.** `pg-verdict/known-direct-delete-leaves-a-complete-capture`, `faults/unlogged-delete-unnoticed`, `faults/direct-role-change-unnoticed`,
-`faults/reload-during-a-capture`, `faults/setting-changed-and-changed-back`, `pg-record/direct-load-of-a-staging-table-unnoticed` and `BypassIT`. Two tests there expected a doubt for a delete,
+**Tests.** `capture/known-direct-delete-leaves-a-complete-capture`, `capture/unlogged-delete-unnoticed`, `capture/direct-role-change-unnoticed`,
+`capture/reload-during-a-capture`, `capture/setting-changed-and-changed-back`, `capture/direct-load-of-a-staging-table-unnoticed` and `BypassIT`. Two tests there expected a doubt for a delete,
 which is now a gap. They use an update that a client overwrites.

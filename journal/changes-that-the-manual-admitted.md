@@ -5,8 +5,8 @@ Found by reading the manual against the promise that `consistent` hides nothing.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A capture of formats 1 to 3 was `consistent` on a new major version, with no messages or warnings compared. | Its catalog has no version. | The dump's header has. Another version counts as a change. | `StoredPostgresCaptureIT` |
-| A warning that each commit got on production was lost, and one that stayed made any change `inconclusive`. | A commit's step had no warnings. | From format 6 on it has. | `hidden-changes/lost-warning-at-a-commit`, `lost-warning-at-an-implicit-commit` |
-| Changed code made the server send a new notice. | Minor notices were ignored on both sides. | One from within code is named if the statement uses changed code. | `hidden-changes/new-minor-notice` |
+| A warning that each commit got on production was lost, and one that stayed made any change `inconclusive`. | A commit's step had no warnings. | From format 6 on it has. | `judging/lost-warning-at-a-commit`, `lost-warning-at-an-implicit-commit` |
+| Changed code made the server send a new notice. | Minor notices were ignored on both sides. | One from within code is named if the statement uses changed code. | `judging/new-minor-notice` |
 
 **Cost.** A change to code that already causes such a notice is at best `inconclusive`. A run of an early capture calls `pg_restore` once more.
 

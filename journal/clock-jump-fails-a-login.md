@@ -9,4 +9,4 @@ socket goes through `SocksSocketImpl`, which times a connect by the wall clock.
 
 **Cost.** Java's `socksProxyHost` no longer applies to these connections. It never did to a gateway's or to `pg_dump`'s.
 
-**Test.** `faults/clock-jump-fails-a-login`.
+**Test.** `proxy/clock-jump-fails-a-login`.

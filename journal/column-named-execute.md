@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `false-alarms/column-named-execute`, `GivenCommandsTest`.
+**Tests.** `replay/column-named-execute`, `GivenCommandsTest`.

@@ -11,4 +11,4 @@ A replay compares those in which no doubted column has a part. Values that only 
 
 **Cost.** A recording gateway hashes a result over 2 KiB a second time, and stores 12 bytes for each of its columns. Smaller results cost nothing.
 
-**Tests.** `hidden-changes/wrong-column-past-two-kibibytes`, and the script `doubt-in-a-large-result`.
+**Tests.** `judging/wrong-column-past-two-kibibytes`, and the script `doubt-in-a-large-result`.

@@ -12,4 +12,4 @@ Stripping only the comments lost: it leaves the counters, and would be a second 
 
 **Cost.** An agent and the coordinator each read the tokens of every new text. Statements that differ only in a list's length are timed as one.
 
-**Test.** `compare/trace-comments-hide-a-slowdown`.
+**Test.** `reports/trace-comments-hide-a-slowdown`.

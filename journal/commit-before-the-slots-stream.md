@@ -9,4 +9,4 @@ stream. The stop took a stray that had written rows and had no row changes for a
 
 **Cost.** A start waits for the writing statements of that moment, within the 20 s that it gives the slot. A user who cannot see others' states waits for their transactions.
 
-**Test.** `pg-record/commit-waits-for-a-standby-at-the-start`.
+**Test.** `row-changes/commit-waits-for-a-standby-at-the-start`.

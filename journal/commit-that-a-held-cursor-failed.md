@@ -10,4 +10,4 @@ Found by an independent model-run test of verdicts on PostgreSQL.
 
 **Cost.** One more statement for each such failed commit.
 
-**Tests.** `pg-verdict/commit-failed-by-a-held-cursor`.
+**Tests.** `replay/commit-failed-by-a-held-cursor`.

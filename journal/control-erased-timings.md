@@ -8,4 +8,4 @@ Found by an independent model-run test of the operator's tools.
 
 **Fix.** `RunLog.revise` replaces the findings alone.
 
-**Test.** `compare/control-erases-a-runs-timings`.
+**Test.** `reports/control-erases-a-runs-timings`.

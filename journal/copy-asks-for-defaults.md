@@ -8,4 +8,4 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Fix.** With that option, each listed column counts as given in some rows and left to its default in others, as `DEFAULT` in `VALUES` does.
 
-**Test.** `pg-clients/copy-asks-for-defaults`.
+**Test.** `proxy/copy-asks-for-defaults`.

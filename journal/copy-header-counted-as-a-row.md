@@ -6,4 +6,4 @@
 
 **Fix.** Such a statement counts as having added none for sure.
 
-**Test.** `pg-record/copy-header-counts-as-an-inserted-row`.
+**Test.** `capture/copy-header-counts-as-an-inserted-row`.

@@ -10,4 +10,4 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 That replaces the exception for such names in censored samples. A session also forgot all but its last 1,024 names while their cursors were open, and now does so only between transactions.
 Past the 256th name of one result, changed code that opens more cursors for each row is still a mismatch.
 
-**Tests.** `pg-clients/cursor-name-past-the-sample` and `pg-verdict/fetch-from-any-of-many-cursors`.
+**Tests.** `replay/cursor-name-past-the-sample` and `replay/fetch-from-any-of-many-cursors`.

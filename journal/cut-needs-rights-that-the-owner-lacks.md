@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** A cut now loads rows as a restore does: as the test URL's user, while `OwnersRights` has users' functions run as their owners.
 
-**Test.** `src/test/cases/lost-work/cut-needs-rights-that-the-owner-lacks.sh`.
+**Test.** `src/test/cases/slices/cut-needs-rights-that-the-owner-lacks.sh`.

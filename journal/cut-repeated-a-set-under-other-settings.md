@@ -11,4 +11,4 @@ with a value that was sent in an earlier client encoding.
 
 Forbidding the cut lost on paper: pools set a path and a cast value for every request.
 
-**Test.** `false-alarms/slice-computes-a-setting-anew` and `slice-reads-a-setting-in-another-encoding`.
+**Test.** `slices/slice-computes-a-setting-anew` and `slice-reads-a-setting-in-another-encoding`.

@@ -12,4 +12,4 @@ Keeping all that a superseded `SET` ran under lost on paper: on a pooled session
 
 Each `DISCARD ALL` also walked the session's whole history, which took 8 s for 16,000 of them. It now looks only at the prepared statements. The sweep of superseded settings gets rarer as the history grows.
 
-**Test.** `false-alarms/cut-repeats-an-old-set-alone`.
+**Test.** `slices/cut-repeats-an-old-set-alone`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** The first fix ran the statement through `reprise.as_owner`, which failed where the owner lacks a right or has forced row security. A cut now loads rows as a restore does: as the test URL's user, while `OwnersRights` has users' functions run as their owners.
 
-**Test.** `src/test/cases/guards/cut-runs-a-users-code-as-the-admin.sh`.
+**Test.** `src/test/cases/security/cut-runs-a-users-code-as-the-admin.sh`.

@@ -17,4 +17,4 @@ That tester also found `THEN copy` taken for a command. Outside code, a command 
 
 **Cost.** A command with such words, or a dollar quote that has them, takes that second a megabyte, in the replay's time of its statement.
 
-**Tests.** `lost-work/dynamic-sql-is-taken-for-a-server-command`, `rights/quotes-in-dynamic-sql-hide-no-command`, `false-alarms/set-config-is-replaced-outside-calls`, `lost-work/large-value-in-dynamic-sql-outlasts-its-timeout`, `lost-work/column-named-copy-ends-a-replay`.
+**Tests.** `replay/dynamic-sql-is-taken-for-a-server-command`, `security/quotes-in-dynamic-sql-hide-no-command`, `replay/set-config-is-replaced-outside-calls`, `replay/large-value-in-dynamic-sql-outlasts-its-timeout`, `replay/column-named-copy-ends-a-replay`.

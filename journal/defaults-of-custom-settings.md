@@ -14,4 +14,4 @@ A doubt on each read after a `RESET` lost on paper: pools reset their sessions a
 
 **Cost.** Two calls of `set_config` for each such setting, in each question.
 
-**Tests.** `pg-verdict/reset-of-an-older-custom-default`, `pooled-session-resets-custom-settings` and `pooled-session-hides-a-custom-default`.
+**Tests.** `replay/reset-of-an-older-custom-default`, `pooled-session-resets-custom-settings` and `pooled-session-hides-a-custom-default`.

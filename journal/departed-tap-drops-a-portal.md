@@ -12,4 +12,4 @@ A first try sent the Sync alone, and the test showed confirmed writes being lost
 
 **Left open.** The Sync still goes ahead of a query of over 8 KiB, of one with a `COPY`, and of a write or call whose code fetches from the portal.
 
-**Test.** `pg-clients/departed-tap-drops-a-portal`.
+**Test.** `proxy/departed-tap-drops-a-portal`.

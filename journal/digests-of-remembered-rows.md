@@ -10,4 +10,4 @@
 
 **Cost.** A digest takes time in proportion to the rows, and no longer to the rows that changed. A sliced run takes two for each slice. It was not timed.
 
-**Test.** `replay-core/final-state-trusts-old-digests`.
+**Test.** `judging/final-state-trusts-old-digests`.

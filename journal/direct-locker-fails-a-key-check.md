@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** Row changes show no locks, so the failure cannot be repeated. `SerializationFailures` doubts a 40001 of a statement that shares rows, if a write past the gateways changed what it reads since its transaction began.
 
-**Test.** `src/test/cases/pg-record/direct-locker-fails-a-key-check.sh`.
+**Test.** `src/test/cases/row-changes/direct-locker-fails-a-key-check.sh`.

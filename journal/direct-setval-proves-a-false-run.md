@@ -6,9 +6,9 @@
 
 **Fix.** If another statement has ended with a value in that room, the bound proves no run.
 
-**Left open.** The other statement may still be running: `pg-record/direct-setval-beside-a-longer-load`. Its draws would have to equal the step back exactly.
+**Left open.** The other statement may still be running: `ordering/direct-setval-beside-a-longer-load`. Its draws would have to equal the step back exactly.
 To read the sequence would lock it. To distrust a bound beside any running statement would put ordinary concurrent loads in doubt. The log does not tell a `setval` from a draw.
 
 **Cost.** None.
 
-**Tests.** `pg-record/direct-setval-proves-a-false-run`, `PositionsTest`.
+**Tests.** `ordering/direct-setval-proves-a-false-run`, `PositionsTest`.

@@ -27,5 +27,5 @@ with neither peer stops, and leaves its folder alone. `up` asks for that check, 
 **Cost.** Terms take about 7 bytes in place of 1, twice in each entry. A start has one more sync. A recorder that restarts with both
 peers away no longer serves reads. The `term` file gains the eras (version 3 of the log), and a recorder gains the file `marks`.
 
-**Tests.** `store/old-disk-from-before-a-fresh-start`, `operator/old-disk-from-before-a-full-restore`, `old-recorder-disk-shadows-a-capture`,
+**Tests.** `store/old-disk-from-before-a-fresh-start`, `operations/old-disk-from-before-a-full-restore`, `old-recorder-disk-shadows-a-capture`,
 `old-recorder-disk-deletes-a-restored-capture`, `HistoriesTest` and `VaultTest`.

@@ -13,4 +13,4 @@ nothing if the row was overwritten. So what follows a join over a doubled key st
 
 **Cost.** None.
 
-**Test.** `pg-verdict/known-doubled-key-is-never-settled`. `RacesIT` has the joins that must stay in doubt.
+**Test.** `judging/known-doubled-key-is-never-settled`. `RacesIT` has the joins that must stay in doubt.

@@ -8,4 +8,4 @@ Found by an independent model-run test of verdicts.
 
 **Fix.** They are compared, and such a request is undecidable if they differ. A remark on the run lost, since no review could accept it. The cost is one more undecidable request to review.
 
-**Test.** `pg-verdict/doubt-hides-a-lost-notice`.
+**Test.** `judging/doubt-hides-a-lost-notice`.

@@ -14,4 +14,4 @@ An `EXECUTE`'s arguments belonged to no part, which could have given a false mis
 
 **Cost.** The stop finds parts for every level, once for each text.
 
-**Tests.** `pg-verdict/known-doubt-in-a-view-covers-a-price`, the script `doubt-in-a-subquery`, and `AnalysisIT.columnsInDoubt`.
+**Tests.** `judging/known-doubt-in-a-view-covers-a-price`, the script `doubt-in-a-subquery`, and `AnalysisIT.columnsInDoubt`.

@@ -14,4 +14,4 @@ Keeping the place in `currval`, which no rollback undoes, lost: an earlier try o
 
 **Cost.** Such statements are undecidable, or mended where row changes are captured.
 
-**Tests.** `pg-verdict/caught-duplicate-draws-its-key-again` and `one-row-statement-draws-in-row-order`.
+**Tests.** `replay/caught-duplicate-draws-its-key-again` and `one-row-statement-draws-in-row-order`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of this round's changes.
 
 **Fix.** The command is passed in "C".
 
-**Tests.** `false-alarms/dynamic-sql-with-a-collated-value`.
+**Tests.** `replay/dynamic-sql-with-a-collated-value`.

@@ -8,6 +8,6 @@ Found by an independent model-run test of the replay's core. A plan of release 4
 
 **Cost.** A repair reads the plans' descriptions once more, and one index.
 
-**Test.** `replay-core/earlier-plan-cannot-be-repaired`.
+**Test.** `replay/earlier-plan-cannot-be-repaired`.
 
 A review also found that `LargeAnswers` started no more calls once a handler had thrown an unexpected exception. It now goes on. No handler is known to throw one, and no test shows it.

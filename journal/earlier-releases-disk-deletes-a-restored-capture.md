@@ -14,4 +14,4 @@ gets the file before any data, so that it never passes for an earlier release's.
 
 **Cost.** A folder from before the upgrade is refused even if it is of the same history, and must be emptied. An empty disk that cannot take a file serves nothing until it can.
 
-**Tests.** `operator/earlier-releases-disk-deletes-a-restored-capture`, and three upgrades in `VaultTest`.
+**Tests.** `operations/earlier-releases-disk-deletes-a-restored-capture`, and three upgrades in `VaultTest`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only a try at a slice is spared. The fault tests' checker and `SlicesTest` had expected `consistent` of an empty stretch, and now expect `inconclusive`.
 
-**Test.** `pg-verdict/stretch-of-a-silent-session-is-consistent`.
+**Test.** `slices/stretch-of-a-silent-session-is-consistent`.

@@ -11,4 +11,4 @@ A window that closed with no such time was not closed by a stop, and is a gap, w
 
 **Cost.** One more call to the store and one empty blob for a stop. A capture's records are at version 3. A capture whose stop was killed under an earlier release, before it had saved its closing, gets a gap.
 
-**Tests.** `trimmed/failed-stop-overstates-the-window`, `operator/aborted-capture-becomes-complete`.
+**Tests.** `capture/failed-stop-overstates-the-window`, `capture/aborted-capture-becomes-complete`.

@@ -12,4 +12,4 @@ A doubt lost. Nothing shows whether a call caught an error, so it would have cov
 
 **Cost.** One `regexp_replace` for each context that a replay reads.
 
-**Tests.** `pg-verdict/error-log-shows-the-rewritten-code` and `error-context-in-any-spelling`.
+**Tests.** `replay/error-log-shows-the-rewritten-code` and `error-context-in-any-spelling`.

@@ -10,4 +10,4 @@ Found by independent model-run tests of clients and of recording.
 
 **Cost.** A replay sends five more short commands for each such statement.
 
-**Tests.** `pg-verdict/excused-error-fails-its-commit` and `failed-doubt-spoils-its-transaction`.
+**Tests.** `judging/excused-error-fails-its-commit` and `failed-doubt-spoils-its-transaction`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of the bounds on sums of floats.
 
 **Fix.** Only a column that the text lists is bounded. A sum behind `EXECUTE` that differs stays undecidable. It costs nothing.
 
-**Tests.** `lost-work/executed-sum-fails-the-stop`, and the script `float-sums-in-other-forms`.
+**Tests.** `capture/executed-sum-fails-the-stop`, and the script `float-sums-in-other-forms`.

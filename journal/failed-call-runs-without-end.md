@@ -7,4 +7,4 @@ A recording gateway called it again and again, even once the client had left. Ea
 
 **Fix.** An error never makes a call run again, since its Sync goes ahead of it. A command such as `VACUUM` runs again at most once.
 
-**Test.** `pg-clients/failed-call-runs-without-end`.
+**Test.** `replay/failed-call-runs-without-end`.

@@ -10,4 +10,4 @@ leaves none, and still fails the replayed call.
 
 **Cost.** Such a call makes a gap even if it failed before its first `COMMIT`.
 
-**Test.** `pg-record/failed-procedure-that-committed`.
+**Test.** `ordering/failed-procedure-that-committed`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** A fetch's serialization failure is forced, and counts as interrupted.
 
-**Test.** `src/test/cases/pg-clients/failed-fetch-loses-its-cursor.sh`.
+**Test.** `src/test/cases/replay/failed-fetch-loses-its-cursor.sh`.

@@ -16,4 +16,4 @@ Once all have said yes, `RECORD` cannot lapse: a gateway that gets it late has r
 
 **Cost.** One more round trip to the gateways in the pause, only after an early recording.
 
-**Test.** `pg-record/slow-snapshot-loses-long-transactions`, with a slow snapshot and with a silent gateway.
+**Test.** `capture/slow-snapshot-loses-long-transactions`, with a slow snapshot and with a silent gateway.

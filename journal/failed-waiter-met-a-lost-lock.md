@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `pg-record/failed-waiter-meets-a-lost-sessions-lock`.
+**Test.** `ordering/failed-waiter-meets-a-lost-sessions-lock`.

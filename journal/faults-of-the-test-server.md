@@ -4,11 +4,11 @@ Found by independent model-run tests of faults and of the replay's core.
 
 | How it showed | Cause | Fix | Case |
 |---|---|---|---|
-| A crash between two sessions emptied an unlogged table, and the next read was a mismatch. | Only a lost connection told of a crash. | Each run puts a row into an unlogged table of its own. If that is gone at the end, no difference proves a regression. | `faults/test-server-crash-is-a-regression` |
-| A full disk gave a mismatch for each write. | 53100 was judged like any error. | A new error about disk space, memory, files, connections, I/O or a damaged page ends the run and is named. | `faults/full-test-disk-is-a-regression` |
-| A loader changed a row under `session_replication_role = replica`, and the next read was a mismatch. | The trigger that notices other people's writes did not fire in that role. | It fires always. | `faults/foreign-write-is-a-regression` |
-| A routine caught a full disk's error and raised it again. | An error from `RAISE` was never a fault. | Its SQLSTATE decides. | `faults/caught-full-disk-is-a-regression` |
-| Without a superuser, a table that another role had added stopped the replay. | Only its owner may make a trigger fire always. | Only tables that the test URL's user may alter are guarded. | `lost-work/granted-table-stops-a-replay` |
+| A crash between two sessions emptied an unlogged table, and the next read was a mismatch. | Only a lost connection told of a crash. | Each run puts a row into an unlogged table of its own. If that is gone at the end, no difference proves a regression. | `judging/test-server-crash-is-a-regression` |
+| A full disk gave a mismatch for each write. | 53100 was judged like any error. | A new error about disk space, memory, files, connections, I/O or a damaged page ends the run and is named. | `judging/full-test-disk-is-a-regression` |
+| A loader changed a row under `session_replication_role = replica`, and the next read was a mismatch. | The trigger that notices other people's writes did not fire in that role. | It fires always. | `judging/foreign-write-is-a-regression` |
+| A routine caught a full disk's error and raised it again. | An error from `RAISE` was never a fault. | Its SQLSTATE decides. | `judging/caught-full-disk-is-a-regression` |
+| Without a superuser, a table that another role had added stopped the replay. | Only its owner may make a trigger fire always. | Only tables that the test URL's user may alter are guarded. | `replay/granted-table-stops-a-replay` |
 
 An independent model-run test of the first fixes found the last two. An error that a routine swallows, or raises under another SQLSTATE, is still not seen as a fault.
 

@@ -8,4 +8,4 @@ Found by an independent model-run test of this round's changes.
 
 **Fix.** The parser gives such a clause its count of 1.
 
-**Tests.** `false-alarms/fetch-first-row-is-no-limit`.
+**Tests.** `judging/fetch-first-row-is-no-limit`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Fix.** A suspended write's result counts as whole only if the statement lists that many rows, or gives one at most. Otherwise the values come from the row changes or the surviving rows, or are in doubt.
 
-**Test.** `pg-clients/first-row-of-an-insert-loses-keys`.
+**Test.** `proxy/first-row-of-an-insert-loses-keys`.

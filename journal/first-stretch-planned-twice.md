@@ -10,4 +10,4 @@
 
 **Cost.** That wait, which is shorter than the second planning was.
 
-**Test.** `lost-work/first-stretch-plans-twice`.
+**Test.** `replay/first-stretch-plans-twice`.

@@ -8,6 +8,6 @@ Found by an independent model-run test of the replay's core. 300 uploads of 1 MB
 
 **Cost.** Small writes to a table with large rows wait too, while a replay is over its share of the heap.
 
-**Test.** `replay-core/undone-uploads-run-at-once`.
+**Test.** `replay/undone-uploads-run-at-once`.
 
-The same test found `store-sql/large-row-fails-a-small-read` and `replay-core/narrow-rows-end-the-replay`.
+The same test found `store-sql/large-row-fails-a-small-read` and `replay/narrow-rows-end-the-replay`.

@@ -5,7 +5,7 @@ The attempts' code and the scripts that broke them were not kept.
 
 | Open case | The attempt |
 |---|---|
-| `pg-clients/direct-rule-behind-a-snapshot` | Ask `EXPLAIN` whether a rule returns rows, in place of reading the catalog under the old snapshot. |
-| `pg-verdict/trigger-refuses-one-drawn-key` | A rule for a trigger that refuses a drawn key. |
-| `pg-record/direct-setval-beside-a-longer-load` | A rule for draws behind a `setval` past the gateways. |
-| `pg-verdict/copied-time-word-is-cast` | A rule for the word `now` once it is copied. |
+| `proxy/direct-rule-behind-a-snapshot` | Ask `EXPLAIN` whether a rule returns rows, in place of reading the catalog under the old snapshot. |
+| `judging/trigger-refuses-one-drawn-key` | A rule for a trigger that refuses a drawn key. |
+| `ordering/direct-setval-beside-a-longer-load` | A rule for draws behind a `setval` past the gateways. |
+| `judging/copied-time-word-is-cast` | A rule for the word `now` once it is copied. |

@@ -14,5 +14,5 @@
 **Cost.** Two `stat` calls for each sync and each use of a name. A recorder lists a folder for each group of writes, and opens two files for each blob that it
 checks. A voter reads 8 MB a second during its pass.
 
-**Tests.** `store/renamed-folder-loses-confirmed-data`, `trimmed/verify-misses-lost-files`, `operations/node-refuses-a-fresh-file-system`,
-`missing-secrets-strand-the-nodes`, `pg-record/verify-misses-a-part-that-all-have-lost`, `HostTest`, `VaultTest` and `StoreScenariosTest`.
+**Tests.** `store/renamed-folder-loses-confirmed-data`, `operations/verify-misses-lost-files`, `operations/node-refuses-a-fresh-file-system`,
+`missing-secrets-strand-the-nodes`, `operations/verify-misses-a-part-that-all-have-lost`, `HostTest`, `VaultTest` and `StoreScenariosTest`.

@@ -14,4 +14,4 @@ on a capture whose requests cannot change the schema. Other captures have no cov
 
 Cost: two more reads of all definitions for each run, a call of a trigger function for each replayed schema change, and a trigger on each new table.
 
-Tests: `faults/foreign-schema-change-is-a-regression`, `foreign-schema-change-without-a-superuser`.
+Tests: `judging/foreign-schema-change-is-a-regression`, `foreign-schema-change-without-a-superuser`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** An applied update leaves out an `ALWAYS` identity that keeps its value. One that sets such a column to its default is an untested lead.
 
-**Test.** `src/test/cases/lost-work/full-identity-table-cannot-be-cut.sh`.
+**Test.** `src/test/cases/slices/full-identity-table-cannot-be-cut.sh`.

@@ -12,4 +12,4 @@
 
 **Cost.** The server sees the password in clear, as does the network without TLS. Users who were there before get none. The password could still leak, so psql [now hashes it](guide-leaks-the-admins-password.md).
 
-**Tests.** `operator/guide-with-md5-passwords` and `operator/guide-without-a-superuser`.
+**Tests.** `operations/guide-with-md5-passwords` and `operations/guide-without-a-superuser`.

@@ -11,4 +11,4 @@ If the server refused the password for one user, as `passwordcheck` can, it was 
 
 **Cost.** It needs `setsid`, or psql asks the terminal. The server can no longer check the password's strength.
 
-**Test.** `operator/guide-leaks-the-admins-password`.
+**Test.** `security/guide-leaks-the-admins-password`.

@@ -9,4 +9,4 @@ the recorders, so that a load balancer passes it over. What a login trigger writ
 
 **Cost.** Each session's first request takes one more turn of its loop.
 
-**Test.** `pg-record/health-check-makes-a-gap`.
+**Test.** `capture/health-check-makes-a-gap`.

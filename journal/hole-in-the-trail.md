@@ -10,4 +10,4 @@ a stop treats a trail with a hole as a log that could not be read.
 
 **Cost.** One more write at a takeover and at the stop.
 
-**Test.** `pg-record/partition-hides-a-direct-write`.
+**Test.** `capture/partition-hides-a-direct-write`.

@@ -12,4 +12,4 @@ until one replay has had no mismatch. That clears a function that was replaced w
 The age of the function's `pg_proc` row lost: a `GRANT` renews it, and every `pg_restore` grants after it builds. Its row in `pg_depend` is written only by a new definition.
 Checking the entries lost too, since that would run a user's code on production.
 
-**Tests.** `false-alarms/index-built-by-an-older-function` and `index-older-than-a-grant`.
+**Tests.** `restore/index-built-by-an-older-function` and `index-older-than-a-grant`.

@@ -6,4 +6,4 @@
 
 **Fix.** The planner decides none of those while the first operand is unknown, so they vary if that does. `IS NULL` varies with its operand.
 
-**Tests.** `lost-work/index-on-a-coalesce-refuses-the-start`. `rights/planned-code-is-not-run-as-the-admin` shows that a constant first operand is still refused.
+**Tests.** `capture/index-on-a-coalesce-refuses-the-start`. `security/planned-code-is-not-run-as-the-admin` shows that a constant first operand is still refused.

@@ -11,4 +11,4 @@ Staying as the JVM's parent to translate its code lost: signals and process IDs 
 
 **Cost.** One more JVM start and a checksum of the jar for each command.
 
-**Tests.** `operations/archive-over-archive-runs-old-classes` and `operator/java-that-cannot-start-means-regressions`.
+**Tests.** `operations/archive-over-archive-runs-old-classes` and `operations/java-that-cannot-start-means-regressions`.

@@ -4,12 +4,12 @@
 
 | How it showed | Case |
 |---|---|
-| A gateway was drained, started again, served and was drained again. The capture was complete without its requests. | `trimmed/drained-gateway-serves-again` |
-| The command's `cluster.toml` lacked a gateway, with the same result. | `trimmed/stale-cluster-file-trims-a-capture` |
-| A drained gateway that `up` started made a gap, although no client came. | `trimmed/down-loses-a-capture-without-allow-gap`, `operations/up-test-restarts-a-drained-gateway` |
+| A gateway was drained, started again, served and was drained again. The capture was complete without its requests. | `capture/drained-gateway-serves-again` |
+| The command's `cluster.toml` lacked a gateway, with the same result. | `capture/stale-cluster-file-trims-a-capture` |
+| A drained gateway that `up` started made a gap, although no client came. | `operations/down-loses-a-capture-without-allow-gap`, `operations/up-test-restarts-a-drained-gateway` |
 | `status` showed no gap after a gateway was killed. | `operations/status-hides-a-gateways-gap` |
-| On the store, a drained gateway was on the roster of a window that it never heard of. | `store-record/drained-gateway-makes-a-gap` |
-| Draining the first gateway dropped the row changes. | `operator/draining-the-first-gateway-makes-a-gap` |
+| On the store, a drained gateway was on the roster of a window that it never heard of. | `capture/drained-gateway-makes-a-gap` |
+| Draining the first gateway dropped the row changes. | `operations/draining-the-first-gateway-makes-a-gap` |
 
 **Cause.** On PostgreSQL the roster came from the command's file, and later lives from whoever answered at the stop. So silence counted as
 "stayed drained", and an answer as "has served". A drain, on both back ends, looked only at what the gateway remembered.
@@ -29,4 +29,4 @@ recorders would be simpler, but after a power loss it would keep production's cl
 
 **Cost.** After a drain, a gateway takes no client until it reaches two recorders. A life writes one empty blob and lists the captures once. The slot's gateway cannot be drained in a capture without losing the row changes, as before, but now says so.
 
-**Tests.** The cases above, `trimmed/drained-gateway-serves-without-recorders`, `operations/up-test-undoes-a-drain` and `operations/status-hides-a-stores-gap`.
+**Tests.** The cases above, `capture/drained-gateway-serves-without-recorders`, `operations/up-test-undoes-a-drain` and `operations/status-hides-a-stores-gap`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Fix.** A `FETCH` or `MOVE` needs the rows that its transaction's earlier `DECLARE`s, and calls that returned cursors, lock. A locking portal that a driver fetches in parts is still replayed as one step, so an update beside it is undecidable.
 
-**Test.** `pg-clients/locking-cursor-fetches-too-early`.
+**Test.** `replay/locking-cursor-fetches-too-early`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of verdicts.
 
 **Fix.** All that may turn a write away counts. The cost: with a login trigger, a changed setting that does more than tune the server makes a run at best inconclusive.
 
-**Test.** `pg-verdict/login-trigger-meets-a-changed-setting`.
+**Test.** `judging/login-trigger-meets-a-changed-setting`.

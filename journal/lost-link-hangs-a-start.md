@@ -15,7 +15,7 @@ for its client, the watch ends both sides, and the command tries again. For `pg_
 
 **Cost.** One short login every 30 s for each long query, such as a guard's. A server process that is paused for over 25 s is taken for lost.
 
-**Tests.** `pg-record/lost-link-hangs-a-start` and `lost-link-hangs-a-dump`.
+**Tests.** `capture/lost-link-hangs-a-start` and `lost-link-hangs-a-dump`.
 
 **A bug that this fix brought.** An independent model-run test of it put a wrapper script in the place of `pg_dump`, with a distant server. The script used no processor time, and the session nearly always waited for its client,
-so each try was ended as lost. The time of child processes now counts, and so does a session whose state has just changed. `pg-record/wrapped-dump-is-taken-for-lost` shows it.
+so each try was ended as lost. The time of child processes now counts, and so does a session whose state has just changed. `capture/wrapped-dump-is-taken-for-lost` shows it.

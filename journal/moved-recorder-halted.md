@@ -8,4 +8,4 @@ Suspected in a model-run review of the recorders, and then reproduced. The manua
 
 **Cost.** None.
 
-**Test.** `operator/moved-recorder-starts-first`.
+**Test.** `operations/moved-recorder-starts-first`.

@@ -9,4 +9,4 @@ Found by an independent model-run test of clients. Each gave 34000 and `regressi
 
 A `FETCH` by a name that the sample lacks is undecidable.
 
-**Tests.** `pg-verdict/cursor-name-is-a-parameter` and `censored-result-loses-a-cursors-name`.
+**Tests.** `replay/cursor-name-is-a-parameter` and `censored-result-loses-a-cursors-name`.

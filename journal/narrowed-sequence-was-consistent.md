@@ -12,4 +12,4 @@ Two other ways lost on paper. With the range in the definition, the usual change
 
 **Cost.** A narrowed range is inconclusive even if all of production's values fit. A restore by an earlier release has no ranges, so it is not checked.
 
-**Test.** `pg-verdict/narrowed-sequence-is-consistent`.
+**Test.** `judging/narrowed-sequence-is-consistent`.

@@ -9,4 +9,4 @@ if it passes through a SQL function that names no parameter. This still reads te
 
 **Cost.** A start is refused for an index such as `f(id + sign(2))`, where `f` is a lesser user's. The error says which.
 
-**Tests.** `rights/strict-operator-makes-an-argument-constant`, and `planned-code-is-not-run-as-the-admin` for others of the kind and for ordinary indexes.
+**Tests.** `security/strict-operator-makes-an-argument-constant`, and `planned-code-is-not-run-as-the-admin` for others of the kind and for ordinary indexes.

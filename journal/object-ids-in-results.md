@@ -13,4 +13,4 @@ one, an order of them, and the functions that hash or send them are in doubt. So
 
 Translating stored IDs at the restore lost: nothing says which catalog an `oid` column refers to.
 
-**Tests.** `pg-verdict/stored-table-id-is-a-regression`, `binary-array-of-records-is-a-regression`, and `AnalysisIT.doubts`.
+**Tests.** `judging/stored-table-id-is-a-regression`, `binary-array-of-records-is-a-regression`, and `AnalysisIT.doubts`.

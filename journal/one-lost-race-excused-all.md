@@ -15,4 +15,4 @@ Asking only whether the statement uses changed code was rejected: a harmless cha
 
 **Cost.** The stop keeps taints for each racing statement. Past 63 of them, bits are shared.
 
-**Tests.** `pg-verdict/known-lost-race-excuses-another-table`, `known-wrong-racing-write-is-a-lost-race`, and the script `races-are-told-apart`.
+**Tests.** `judging/known-lost-race-excuses-another-table`, `known-wrong-racing-write-is-a-lost-race`, and the script `races-are-told-apart`.

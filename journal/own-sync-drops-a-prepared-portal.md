@@ -7,4 +7,4 @@ the second portal was gone behind a `DO` that only might commit, and for a simpl
 
 **Fix.** The transaction keeps those portals' Binds too.
 
-**Test.** `pg-clients/own-sync-drops-a-prepared-portal`.
+**Test.** `proxy/own-sync-drops-a-prepared-portal`.

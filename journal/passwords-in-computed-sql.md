@@ -14,6 +14,6 @@ as the application's own data would.
 
 **Cost.** For a statement that may reach dynamic SQL, a gateway scans up to 64 KiB of its values twice, and its first rows once.
 
-**Test.** `rights/computed-sql-gives-passwords-away`.
+**Test.** `security/computed-sql-gives-passwords-away`.
 
-An independent model-run test of this fix found a routine left out for two unrelated messages. Without `EXECUTE`, the strings must now be in one statement: `rights/message-about-a-password-is-not-replayed`.
+An independent model-run test of this fix found a routine left out for two unrelated messages. Without `EXECUTE`, the strings must now be in one statement: `security/message-about-a-password-is-not-replayed`.

@@ -14,4 +14,4 @@ Masking by value in all results was not taken: it would hide the application's o
 
 **Cost.** Two patterns for each new statement. A look-up for each token, where the database has such views or routines.
 
-**Test.** `rights/catalogs-give-passwords-away`.
+**Test.** `security/catalogs-give-passwords-away`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of the operator's tools, which followed t
 
 **Fix.** Comment lines and blank lines do not count. A setting at its built-in default counts only for TLS, and only while TLS is on.
 
-**Test.** `operator/pg-upgrade-by-the-guide-is-inconclusive`.
+**Test.** `judging/pg-upgrade-by-the-guide-is-inconclusive`.

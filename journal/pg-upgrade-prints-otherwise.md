@@ -9,4 +9,4 @@ Roles are left out of that, since the scratch database shares them. Rules that u
 
 Cost: one restore without rows before such a replay.
 
-Tests: `operator/pg-upgrade-counts-as-a-schema-change`, and `change-beside-pg-upgrade` for a real change among the spellings.
+Tests: `judging/pg-upgrade-counts-as-a-schema-change`, and `change-beside-pg-upgrade` for a real change among the spellings.

@@ -11,4 +11,4 @@ Granting `set_config` back, or an alias of it, would have given users a right th
 
 **Not covered.** The stand-in for a routine's own `SET SESSION AUTHORIZATION` still calls `set_config`.
 
-**Test.** `pg-verdict/plain-user-without-set-config`.
+**Test.** `replay/plain-user-without-set-config`.

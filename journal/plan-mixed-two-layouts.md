@@ -12,4 +12,4 @@ with other options does that. Now it tries today's layout and then the earlier o
 
 **Cost.** An earlier release's plan with long statements is built twice in a repair. A build that an earlier release left unfinished starts again.
 
-**Tests.** `replay-core/plan-carries-on-an-earlier-layout` and `RepairTest`.
+**Tests.** `replay/plan-carries-on-an-earlier-layout` and `RepairTest`.

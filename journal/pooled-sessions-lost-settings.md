@@ -22,4 +22,4 @@ A default that is an amount, and only changed its value, is not copied. It alter
 
 **Cost.** Outside a capture, a gateway reads each Bind of a `set_config($1, …, true)`. Each start asks idle sessions too, and the question reads the database's defaults.
 
-**Tests.** `pg-record/pooled-session-has-an-older-default`, `pg-verdict/earlier-set-local-leaves-an-empty-setting`, `setting-from-a-function-before-the-start`, `pooled-session-loses-its-tenant` and `pooled-session-has-unnamed-settings`, and `pg-record/pooled-session-resets-a-setting`.
+**Tests.** `replay/pooled-session-has-an-older-default`, `replay/earlier-set-local-leaves-an-empty-setting`, `setting-from-a-function-before-the-start`, `pooled-session-loses-its-tenant` and `pooled-session-has-unnamed-settings`, and `replay/pooled-session-resets-a-setting`.

@@ -10,4 +10,4 @@ connection then takes turns with it, and a process that both get, or that change
 
 **Cost.** One more round trip for each of Reprise's own connections.
 
-**Test.** `pg-clients/up-poisons-a-poolers-connections`.
+**Test.** `capture/up-poisons-a-poolers-connections`.

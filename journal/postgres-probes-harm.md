@@ -16,7 +16,7 @@ which the statement has locked itself. The earlier value is needed only to prove
 | The last value that this gateway saw drawn or heard of from the others, which tell it every 5 ms, or else the start's | Otherwise. It is a lower bound, so a proof from it is sound. |
 
 Cost: a routine, `COPY` or `INSERT … SELECT` that draws several values loses that proof if the last draw before it failed, passed no gateway, or passed another one a moment ago. Its values then come from
-row changes, `RETURNING` or the surviving rows, as for interleaved draws, and are otherwise in doubt. The first fix lacked the news from other gateways, and `passing/draws-through-two-gateways` was `inconclusive`.
+row changes, `RETURNING` or the surviving rows, as for interleaved draws, and are otherwise in doubt. The first fix lacked the news from other gateways, and `ordering/draws-through-two-gateways` was `inconclusive`.
 
 | Not taken | Why |
 |---|---|

@@ -15,4 +15,4 @@ Nor does a capture have the types of a statement that its client never had descr
 - The gateway parses each older statement again on production. That takes locks in the client's session, and can wait behind a migration.
 - Always parse with production's types, and compare the inferred ones once. The mismatch stays, and a real change is lost if that one execution is in doubt.
 
-**Tests.** `pg-clients/prepared-before-a-column-is-widened`, and in `pg-verdict`: `parameter-keeps-its-first-type`, `new-version-infers-another-type` and the open `widened-column-beside-an-upgrade`.
+**Tests.** `replay/prepared-before-a-column-is-widened`, and in `pg-verdict`: `parameter-keeps-its-first-type`, `new-version-infers-another-type` and the open `widened-column-beside-an-upgrade`.

@@ -9,4 +9,4 @@ To turn `jit` off would hide the client's value of it from that question.
 
 **Cost.** One more small probe with each such question. A session's `SET jit_expressions` from before the capture is not replayed.
 
-**Test.** `pg-clients/probe-is-compiled-for-each-insert`, for the probe behind a draw.
+**Test.** `proxy/probe-is-compiled-for-each-insert`, for the probe behind a draw.

@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** The statement has a `DELETE` only if a row is to go.
 
-**Test.** `src/test/cases/lost-work/published-log-cannot-be-cut.sh`.
+**Test.** `src/test/cases/slices/published-log-cannot-be-cut.sh`.

@@ -10,4 +10,4 @@ outlasts it, and the next query's Sync would end it. A query that ends the block
 
 **Cost.** A client that does this cannot be captured on PostgreSQL 18.
 
-**Test.** `pg-clients/query-behind-an-execute-ends-its-block`.
+**Test.** `proxy/query-behind-an-execute-ends-its-block`.

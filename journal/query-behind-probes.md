@@ -16,4 +16,4 @@ is restated instead, since the Sync would drop that portal. So is `SET TRANSACTI
 
 **Cost.** One more round trip on those paths. The query runs in a later transaction than the unused Bind.
 
-**Tests.** `pg-clients/query-behind-probes-is-not-committed` and `pg-clients/query-behind-a-bind-is-recorded`.
+**Tests.** `proxy/query-behind-probes-is-not-committed` and `proxy/query-behind-a-bind-is-recorded`.

@@ -14,4 +14,4 @@ Each stage of a PostgreSQL stop, and the seal of its row changes, goes through t
 
 **Cost.** About five more small writes for each stage, and for an abort. Racing stops each do the whole work.
 
-**Tests.** `trimmed/abort-deletes-a-stopped-capture`, `operations/racing-stops-fail`, `operations/racing-stops-with-row-changes`, and four in `CapturesTest`.
+**Tests.** `capture/abort-deletes-a-stopped-capture`, `capture/racing-stops-fail`, `capture/racing-stops-with-row-changes`, and four in `CapturesTest`.

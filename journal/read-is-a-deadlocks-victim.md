@@ -7,4 +7,4 @@ first, it failed the read with 40P01, which `SnapshotReader` took for a real err
 
 **Fix.** Such a read is repeated too. `pg_dump` prints no SQLSTATE, so its error is known by the lock mode in the detail, which no translation changes.
 
-**Test.** `pg-record/read-is-a-deadlocks-victim`, which pauses the guard.
+**Test.** `ordering/read-is-a-deadlocks-victim`, which pauses the guard.

@@ -8,4 +8,4 @@
 
 **Fix.** A reservation's refusal names both ways to end a run. `reprise cancel` alone would mislead while the run still plans or restores.
 
-**Test.** `operator/silent-test-gateway-unguards-a-replay` now reads the refusal. `WholeJobIT` is unchanged.
+**Test.** `replay/silent-test-gateway-unguards-a-replay` now reads the refusal. `WholeJobIT` is unchanged.

@@ -10,4 +10,4 @@
 
 **Cost.** One more listing of the capture's plans for a repair.
 
-**Test.** `replay-core/two-readers-repair-an-old-plan`.
+**Test.** `replay/two-readers-repair-an-old-plan`.

@@ -28,4 +28,4 @@ Reaching a cut reads the row changes twice. A large page may be fetched twice. P
 
 **Tests.** In `replay-core`: `batch-after-a-quiet-time-ends-the-replay`, `batch-without-row-changes`, `batch-jobs-run-at-once`, `reloads-run-at-once`, `undone-loads-run-at-once`,
 `sliced-replay-kills-the-recorders`, `rewinding-a-tail-kills-the-test-store`, `cut-adds-rows-before-it-deletes`, `later-uploads-fill-the-test-store` and `pooled-uploads-fill-an-agent`.
-Also `store-record/sliced-replay-kills-the-test-store` and `PausedCallerTest`.
+Also `slices/sliced-replay-kills-the-test-store` and `PausedCallerTest`.

@@ -11,4 +11,4 @@ a cancel that falls on the Execute sends its failing message after that.
 
 **Cost.** One more round trip for those commands, only behind an unused Bind.
 
-**Test.** `pg-clients/rerun-commits-an-unanswered-write`.
+**Test.** `proxy/rerun-commits-an-unanswered-write`.

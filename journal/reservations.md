@@ -15,4 +15,4 @@ It also refused `clean` during a plain `restore`, which is safe and which `Surro
 
 **Cost.** One empty blob a second while a command runs. A refusal takes about 2 s, and the first command after a killed one waits about 8 s. `clean` needs two recorders.
 
-**Tests.** `operations/replay-unguarded-while-it-restores`, `operations/replays-start-together`, `operator/silent-test-gateway-unguards-a-replay`, `operator/replay-takes-anothers-restore`, `ReservationTest`.
+**Tests.** `restore/replay-unguarded-while-it-restores`, `replay/replays-start-together`, `replay/silent-test-gateway-unguards-a-replay`, `restore/replay-takes-anothers-restore`, `ReservationTest`.

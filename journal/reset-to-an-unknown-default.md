@@ -12,4 +12,4 @@ Asking with `SET LOCAL … TO DEFAULT` lost on paper: it needs a statement for e
 
 **Cost.** On such a server a regression in those reads is undecidable, even if the default never changed. Only sessions from before the start are affected.
 
-**Tests.** `pg-verdict/reset-without-the-right-to-set-config` and `setting-is-set-again-after-a-reset`.
+**Tests.** `replay/reset-without-the-right-to-set-config` and `setting-is-set-again-after-a-reset`.

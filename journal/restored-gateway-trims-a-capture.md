@@ -12,4 +12,4 @@ The manual says to empty the folder then. The same goes for a file system that k
 
 **Cost.** A gateway whose folder was copied, or comes from an earlier release, needs two recorders before it first serves.
 
-**Test.** `trimmed/restored-gateway-serves-without-recorders`.
+**Test.** `capture/restored-gateway-serves-without-recorders`.

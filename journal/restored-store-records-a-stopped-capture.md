@@ -10,4 +10,4 @@
 
 **Left.** Until that start, or an abort, the window stays open. A repeated `capture stop` does not end it, so that it still works without production.
 
-**Test.** `operator/restored-store-records-a-stopped-capture`.
+**Test.** `capture/restored-store-records-a-stopped-capture`.

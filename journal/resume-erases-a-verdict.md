@@ -8,4 +8,4 @@
 
 **Fix.** On PostgreSQL, `--resume` of a run whose result is not resumable gives that result again, and claims nothing. At first it did not say why it ran nothing, which `PostgresLossFaultsIT` caught. It now adds that the sessions are lost.
 
-**Test.** `operator/resume-erases-a-verdict`.
+**Test.** `replay/resume-erases-a-verdict`.

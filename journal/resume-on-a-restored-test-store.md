@@ -15,4 +15,4 @@ and a store that is not that far refuses, so a resume starts over. The timestamp
 
 **Cost.** One more field in a checkpoint. An earlier release's checkpoint has none, and is not checked.
 
-**Tests.** `operator/resume-on-a-restored-test-store`, `resume-on-a-snapshot-of-the-test-store` and `MemoryStoreTest`.
+**Tests.** `replay/resume-on-a-restored-test-store`, `resume-on-a-snapshot-of-the-test-store` and `MemoryStoreTest`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Fix.** `InputText` takes a returned value only if it can be written exactly. Otherwise it comes from the row changes or the surviving rows, or is in doubt.
 
-**Test.** `pg-clients/returned-default-in-binary`.
+**Test.** `proxy/returned-default-in-binary`.

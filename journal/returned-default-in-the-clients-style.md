@@ -8,4 +8,4 @@ Found by an independent model-run test of clients and connectors on PostgreSQL.
 
 **Fix.** `InputText` takes no returned text that is not UTF-8, and no time with a zone that is not in ISO style. Such a value comes from the row changes or the surviving rows, or is in doubt.
 
-**Test.** `pg-clients/returned-default-in-the-clients-style`.
+**Test.** `proxy/returned-default-in-the-clients-style`.

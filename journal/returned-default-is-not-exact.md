@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** None yet. Distrusting floats of up to 15 digits was weighed and not built: an exact `random()` is often that short, so ordinary captures would get doubts by chance. The ordering would have to follow each session's formats.
 
-**Test.** `src/test/cases/pg-clients/returned-default-is-not-exact.sh`.
+**Test.** `src/test/cases/proxy/returned-default-is-not-exact.sh`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more listing for each.
 
-**Test.** `operations/reused-name-hides-a-recording`.
+**Test.** `capture/reused-name-hides-a-recording`.

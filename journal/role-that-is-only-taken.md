@@ -14,4 +14,4 @@ Asking for all of production's roles lost: a managed service has some that no ot
 
 `LockTimeouts` read a literal of a simple query with its quotes, and so missed `set_config('lock_timeout', …)` there. It now shares the code that reads a role's name.
 
-**Tests.** `pg-verdict/role-only-taken-is-missing`.
+**Tests.** `restore/role-only-taken-is-missing`.

@@ -21,4 +21,4 @@ The mark has that life's name, so a capture which that life records takes no not
 The gateway has the same disk and gets the same messages in A and C, so it serves in C. The stop gets the same messages in B and C, so the capture is complete in C. A write still shows as one past the gateways,
 but a read leaves nothing on the server. To close this, a gateway would never serve without the recorders, or every drain would be a gap, or Reprise would keep state of its own in production.
 
-**Tests.** `trimmed/rolled-back-gateway-forgets-its-word`, and the marked `trimmed/rolled-back-gateway-stays-away`.
+**Tests.** `capture/rolled-back-gateway-forgets-its-word`, and the marked `capture/rolled-back-gateway-stays-away`.

@@ -10,4 +10,4 @@ Found by an independent model-run test with random queries.
 
 **Cost.** That also goes for an expression which is in every set, so such an aggregate may be in doubt needlessly.
 
-**Tests.** `false-alarms/rollup-of-a-key-has-one-row`, and the script `float-sums-in-other-forms`.
+**Tests.** `judging/rollup-of-a-key-has-one-row`, and the script `float-sums-in-other-forms`.

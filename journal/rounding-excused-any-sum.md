@@ -13,4 +13,4 @@ A fixed tolerance lost: values that nearly cancel differ by any ratio on an unch
 
 **Cost.** A second query for each such result that differs. The replay sends nothing behind such a statement until it is answered, and its directions hold production's sample.
 
-**Tests.** `hidden-changes/float-sum-a-hundred-times-too-high`, and the script `float-sums-are-bounded`.
+**Tests.** `judging/float-sum-a-hundred-times-too-high`, and the script `float-sums-are-bounded`.

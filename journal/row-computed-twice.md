@@ -11,4 +11,4 @@ the row while the statement ran, the statement is in doubt, and row changes mend
 
 **Cost.** The stop follows such a write from its start to its end, even outside a block. Without row changes it taints what it wrote.
 
-**Tests.** `pg-verdict/waiting-update-raises-a-notice-twice`, `waiting-update-runs-its-code-twice` and `waiting-update-is-mended`.
+**Tests.** `replay/waiting-update-raises-a-notice-twice`, `waiting-update-runs-its-code-twice` and `waiting-update-is-mended`.

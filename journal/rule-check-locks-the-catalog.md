@@ -6,9 +6,9 @@
 
 **Fix.** In a block, those probes run in a savepoint that is rolled back (`CatalogReads`).
 
-**Left open.** Outside a block there are no savepoints, so the lock lasts as long as the statement: `pg-clients/long-write-locks-the-catalog`. A block of the gateway's own would
+**Left open.** Outside a block there are no savepoints, so the lock lasts as long as the statement: `proxy/long-write-locks-the-catalog`. A block of the gateway's own would
 add two round trips to every such write. No function shows a table's rules without a query.
 
 **Cost.** Three small statements for each simple write in a block, in the same round trip.
 
-**Test.** `pg-clients/rule-check-locks-the-catalog`.
+**Test.** `proxy/rule-check-locks-the-catalog`.

@@ -15,7 +15,7 @@ can come in between. If a table has such a rule that the start did not know, the
 | Always send the Query, in a block of the gateway's own | Two more round trips, and the count of draws needs the Bind's lock. |
 
 **Left open.** The probe reads the catalog under the client's snapshot, and no function shows a table's rules past that. So a REPEATABLE READ or SERIALIZABLE transaction from before
-the rule misses it: `pg-clients/direct-rule-behind-a-snapshot`. So does an `EXECUTE` that waits for the rule's lock, as its Bind takes none, and any session if PUBLIC may not read the catalog.
+the rule misses it: `proxy/direct-rule-behind-a-snapshot`. So does an `EXECUTE` that waits for the rule's lock, as its Bind takes none, and any session if PUBLIC may not read the catalog.
 
 These ways to close that were weighed later, and none was built. Each makes all simple writes under those levels worse, for a rule that hardly anyone makes.
 
@@ -27,4 +27,4 @@ These ways to close that were weighed later, and none was built. Each makes all 
 
 **Cost.** While a gateway records, a round trip and a scan of the user's rules and views for each simple `INSERT`, `UPDATE`, `DELETE` or `EXECUTE`. A simple `UPDATE pg_settings` is a gap.
 
-**Test.** `pg-clients/direct-rule-loses-rows`.
+**Test.** `proxy/direct-rule-loses-rows`.

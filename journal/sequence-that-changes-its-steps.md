@@ -9,4 +9,4 @@ Found by an independent model-run test of recording on PostgreSQL.
 **Fix.** The stop ignores the counts of a sequence whose cache or increment differs between the capture's ends, or that a statement alters so. Its values then come from
 the results and the rows, as for one that always had a cache.
 
-**Tests.** `pg-verdict/sequence-gets-a-cache-in-a-capture` and the script `sequence-steps-change-and-return`.
+**Tests.** `ordering/sequence-gets-a-cache-in-a-capture` and the script `sequence-steps-change-and-return`.

@@ -15,8 +15,8 @@ would make `pg_try_advisory_lock` differ beside a leader's lock, which is ordina
 
 **Cost.** A stop reads the raw streams once more if the capture has advisory locks, and keeps two records for each lost session. It no longer holds 20,000 statements back. It restarts each recorded session's `idle_session_timeout` once.
 
-**Tests.** `pg-record/session-end-is-heard-very-late` and `session-end-is-never-heard`.
+**Tests.** `ordering/session-end-is-heard-very-late` and `session-end-is-never-heard`.
 
 **A bug that this fix brought.** An independent model-run test of it ended an idle leader 30,000 statements after a worker had taken a lock with another key. The replay freed the leader's lock at the worker's call,
 and the run was `inconclusive`. A session now leaves early only for a call that may want one of its keys. `LockCalls` tells keys apart only by plain arguments of one form, so with a key from a table or a routine this can still happen.
-`pg-record/killed-leader-leaves-too-early` shows the fix, and the marked `killed-leader-beside-keys-from-a-table` what is left.
+`ordering/killed-leader-leaves-too-early` shows the fix, and the marked `killed-leader-beside-keys-from-a-table` what is left.

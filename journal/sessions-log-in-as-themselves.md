@@ -23,7 +23,7 @@ the capture already has what the trigger wrote.
 **Cost.** In each run, each test gateway opens three short connections for each user. The server logs one failed login for a user with another password.
 Sessions no longer use the connections that the server reserves for superusers, until the others are taken.
 
-**Tests.** `rights/evasive-code-becomes-the-admin`, `guide-keeps-sessions-within-their-rights`, `refused-own-login-is-replayed`. Open: `evasive-code-without-a-login`.
+**Tests.** `security/evasive-code-becomes-the-admin`, `guide-keeps-sessions-within-their-rights`, `refused-own-login-is-replayed`. Open: `evasive-code-without-a-login`.
 
 An independent model-run test of this fix found a role's default for `plpgsql.variable_conflict` lost: the server accepts it at login, and drops it when the library loads.
-A session that needs an extension's setting now has the test URL's login. `rights/own-login-loses-a-librarys-default` shows it.
+A session that needs an extension's setting now has the test URL's login. `security/own-login-loses-a-librarys-default` shows it.

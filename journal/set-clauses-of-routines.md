@@ -9,4 +9,4 @@ Found by independent model-run tests of verdicts and of recording on PostgreSQL.
 **Fix.** Format 6 has their names, and the value of `lock_timeout`. Code that catches errors is in doubt if it ran for as long as the timeout of a routine that it reaches, or of a definition
 that the capture ran. No cut falls between a call that defines a setting and the session's later reads of settings.
 
-**Tests.** `pg-verdict/routines-own-lock-timeout-is-caught`, `routines-set-clause-in-other-forms`, `false-alarms/slice-forgets-a-routines-set-clause` and `hidden-changes/capture-of-format-5-opens`.
+**Tests.** `judging/routines-own-lock-timeout-is-caught`, `routines-set-clause-in-other-forms`, `slices/slice-forgets-a-routines-set-clause` and `judging/capture-of-format-5-opens`.

@@ -13,4 +13,4 @@ Any other call, such as one in a routine, may not have run or may have been give
 The first try gave a false mismatch after `set_config('app.region', NULL, false)`. That reset had gone unseen, since the name was among the statement's arguments. These are now searched too.
 After such a call a read stayed undecidable even behind the next `set_config`, so the test has that call last.
 
-**Tests.** `pg-verdict/set-config-leaves-a-default-in-doubt` and `set-config-ends-a-doubt-only-if-it-ran`.
+**Tests.** `replay/set-config-leaves-a-default-in-doubt` and `set-config-ends-a-doubt-only-if-it-ran`.

@@ -9,4 +9,4 @@ that it was outside a block.
 
 **Cost.** Two more round trips on that path.
 
-**Test.** `pg-clients/query-behind-a-bind-is-recorded`.
+**Test.** `proxy/query-behind-a-bind-is-recorded`.

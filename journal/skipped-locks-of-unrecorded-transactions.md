@@ -14,4 +14,4 @@ Ordering the capture a second time lost: the first pass has stored parts by then
 
 **Cost.** Up to two more passes over the raw records, in a capture with such a statement. No clean run clears this doubt.
 
-**Tests.** `false-alarms/direct-worker-rolls-back`. The scripts `direct-rolls-back`, `direct-only-locks` and `direct-locks-a-skipped-parent`, and `BypassIT`, pinned the wide doubt, and now ask for one undecidable request and no mismatch.
+**Tests.** `row-changes/direct-worker-rolls-back`. The scripts `direct-rolls-back`, `direct-only-locks` and `direct-locks-a-skipped-parent`, and `BypassIT`, pinned the wide doubt, and now ask for one undecidable request and no mismatch.

@@ -12,4 +12,4 @@ A remark that stays lost on paper: some drivers prepare each statement in a roun
 
 **Cost.** If a cut falls between such a statement's preparation and its first run, the run is `inconclusive` even if the statement is accepted.
 
-**Test.** `pg-verdict/slice-forgets-an-unrun-statement`.
+**Test.** `slices/slice-forgets-an-unrun-statement`.

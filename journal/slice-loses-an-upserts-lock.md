@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** `Residue.locksKeys` also counts any update that may assign a unique column. That moves a cut only near a serialization failure.
 
-**Test.** `src/test/cases/false-alarms/slice-loses-an-upserts-lock.sh`.
+**Test.** `src/test/cases/slices/slice-loses-an-upserts-lock.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** A change of the session user, which `DISCARD ALL` is too, stays for as long as a change of role that was made under it.
 
-**Test.** `lost-work/slice-takes-a-role-as-the-wrong-user`.
+**Test.** `slices/slice-takes-a-role-as-the-wrong-user`.

@@ -6,4 +6,4 @@
 
 **Fix.** It names `--no-row-changes` and the page with the requirements. Keeping the reason would change the capture's format, and was left.
 
-**Test.** `operations/slices-blame-a-wal-level-that-is-right`.
+**Test.** `slices/slices-blame-a-wal-level-that-is-right`.

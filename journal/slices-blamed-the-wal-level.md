@@ -6,4 +6,4 @@ Suspected in a model-run review of the operator's tools, and then reproduced.
 
 **Fix.** If the capture began to record them, the refusal gives the reason in their seal.
 
-**Test.** `operations/slices-blame-the-wal-level`.
+**Test.** `slices/slices-blame-the-wal-level`.

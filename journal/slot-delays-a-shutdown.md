@@ -9,7 +9,7 @@ shutdown ends it first.
 
 **Cost.** A gateway that stands still for 6 s loses the capture's row changes, where it had 30 s.
 
-**Left open.** An independent model-run test found that a jump of the server's clock by over 5 s now drops the slot too: `pg-record/clock-jump-drops-the-slot`. The server
+**Left open.** An independent model-run test found that a jump of the server's clock by over 5 s now drops the slot too: `row-changes/clock-jump-drops-the-slot`. The server
 measures that timeout on its wall clock, and nothing else ends a sender during a shutdown. `tcp_user_timeout` does not, as a paused gateway's kernel still acknowledges. A temporary slot cannot be
 taken up again, and a lasting one could outlive Reprise. Production's shutdown comes first.
 
@@ -22,4 +22,4 @@ A later attempt looked for a way to have both.
 | A guard on a replication connection, which outlives that step | It ends at the next, milliseconds later. That is a race. |
 | Poll the slot from an ordinary session | Each call decodes again from the oldest open transaction, and writes its result to production's disk. |
 
-**Test.** `pg-clients/paused-gateway-delays-a-shutdown`. `SlotIT` keeps 30 s, since it shows that the guard acts before any timeout.
+**Test.** `row-changes/paused-gateway-delays-a-shutdown`. `SlotIT` keeps 30 s, since it shows that the guard acts before any timeout.

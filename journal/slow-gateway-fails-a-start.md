@@ -21,4 +21,4 @@ The same mistake was in four more places:
 
 **Cost.** A start beside a gateway that is cut off fails after `--wait`, not after 4 s.
 
-**Test.** `operations/paused-gateway-fails-a-start`.
+**Test.** `capture/paused-gateway-fails-a-start`.

@@ -10,4 +10,4 @@
 
 **Cost.** With no replay and a stopped test gateway, they take 3 s longer to say so.
 
-**Test.** `operations/slow-gateway-hides-a-replay`.
+**Test.** `replay/slow-gateway-hides-a-replay`.

@@ -9,6 +9,6 @@ The replay held it back until those had run. Coarser stretches had only hidden t
 
 **Fix.** It is placed where it began, so its snapshot is no older in a replay than it was in production. The first guess, a wrong estimate in `Stretches`, was not the cause.
 
-**What remains.** Earlier captures keep their places. A test store with less heap than production's can lose a long transaction's snapshot: `replay-core/long-transaction-on-a-small-test-store`, expected to fail.
+**What remains.** Earlier captures keep their places. A test store with less heap than production's can lose a long transaction's snapshot: `replay/long-transaction-on-a-small-test-store`, expected to fail.
 
-**Tests.** `SmallHeapsTest.aSlowReadIsReplayedBeforeTheWritesBesideIt`, `replay-core/slow-read-ends-the-replay`, and seeds 621 and 1455 in `SimulatedFaultsTest`.
+**Tests.** `SmallHeapsTest.aSlowReadIsReplayedBeforeTheWritesBesideIt`, `replay/slow-read-ends-the-replay`, and seeds 621 and 1455 in `SimulatedFaultsTest`.

@@ -15,4 +15,4 @@ Taking an unlabelled column for any name lost on paper: `ORDER BY id` would then
 
 **Cost.** `row_number` over `ROLLUP` is in doubt even if no grouped column can be `NULL`. Only that column is.
 
-**Tests.** `false-alarms/rollup-sorted-by-a-key-has-ties`, `false-alarms/one-window-reorders-another`, `servers-name-for-a-column-hides-a-doubt`, and `AnalysisIT`, which checks the names and the list against a server.
+**Tests.** `judging/rollup-sorted-by-a-key-has-ties`, `judging/one-window-reorders-another`, `servers-name-for-a-column-hides-a-doubt`, and `AnalysisIT`, which checks the names and the list against a server.

@@ -18,15 +18,15 @@ Otherwise the statement is in doubt, whether it failed or not, and so is one tha
 For that the catalog now has each index's columns. A statement that calls `setval` keeps what it draws on the test server, which the directions say with `=`. Both raise PostgreSQL captures to version 6.
 
 **A first try was too wide.** It doubted every failed insert whose trigger reads the key, and `raised-changed.sql` then missed a changed `RAISE 'order % is too big'`. So an error that code raised stays exact
-unless the triggers also set a column. That leaves open a trigger that raises only for some keys: `pg-verdict/trigger-refuses-one-drawn-key`.
+unless the triggers also set a column. That leaves open a trigger that raises only for some keys: `judging/trigger-refuses-one-drawn-key`.
 
 An independent model-run test of this fix found it still too wide: an audit trigger, or a domain on any column, turned a loosened check from a regression into a doubt.
-`AFTER` triggers no longer count for a row that a constraint rejected, and the catalog says which columns have a domain's check. `pg-verdict/audit-trigger-hides-a-loosened-check` shows it.
+`AFTER` triggers no longer count for a row that a constraint rejected, and the catalog says which columns have a domain's check. `judging/audit-trigger-hides-a-loosened-check` shows it.
 
 **Not taken.** The error's detail has the duplicate key, but it is translated, and hidden from users without rights on the column. Telling the primary key by its name fails for ORMs that choose their own.
 A spare value near the sequence's position would fit every type, but may be one that another session's row gets.
 
 **Cost.** Such a failed insert is still matched if it fails alike. If it does not, it is undecidable, and no longer a mismatch, unless its constraint is gone.
 
-**Tests.** `pg-verdict/sequence-behind-its-table-is-a-regression`, `failed-insert-overflows-with-a-spare-number` and `reserved-block-uses-up-the-sequence`. The script `spare-value-fails-otherwise.sql`
+**Tests.** `judging/sequence-behind-its-table-is-a-regression`, `failed-insert-overflows-with-a-spare-number` and `reserved-block-uses-up-the-sequence`. The script `spare-value-fails-otherwise.sql`
 had 8 mismatches before the fix, and `spare-value-leaves-other-keys-exact.sql` holds the common case.

@@ -16,4 +16,4 @@ Two narrower ways were left, and have [their own entry](start-deadlocks-a-third-
 
 **Cost.** Beside a migration that waits, the dump starts over sooner.
 
-**Tests.** `pg-clients/start-deadlocks-a-client` and `start-deadlocks-a-client-in-two-steps`.
+**Tests.** `capture/start-deadlocks-a-client` and `start-deadlocks-a-client-in-two-steps`.

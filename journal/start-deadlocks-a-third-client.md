@@ -14,4 +14,4 @@ one rest of the guard, which is usually 10 ms, just as a client's check falls du
 
 **Cost.** Beside a migration and a waiting client, the dump starts over sooner.
 
-**Test.** `pg-clients/start-deadlocks-a-third-client`.
+**Test.** `capture/start-deadlocks-a-third-client`.

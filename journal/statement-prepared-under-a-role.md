@@ -6,4 +6,4 @@
 
 **Fix.** A denial is excused as a missing table is: unless the statement may reach a change, which includes those to rights and roles.
 
-**Test.** `lost-work/statement-prepared-under-a-local-role`.
+**Test.** `slices/statement-prepared-under-a-local-role`.

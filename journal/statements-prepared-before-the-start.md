@@ -8,4 +8,4 @@ behind the session's first record. Each worker records a statement once for all 
 Cost: one record and one step for each such statement. One that production could no longer prepare either, after a migration, makes a changed run `inconclusive`.
 Asking production was ruled out, since that takes locks. A session that sends nothing in the window is still not in the capture.
 
-Tests: `pg-verdict/known-statement-prepared-before-the-start`, `statement-described-before-the-start`.
+Tests: `replay/known-statement-prepared-before-the-start`, `statement-described-before-the-start`.

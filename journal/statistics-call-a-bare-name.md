@@ -11,4 +11,4 @@ so that no user's overload is chosen. Other tables keep the narrow path. Giving 
 Cost: one catalog query for each piece of a table that is read, and one look-up for each mended or applied row.
 Rows that were updated or deleted past the gateways cannot be applied to such a table if it has no key. The run is then `inconclusive`, and says so.
 
-Tests: `lost-work/statistics-call-a-bare-name`, `statistics-with-row-changes`.
+Tests: `restore/statistics-call-a-bare-name`, `statistics-with-row-changes`.

@@ -18,4 +18,4 @@ A budget on the heap for the written rows was rejected. Which tables lost their 
 
 **Left.** Each distinct text is parsed, at about 0.5 ms. An application whose every statement has a comment of its own makes a stop that much slower.
 
-**Tests.** `RowIndexTest`, `StoredRowsTest` and `pg-record/generated-keys-fill-the-stops-heap`.
+**Tests.** `RowIndexTest`, `StoredRowsTest` and `capture/generated-keys-fill-the-stops-heap`.

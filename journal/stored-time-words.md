@@ -18,4 +18,4 @@ The stop searches just those tables in the base, and follows the writes that may
 **Cost.** The stop reads each such table's base once, and each write's arguments once more. A JSON column counts as a whole, so a `"today"` under any key puts casts of its other keys in doubt.
 A word that is computed, or copied from another column during the capture, is not followed.
 
-**Tests.** `pg-verdict/stored-now-is-cast` and `stored-time-words-are-cast`.
+**Tests.** `judging/stored-now-is-cast` and `stored-time-words-are-cast`.

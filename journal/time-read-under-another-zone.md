@@ -13,4 +13,4 @@ Repeating the first run's zone lost on paper: an `ANALYZE` makes the server plan
 
 **Cost.** Outside a capture, a gateway searches each text for one more word.
 
-**Tests.** `pg-verdict/pooled-session-keeps-a-time-of-another-zone`, `one-time-zone-keeps-its-verdict` and `false-alarms/slice-reads-a-time-in-another-zone`.
+**Tests.** `replay/pooled-session-keeps-a-time-of-another-zone`, `one-time-zone-keeps-its-verdict` and `slices/slice-reads-a-time-in-another-zone`.

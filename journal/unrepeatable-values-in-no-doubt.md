@@ -13,4 +13,4 @@ Stored text that is cast to a time is in [stored-time-words.md](stored-time-word
 
 **Cost.** A recording gateway reads each byte of a textual `COPY FROM` once more.
 
-**Tests.** `pg-verdict/copied-now-is-a-regression`, `caught-error-names-another-bad-row`, `CopiedTimesTest` and `AnalysisIT.doubts`.
+**Tests.** `judging/copied-now-is-a-regression`, `caught-error-names-another-bad-row`, `CopiedTimesTest` and `AnalysisIT.doubts`.

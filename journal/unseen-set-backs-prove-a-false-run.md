@@ -10,4 +10,4 @@
 
 **Cost.** The next statement that draws several values takes them from row changes, `RETURNING` or the surviving rows.
 
-**Tests.** `pg-record/undone-restart-beside-a-longer-load` and `executed-setval-beside-a-longer-load`; `pg-verdict/rolled-back-restart-proves-a-false-run` and `cycling-sequence-proves-a-false-run`.
+**Tests.** `ordering/undone-restart-beside-a-longer-load` and `executed-setval-beside-a-longer-load`; `ordering/rolled-back-restart-proves-a-false-run` and `cycling-sequence-proves-a-false-run`.

@@ -5,6 +5,6 @@ In a replay on an unchanged server it failed with 25001.
 
 **Cause.** The empty statement is recorded in the command's transaction, which the replay then runs in a block.
 
-**Test.** `pg-clients/vacuum-behind-an-empty-statement-is-a-regression`.
+**Test.** `replay/vacuum-behind-an-empty-statement-is-a-regression`.
 
 **Fix.** `Assembler` opens no block for a command that commits by itself, if only empty statements precede it.

@@ -9,4 +9,4 @@ Behind an Execute of a statement from `PREPARE` it was the other way round: the 
 
 For a few commands it still [asked too early](rerun-ahead-of-replies.md).
 
-**Test.** `pg-clients/query-behind-a-bind-is-recorded`.
+**Test.** `proxy/query-behind-a-bind-is-recorded`.

@@ -10,4 +10,4 @@
 
 The same code took `AS` for the name in a faulty `CREATE VIEW AS SELECT …`, and so marked that keyword as exposing. The common reserved words now count as names only if quoted or qualified.
 
-**Tests.** `rights/view-within-a-schema-gives-passwords-away` and `NewCodeTest`.
+**Tests.** `security/view-within-a-schema-gives-passwords-away` and `NewCodeTest`.

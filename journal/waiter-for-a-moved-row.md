@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** The server's own 40001 outside a one-snapshot transaction depends on timing, as SERIALIZABLE's does. A replay forces it, and counts it as interrupted.
 
-**Test.** `src/test/cases/pg-record/waiter-for-a-moved-row-is-a-regression.sh`.
+**Test.** `src/test/cases/ordering/waiter-for-a-moved-row-is-a-regression.sh`.

@@ -8,4 +8,4 @@ Found by an independent model-run test of recording and replay.
 
 **Fix.** The gate keeps each run's latest fence, joined or not, and refuses earlier terms. A fence that a silent gateway misses altogether is an untested lead.
 
-**Test.** `src/test/cases/faults/waking-replay-runs-writes-twice.sh`.
+**Test.** `src/test/cases/replay/waking-replay-runs-writes-twice.sh`.

@@ -12,4 +12,4 @@ That missed a restore that stood still before it chose its name, as an independe
 
 **Cost.** Two small writes to the recorders.
 
-**Tests.** `operations/waking-restore-replaces-a-newer-one` and `early-waking-restore-replaces-a-newer-one`. The second no longer fails its set-up if the pause comes late, since the same verdict is right then.
+**Tests.** `restore/waking-restore-replaces-a-newer-one` and `early-waking-restore-replaces-a-newer-one`. The second no longer fails its set-up if the pause comes late, since the same verdict is right then.

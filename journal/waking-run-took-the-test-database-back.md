@@ -14,4 +14,4 @@ A run that was refused as it started over was also deleted, like a new run that 
 
 **Cost.** A few small reads from the recorders for each slice, and each second of a sliced run.
 
-**Tests.** `replay-core/waking-sliced-run-wrecks-another`, `waking-sliced-run-undoes-a-restore`, `ReplayTest.aRunThatIsRefusedAsItStartsOverKeepsItsMismatches`.
+**Tests.** `slices/waking-sliced-run-wrecks-another`, `waking-sliced-run-undoes-a-restore`, `ReplayTest.aRunThatIsRefusedAsItStartsOverKeepsItsMismatches`.

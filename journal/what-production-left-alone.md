@@ -2,7 +2,7 @@
 
 Found by independent model-run tests of faults.
 
-| How it showed | Cause | Fix | Case in `faults/` |
+| How it showed | Cause | Fix | Case |
 |---|---|---|---|
 | A routine swallowed a full disk's error, and the next read was a mismatch. | Only an error that reached the client counted. | Each exception block gets a first handler that raises such a fault again. | `swallowed-full-disk-is-a-regression` |
 | Someone wrote to a large object. | No trigger fires for a catalog. | What production left alone must not change in a run. If it does, no difference proves a regression. | `foreign-write-to-a-large-object` |
@@ -20,5 +20,5 @@ Both sides are compared by the same outline of the catalog, so a captured change
 
 **Cost.** One more read of the large objects at a run's end, and without event triggers two of the catalog. Code that raises and catches one of the five faults itself ends a run as `inconclusive`.
 
-An independent model-run test of this fix found a repeated `SET DEFAULT` taken for someone else's, so outlines leave defaults out: `rights/repeated-default-is-taken-for-foreign-work`.
-It also found that the added handler shows in a read of the routine's text, which is then undecidable. That is open: `rights/handler-shows-in-a-routines-text`.
+An independent model-run test of this fix found a repeated `SET DEFAULT` taken for someone else's, so outlines leave defaults out: `security/repeated-default-is-taken-for-foreign-work`.
+It also found that the added handler shows in a read of the routine's text, which is then undecidable. That is open: `security/handler-shows-in-a-routines-text`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more call to the store for each start.
 
-**Test.** `operations/fresh-recorders-hide-a-recording`.
+**Test.** `capture/fresh-recorders-hide-a-recording`.

@@ -10,4 +10,4 @@
 
 **Cost.** A new gateway, and each one at its first start on this release, takes no client until it reaches two recorders.
 
-**Test.** `trimmed/wiped-gateway-serves-without-recorders`.
+**Test.** `capture/wiped-gateway-serves-without-recorders`.

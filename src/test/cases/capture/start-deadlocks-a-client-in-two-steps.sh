@@ -2,11 +2,11 @@
 # Just before the migration's deadlock check, m is freed, so the dump waits for z, and the other client alters a. The server fails the migration with 40P01.
 # Right: the clients have no cycle among them, so all succeed, as they do with no start (the control). Promise: X7.
 # Cause: lock-guard.sql ended the dump only once it waited for the migration itself.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 setup -c 'CREATE TABLE a (n int); CREATE TABLE m (n int); CREATE TABLE z (n int)'
 CONTROL=1 recording
-cat "$HERE/_scene.py" - >"$W/scene.py" <<'PY'
+cat "${CASES_LIB%/*}/_scene.py" - >"$W/scene.py" <<'PY'
 import os, signal, subprocess
 HOLDS_AND_WAITS = """SELECT count(*) FROM pg_locks h JOIN pg_locks w USING (pid) JOIN pg_stat_activity USING (pid) WHERE application_name LIKE 'reprise %'
   AND h.relation = 'a'::regclass AND h.granted AND w.relation = 'm'::regclass AND NOT w.granted"""

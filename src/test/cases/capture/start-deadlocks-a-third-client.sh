@@ -2,7 +2,7 @@
 # Either that client is a third one and the dump had been waiting for z, or it is the migration and the dump had not locked any table yet.
 # Right: the clients have no cycle among them, so all succeed, as they do with no start (the control). Promise: X7.
 # Cause: lock-guard.sql ended only a reader that held a table, and only once the migration itself waited.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 setup -c 'CREATE TABLE a (n int); CREATE TABLE z (n int)'
 CONTROL=1 recording
@@ -14,7 +14,7 @@ until [ -e "$W/go" ]; do sleep 0.05; done
 exec $(command -v pg_dump) "\$@"
 EOF
 chmod +x "$W/bin/pg_dump"
-cat "$HERE/_scene.py" - >"$W/scene.py" <<'PY'
+cat "${CASES_LIB%/*}/_scene.py" - >"$W/scene.py" <<'PY'
 import os, signal, subprocess
 folder, early = sys.argv[2], sys.argv[3] == "unlocked"
 migration, other, third, slow = connect(), connect(), connect(), connect()

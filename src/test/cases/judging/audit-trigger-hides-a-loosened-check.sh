@@ -2,7 +2,7 @@
 # succeeds, and the run is `inconclusive`. The control has no trigger.
 # Right: `regressions`, since no value of the key changes that error. Promises B2 and B9.
 # Cause: Spares.mayUpsetATrigger counts every trigger that reads the key, though an AFTER trigger never ran for the failed row.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 setup <<'SQL'
 CREATE TABLE driver (id serial PRIMARY KEY, age int CONSTRAINT adult CHECK (age >= 18));

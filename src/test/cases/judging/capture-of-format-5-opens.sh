@@ -1,6 +1,6 @@
 # Release fc28437 captures a pooled session's call of a function with a SET clause, in format 5.
 # Right: `consistent` with no change, and a regression with one. Promises B2, O12.
-. "$CASES_LIB"; . "$(dirname "$0")/../pg-verdict/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 old=$(old_release fc28437) new=$REPRISE
 REPRISE=$old/reprise
 servers; setup -c "CREATE FUNCTION fee() RETURNS text LANGUAGE sql SET lock_timeout = 200 AS 'SELECT current_setting(''app.fee'')'"

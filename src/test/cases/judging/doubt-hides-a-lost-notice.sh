@@ -1,7 +1,7 @@
 # A migration's DO block looks a table up in pg_tables, and runs CREATE INDEX IF NOT EXISTS. Production skips it with a notice. The test database lacks the
 # index, so it builds it and sends none. The replay is `consistent`. Right: at best `inconclusive`, as for the plain statement. Promises B2, V2, V8.
 # Cause: Judge.compare drops the comparison of notices if a doubt could excuse a message, and the request then counts as matched, and not as undecidable.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c 'CREATE TABLE parcel (id int); CREATE INDEX by_id ON parcel (id)'
 capture <<'SQL'
 DO $$BEGIN

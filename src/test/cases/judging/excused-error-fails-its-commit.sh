@@ -3,7 +3,7 @@
 # Right: no mismatch. Promise: B3, V2. CONTROL=1 fetches outside a block.
 # Cause: ordering/Stamper.run undoes only a doubted statement that had no effect, and Doubts.spread doubts the transaction only if the statement locked rows.
 # One that only changes its session gets neither.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c 'CREATE TABLE parcel AS SELECT generate_series(1, 9) AS id'
 clients <<'PY'
 run(a, 'DECLARE export CURSOR WITH HOLD FOR SELECT id FROM parcel ORDER BY id')

@@ -3,7 +3,7 @@
 # unchanged server. The control reserves its block ahead of the transaction.
 # Right: no mismatch. Promises B3, V1 and V2.
 # Cause: Stamper.run takes a savepoint only for a statement with no effect, and Doubts.spread doubts the transaction only if the statement locks rows.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 setup -c 'CREATE TABLE parcel (id serial PRIMARY KEY, kg int)'
 clients <<'PY'

@@ -3,7 +3,7 @@
 # a domain, nextval * 10, and a trigger or a generated column that derives such a number from a serial key. The control's column is a text.
 # Right: no mismatch. Promises B3 and V1.
 # Cause: Values.withhold doubts a failed statement only if Table.mayReject, which knows of checks and partitions, but not of types and expressions.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 setup <<SQL
 CREATE SEQUENCE order_no;

@@ -1,7 +1,7 @@
 # Someone revokes a right during the replay of a capture that grants other rights to the same roles, and the test URL's user may make no event trigger.
 # The verdict is `regressions`. Right: `inconclusive`. Promise R8.
 # Cause: a capture does not say which rights production left alone, so the change may be the run's own.
-. "$CASES_LIB"; . "$(dirname "$0")/_meddling.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_meddling.sh"
 fee() { echo "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT $1'"; }
 roles='CREATE ROLE shop LOGIN; CREATE ROLE admin LOGIN CREATEDB CREATEROLE IN ROLE shop'
 servers; setup -c "$roles" -c 'ALTER DATABASE app OWNER TO shop'; q "$SERVER" -c "$roles"

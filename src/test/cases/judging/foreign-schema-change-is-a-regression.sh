@@ -1,6 +1,6 @@
 # Someone changes the test database's schema, or a user's rights on the server, during a replay. Right: `inconclusive`, with the cause. Promise R8.
 # Their temporary tables and their statistics do no harm.
-. "$CASES_LIB"; . "$(dirname "$0")/_meddling.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_meddling.sh"
 fee() { echo "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT $1'"; }
 roles='CREATE ROLE reader; CREATE ROLE clerk LOGIN IN ROLE reader'
 servers; q "$SERVER" -c "$roles"

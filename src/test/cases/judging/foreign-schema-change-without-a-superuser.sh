@@ -1,5 +1,5 @@
 # Someone replaces a function during a replay whose user may make no event trigger. Right: `inconclusive`, with the cause. Promise R8.
-. "$CASES_LIB"; . "$(dirname "$0")/_meddling.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_meddling.sh"
 fee() { echo "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT $1'"; }
 roles='CREATE ROLE shop LOGIN; CREATE ROLE admin LOGIN CREATEDB CREATEROLE IN ROLE shop'
 servers; setup -c "$roles" -c 'ALTER DATABASE app OWNER TO shop'; q "$SERVER" -c "$roles"

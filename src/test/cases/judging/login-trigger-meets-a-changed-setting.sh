@@ -1,7 +1,7 @@
 # An unchanged login trigger turns clerks away if a setting says so. The test database gets that setting, and no clerk can log in any more.
 # The replay is `consistent`. Right: at best `inconclusive`. Promises B2, V11.
 # Cause: Overrides.loginTriggers gives Reach the changes to users, and not those to settings.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 OLD=$P18 NEW=$P18; export PATH=$P18:$PATH
 servers; role clerk; setup <<'SQL'
 CREATE FUNCTION admit() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN

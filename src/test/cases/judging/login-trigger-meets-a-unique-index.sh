@@ -1,7 +1,7 @@
 # An unchanged login trigger notes each clerk once, with ON CONFLICT. A migration drops the unique index for that, and no clerk can log in any more.
 # The replay is `consistent`. Right: at best `inconclusive`. Promises B2, V11.
 # Cause: Overrides.loginTriggers leaves out every changed index, where Reach.ofWrites leaves out only those that are not unique.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 OLD=$P18 NEW=$P18; export PATH=$P18:$PATH
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'; role clerk; setup <<'SQL'
 CREATE TABLE seen (name text PRIMARY KEY); CREATE UNIQUE INDEX by_name ON seen (lower(name)); INSERT INTO seen VALUES ('clerk'); GRANT ALL ON seen TO clerk;

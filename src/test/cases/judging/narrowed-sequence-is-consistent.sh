@@ -1,7 +1,7 @@
 # A job draws from a sequence past the gateways, beyond a MAXVALUE that the test database is then given. Its rows are applied,
 # so nothing meets the bound, and the replay is `consistent`. Right: at best `inconclusive`. A wider range stays `consistent`. Promises V11, V18.
 # Cause: nothing compared the range of a sequence that does not cycle.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup -c 'CREATE TABLE parcel (id serial PRIMARY KEY, label int GENERATED ALWAYS AS IDENTITY (INCREMENT -1))'
 cluster; start

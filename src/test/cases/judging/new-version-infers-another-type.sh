@@ -1,5 +1,5 @@
 # A pooled session's parameter is an integer on PostgreSQL 15, and a smallint on 18. Right: a mismatch that says so. Promise V6.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 NEW=$P18; servers
 clients <<'PY'
 link = a.connection.pgconn

@@ -1,6 +1,6 @@
 # A pooled session sets its time zone as it connects, as Rails does, and calls a function with a date in its text. Another changes zones, and
 # calls a function whose time has a zone. Right: a change to either function is a regression. Promise: B2, V2.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup <<'SQL'
 CREATE TABLE parcel (sent timestamptz); INSERT INTO parcel VALUES ('2024-02-01');
 CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1';

@@ -1,7 +1,7 @@
 # Queries and a write cast stored words such as now to times: out of JSON, through a view and a function, and after the capture has stored one.
 # Right: no mismatch, and a cast of a column that holds no such word keeps its verdict. Promise: B3, V1, V2.
 # Cause: only a statement's own strings were searched for such words.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'; setup <<'SQL'
 CREATE TABLE "Scan" (id int PRIMARY KEY, day text, doc jsonb, at text) PARTITION BY HASH (id);
 CREATE TABLE scans PARTITION OF "Scan" FOR VALUES WITH (MODULUS 1, REMAINDER 0);

@@ -2,7 +2,7 @@
 # unchanged server. The control's trigger refuses the row by another column.
 # Right: no mismatch. Promises B3 and V1.
 # Cause: Spares cannot tell a trigger that decides by the key from one that only names it in its error, whose changes must stay mismatches.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 setup <<SQL
 CREATE TABLE seat (id serial PRIMARY KEY, guest int);

@@ -1,6 +1,6 @@
-# As pg-clients/prepared-before-a-column-is-widened, replayed on a newer version: `regressions`. Right: no mismatch. Promises B2, B3.
+# As replay/prepared-before-a-column-is-widened, replayed on a newer version: `regressions`. Right: no mismatch. Promises B2, B3.
 # Cause: no capture says what production would infer if it parsed the statement again, so the version may be what altered the type.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 NEW=$P18; servers; setup -c 'CREATE TABLE t (n int)'
 clients <<'PY'
 link = a.connection.pgconn

@@ -2,7 +2,7 @@
 # The replay hands it 1 and 2: `regressions` on an unchanged server. In the control the other session draws afterwards.
 # Right: no mismatch. Promises B3 and V1.
 # Cause: Values.recoverDraws takes an unknown earlier position for 0, so any N draws that end at N count as one run from 1.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 setup <<'SQL'
 CREATE SEQUENCE label MAXVALUE 9999 CYCLE;

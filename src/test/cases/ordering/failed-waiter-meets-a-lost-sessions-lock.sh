@@ -2,7 +2,7 @@
 # The replay on the unchanged server waits for the lock, and ends with no verdict. Right: a gap, or `consistent`. Promises: R2 and B2.
 # CONTROL=1 has the holder unlock, and breaks no link.
 # Cause: ordering/Departures.before frees a lost session's locks only ahead of a statement that succeeded.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_broken-links.sh"
 servers
 setup <<'SQL'
 CREATE TABLE jobs (id int PRIMARY KEY);

@@ -1,7 +1,7 @@
 # As killed-leader-leaves-too-early, but the worker takes its key from a table. Right: `consistent`. Promises B2, V1. CONTROL=1 gives it the key as a constant.
 # Cause: ordering/LockCalls tells keys apart only by plain arguments, so the leader leaves ahead of the worker's call.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_broken-links.sh"
 servers
 setup -c 'CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (2)'
 cluster

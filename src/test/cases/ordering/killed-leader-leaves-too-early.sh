@@ -3,7 +3,7 @@
 # so the follower gets it, and the new leader does not. Right: `consistent`. Promises B2, V1. CONTROL=1 has the leader disconnect by itself.
 # Cause: source/LateEnds moves a killed session's end back to its last answer, however far, and ordering/Departures lets it go at any lock's key.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_broken-links.sh"
 servers
 cluster
 export DIRECT

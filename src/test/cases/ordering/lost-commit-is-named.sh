@@ -1,7 +1,7 @@
 # A client's link to the server breaks after its COMMIT has gone out. Without row changes that is a gap. Right: the gap blames the lost answer,
 # and not a write that passed no gateway. Promise: C3.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_broken-links.sh"
 servers
 setup -c 'CREATE TABLE t (id int PRIMARY KEY)'
 link

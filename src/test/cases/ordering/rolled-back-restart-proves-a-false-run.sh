@@ -2,7 +2,7 @@
 # The replay on the unchanged server gives `regressions`. Right: `consistent`. Promise: B3. CONTROL=1 truncates without RESTART IDENTITY.
 # Cause: proxy/Execution.forgetPositions drops the bounds at the statement that restarts a sequence, and not at the rollback that undoes it.
 # The value 10 stays as a lower bound, so the load that drew 10 values and ended at 20 counts as one run.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup -c 'CREATE TABLE staging (id serial PRIMARY KEY, depot text, n int)'
 clients <<'PY'

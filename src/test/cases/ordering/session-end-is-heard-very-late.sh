@@ -2,7 +2,7 @@
 # Right: `consistent`, or a gap. Promises B2, V1.
 # Cause: the ordering pass waited for such news for a bounded time only.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_broken-links.sh"
 servers
 link
 start

@@ -2,7 +2,7 @@
 # Right: `consistent`, or a gap. Promises B2, V1.
 # Cause: the capture had the session alive to its end, so the replay's other session waited for ever.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_broken-links.sh"
 servers
 link
 start

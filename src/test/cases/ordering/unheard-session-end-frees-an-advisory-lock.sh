@@ -1,7 +1,7 @@
 # The server ends an idle session that holds an advisory lock, and its gateway hears of that only seconds after another session has got the lock.
 # Right: `consistent`, or a gap. Promises B2, V1.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_broken-links.sh"
 servers
 link
 start

@@ -1,14 +1,14 @@
 # On PostgreSQL 18, a session's recording stops between a Bind and a simple query that uses or keeps its portal. The portal is then gone.
 # Right: as on a direct connection, with a gap. Promise: X2, X3.
 # Cause: the Sync that ends the probes' implicit block goes ahead of the query.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 OLD=$P18 NEW=$P18 PATH=$P18:$PATH
 servers
 twins -c "CREATE TABLE t (n int UNIQUE DEFERRABLE INITIALLY DEFERRED);
   CREATE FUNCTION add(int) RETURNS int LANGUAGE sql AS 'INSERT INTO t VALUES (\$1) RETURNING 1';
   CREATE FUNCTION next(c refcursor) RETURNS int LANGUAGE plpgsql AS 'DECLARE n int; BEGIN FETCH c INTO n; RETURN n; END'"
 recording
-cat "$HERE/_wire.py" - >"$W/raw.py" <<'PY'
+cat "${CASES_LIB%/*}/_wire.py" - >"$W/raw.py" <<'PY'
 def scene(sql, first, *later):
     wire = Wire(psycopg2.connect(URL, sslmode="disable"))
     heard = [wire.say(each) for each in (bound(sql, "p") + too_deep() + first, *later)]

@@ -2,7 +2,7 @@
 # Nor does one that updates pg_settings, whose own rule returns a row.
 # Right: the client gets those rows, and each write runs once, as on a direct connection. Promises X2, X3.
 # Cause: a gateway knew only the rules from the start and those of its clients, and restated the query as extended messages, for which the server drops a rule's rows.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 twins -c 'CREATE TABLE a (id serial, n int); CREATE TABLE b (n int); CREATE TABLE plain (n int)'
 recording

@@ -1,7 +1,7 @@
 # While a capture records, statements that may draw from a sequence, and do not, run beside an open ALTER SEQUENCE. Code discards, alters or uses up a sequence.
 # A user's operators come ahead of the catalog's, and a client revokes a function that probes call.
 # Right: each does what it does on a direct connection. Promise: X2, X3.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 for url in "$DIRECT" "$SERVER"; do q "$url" -c 'CREATE ROLE clerk LOGIN'; done
 twins <<'SQL'

@@ -1,12 +1,12 @@
 # On PostgreSQL 18, a simple query that needs no probe follows a Bind with no Sync. While a capture records, it runs in a block and leaves that open.
 # Right: as on a direct connection, and with no gap. Nor is there one if a query ends its client's pipeline, or runs in a real block. Promise: X2.
 # Cause: the Bind's probes open an implicit block.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 OLD=$P18 NEW=$P18 PATH=$P18:$PATH
 servers
 twins -c 'CREATE TABLE t (n int)'
 recording
-cat "$HERE/_wire.py" - >"$W/raw.py" <<'PY'
+cat "${CASES_LIB%/*}/_wire.py" - >"$W/raw.py" <<'PY'
 wire = Wire(psycopg2.connect(URL, sslmode="disable"))
 add = "INSERT INTO t VALUES (1)"
 for ahead in bound("SELECT 1", "p"), bound("SELECT 1", "p") + ran(""):

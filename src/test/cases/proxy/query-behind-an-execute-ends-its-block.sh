@@ -2,12 +2,12 @@
 # While a capture records, the query commits both.
 # Right: as on a direct connection, with a gap. Promise: X2, X3.
 # Cause: proxy/Restatement ends a restated query with a Sync.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 OLD=$P18 NEW=$P18 PATH=$P18:$PATH
 servers
 twins -c 'CREATE TABLE t (n int)'
 recording
-cat "$HERE/_wire.py" - >"$W/raw.py" <<'PY'
+cat "${CASES_LIB%/*}/_wire.py" - >"$W/raw.py" <<'PY'
 for ahead in ran("INSERT INTO t VALUES (1)"), ran("SET work_mem = '8MB'"), bound("VALUES (1), (2)") + execute("", 1):
     for end in simple("ROLLBACK"), simple("SELECT 1 / 0"), simple("SELECT 1; SELECT 2"), SYNC:
         wire = Wire(psycopg2.connect(URL, sslmode="disable"))

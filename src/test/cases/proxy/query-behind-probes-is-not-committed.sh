@@ -2,7 +2,7 @@
 # but it is not committed, and is lost when the client leaves. The probes are those of a Bind, of an empty statement, or of the check for new rules.
 # Right: as on a direct connection, at worst with a gap. Promise: X2, X3.
 # Cause: a probe's Execute opens an implicit block, which a query of one statement does not end.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 OLD=$P18 NEW=$P18 PATH=$P18:$PATH
 servers
 twins -c "CREATE TABLE t (s text); CREATE TABLE ruled (s text); CREATE TABLE later (s text);
@@ -10,7 +10,7 @@ twins -c "CREATE TABLE t (s text); CREATE TABLE ruled (s text); CREATE TABLE lat
   CREATE FUNCTION add() RETURNS void LANGUAGE sql AS 'INSERT INTO t VALUES (''called'')'"
 recording
 export PP
-cat "$HERE/_wire.py" - >"$W/raw.py" <<'PY'
+cat "${CASES_LIB%/*}/_wire.py" - >"$W/raw.py" <<'PY'
 import os
 def session(*first):
     wire = Wire(psycopg2.connect(URL, sslmode="disable"))

@@ -2,12 +2,12 @@
 # While a capture records, the write is committed, or the command runs in spite of the error.
 # Right: as on a direct connection, at worst with a gap. Promise: X2, X3.
 # Cause: proxy/Rerun.precludes sends its Sync while replies are still due.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 OLD=$P18 NEW=$P18 PATH=$P18:$PATH
 servers
 twins -c "CREATE TABLE t (n int); CREATE PROCEDURE settle() LANGUAGE plpgsql AS 'BEGIN INSERT INTO t VALUES (1); COMMIT; END'"
 recording
-cat "$HERE/_wire.py" - >"$W/raw.py" <<'PY'
+cat "${CASES_LIB%/*}/_wire.py" - >"$W/raw.py" <<'PY'
 wire = Wire(psycopg2.connect(URL, sslmode="disable"))
 wire.say(simple("PREPARE add AS INSERT INTO t VALUES (2)"))
 for unused in "SELECT 1", "INSERT INTO t VALUES (3)":

@@ -3,7 +3,7 @@
 # Promise: R2, B2.
 # Cause: a gateway that gave up its row changes kept no sizes, so nothing held the small UPDATE back until the job had run.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 store
 heap 256 '(store|production-gateway)'
 q "$GW" -c 'CREATE TABLE t (id int PRIMARY KEY, note text)' -c "INSERT INTO t VALUES $(seq -f "(%.0f, '')" -s , 170)" \

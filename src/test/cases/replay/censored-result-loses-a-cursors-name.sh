@@ -2,7 +2,7 @@
 # and an unchanged server gives `regressions`. Right: `consistent`. Promise: B2, B3. CONTROL=1 names the column otherwise.
 # Cause: raw/Exposure takes that word for information_schema's view and drops the result's sample, in which replay/UnnamedPortals.returnedBy looks for the name.
 # A name behind the first 2 KiB of a result is lost too. The mismatch itself is that of excused-error-fails-its-commit.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 column=$(when column_options layout)
 setup <<SQL

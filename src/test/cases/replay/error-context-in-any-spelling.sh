@@ -1,7 +1,7 @@
 # A routine stores errors' contexts, which quote statements that call the clock and nextval in several spellings.
 # Right: the replay stores the same texts, so the run is `consistent`, also when the database is used again, and a changed statement is a regression.
 # Promise: B3, V1.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup <<'SQL'
 CREATE SEQUENCE s; CREATE TABLE scan (id int PRIMARY KEY, at timestamptz, day date, n bigint); INSERT INTO scan VALUES (1);
 CREATE TABLE error_log (context text, stack text, at timestamptz);

@@ -2,7 +2,7 @@
 # Each call commits another row, and the client gets no answer. Here the procedure gives up on its fifth call, so that the case ends.
 # Right: it runs once, and the client gets its error. Promise: X2, X3.
 # Cause: proxy/Rerun takes any 25001 for a refusal that probes have caused, and the probe behind the call counts as one ahead of it.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 OLD=$P18 NEW=$P18 PATH=$P18:$PATH
 servers
 twins -c "CREATE TABLE t (n int); CREATE PROCEDURE tidy() LANGUAGE plpgsql AS 'BEGIN

@@ -1,6 +1,6 @@
 # A pooled session gets 1,500 unnamed cursors in one result, some behind long values, and some in several fetches. It reads the first and last of each.
 # Right: `consistent`, and the one FETCH that a change alters is undecidable. Promises B2, B3.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 lines() { echo "CREATE OR REPLACE FUNCTION lines(id int) RETURNS refcursor LANGUAGE plpgsql AS 'DECLARE c refcursor; BEGIN OPEN c FOR SELECT $1 AS n; RETURN c; END'"; }
 servers; setup -c "$(lines id)"
 clients <<'PY'

@@ -2,7 +2,7 @@
 # sequence. Through a recording gateway it gets 57014 once its fetches add up to the timeout, and its transaction is lost.
 # Right: each fetch has the whole timeout, as on a direct connection. Promise: X2.
 # Cause: an Execution keeps one TimeLimit for all of its portal's Executes, and spentMicros is never reset, though a Sync ends the server's timer.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 twins -c "CREATE TABLE labels (id serial, parcel int);
   CREATE FUNCTION label(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.1); INSERT INTO labels (parcel) VALUES (n); RETURN n; END'"

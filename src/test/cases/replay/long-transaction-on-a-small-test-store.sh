@@ -2,7 +2,7 @@
 # The run ends `inconclusive` with "snapshot too old". Right: `consistent`. Promise R2. With CONTROL=1 it reads before the job.
 # Cause: WriteHorizon holds the read back until the job has run, though it could run as soon as its snapshot is taken.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 store
 sed -i -E '/^name = .*production-store/a heap_mib = 2048' "$W/cluster/cluster.toml"
 heap 128 test-store

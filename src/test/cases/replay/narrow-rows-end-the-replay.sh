@@ -3,7 +3,7 @@
 # With CONTROL=1 the job raises the counters itself.
 # Cause: Stretches counts the 10 bytes that a deletion takes in the row changes, and Conflicts keeps 88 for it. Two stretches then pass the ledger's limit.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 small_store 300
 q "$GW" -c 'CREATE TABLE t (id int PRIMARY KEY)' -c 'CREATE TABLE jobs (id int PRIMARY KEY, runs int)' \
   -c "INSERT INTO jobs VALUES $(seq -f '(%.0f, 0)' -s , 0 299)" || fail "set-up: no tables"

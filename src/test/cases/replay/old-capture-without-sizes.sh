@@ -3,7 +3,7 @@
 # Promise: R2, B2.
 # Cause: probably that with no sizes WriteHorizon holds nothing back, and RunAhead's estimate from the quiet time lets the small UPDATE take its snapshot before the job.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 new=$REPRISE
 REPRISE=$(old_release 4776682)/reprise
 store

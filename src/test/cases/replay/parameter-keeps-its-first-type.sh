@@ -1,6 +1,6 @@
 # Pooled sessions' statements keep their parameters' types through migrations before and during the capture, and through a new search path.
 # Right: `consistent` on an unchanged server and with a new index. A type that a change to the test database alters is a mismatch. Promises B2, B3, V6.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup <<'SQL'
 CREATE TYPE mood AS ENUM ('calm');
 CREATE TABLE t (id int PRIMARY KEY, name varchar(9), mood mood);

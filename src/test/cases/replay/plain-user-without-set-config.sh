@@ -1,6 +1,6 @@
 # PUBLIC may not call set_config. A plain user's pooled session has settings and a role, writes clocks and generated values, and is reset.
 # Its replay ends at the login. Right: no mismatch, and the client's own call of set_config is still denied. Promises B2, B3.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; role staff; role clerk 'IN ROLE staff'
 setup -c 'CREATE SCHEMA "My shop"; CREATE TABLE "My shop".t (id int PRIMARY KEY, at timestamptz DEFAULT now(), token_for_the_confirmation_of_an_order uuid DEFAULT gen_random_uuid(), n serial);
   GRANT ALL ON SCHEMA "My shop" TO staff; GRANT ALL ON "My shop".t, "My shop".t_n_seq TO staff'

@@ -2,7 +2,7 @@
 # Another custom setting gets its default after their login. They then read these. Right: those three reads are undecidable, and no other.
 # Promise: B3, T11, V1.
 # Cause: the server lists no custom settings, and a session that may have some under unknown names was not put in doubt.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup <<'SQL'
 CREATE FUNCTION put(name text, value text) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.' || name, value, false)$$;
 CREATE FUNCTION get(name text) RETURNS text LANGUAGE sql STABLE AS $$SELECT current_setting('app.' || name, true)$$;

@@ -1,7 +1,7 @@
 # A function reads a custom setting's default, in a session that was open at the start. The test database has another default.
 # Right: not `consistent`. Promise: B2.
 # Cause: each setting that code names was copied into the session with SET, even if it only had its default.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c "ALTER DATABASE app SET app.rate = '19'" -c "CREATE FUNCTION rate() RETURNS text LANGUAGE sql STABLE AS 'SELECT current_setting(''app.rate'')'"
 clients <<'PY'
 run(a, 'SELECT rate()')

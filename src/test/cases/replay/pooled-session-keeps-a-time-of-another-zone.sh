@@ -3,7 +3,7 @@
 # of the moment: `regressions` on an unchanged server. The control keeps one zone throughout.
 # Right: no mismatch. Promises B3 and V1.
 # Cause: Terms.asTime doubts only relative times, and a session's state has its settings of now, not those under which its code was parsed.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 setup <<'SQL'
 CREATE TABLE parcel (id int PRIMARY KEY, sent timestamptz);

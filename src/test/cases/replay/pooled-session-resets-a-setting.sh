@@ -2,7 +2,7 @@
 # In the capture each runs RESET, which leads back to the defaults of its login. Right: `consistent`.
 # Promise: B3, T11, V1.
 # Cause: a replay gave an older default with SET, so RESET led to today's. Superusers' and custom settings were not compared with their defaults.
-. "$CASES_LIB"; . "$(dirname "$0")/../pg-verdict/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup <<'SQL'
 CREATE TABLE price (n int); INSERT INTO price VALUES (1); CREATE SCHEMA v2; CREATE TABLE v2.price (n int); INSERT INTO v2.price VALUES (2);
 CREATE FUNCTION twice() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := NEW.n * 2; RETURN NEW; END';

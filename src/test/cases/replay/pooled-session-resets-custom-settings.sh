@@ -2,7 +2,7 @@
 # Right: `consistent`, and the sessions keep their values through the start. A default that only code reads, and that
 # the test database has otherwise, is a regression. Promises B2, B3, T11.
 # Cause: a custom setting's value was copied with SET, whether it was a default or not.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup <<'SQL'
 ALTER DATABASE app SET app.changed = 'north'; ALTER DATABASE app SET app.removed = 'east'; ALTER DATABASE app SET app.rate = '19';
 CREATE FUNCTION rate() RETURNS text LANGUAGE sql STABLE AS $$SELECT current_setting('app.rate')$$;

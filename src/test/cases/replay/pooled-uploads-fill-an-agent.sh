@@ -3,7 +3,7 @@
 # Promise: S5, R2.
 # Cause: a lane's page held the small query and the document, and each lane's first pages were fetched and unpacked at once, whatever they weighed.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 store
 heap 256 '(store|agent|recorder)'
 q "$GW" -c 'CREATE TABLE t (id int PRIMARY KEY, document bytea)' -c "INSERT INTO t VALUES (1, '')" || fail "set-up: no table"

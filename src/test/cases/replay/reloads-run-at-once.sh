@@ -5,7 +5,7 @@
 # Cause: a replayed transaction waits for memory only before a read (ReadQueue). TableView reads nothing of a table that its transaction has
 # truncated or created, and RowWriter.append nothing of one without a key. So such loads never wait, and Memory.ofReplay allows 1.5 times the heap.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 small_store 256
 repeat 30 "CREATE TABLE job@ (id int PRIMARY KEY, note text)" | q "$GW" || fail "set-up: no tables"
 start

@@ -3,7 +3,7 @@
 # `regressions` on an unchanged server. The control reserves its blocks with generate_series.
 # Right: no mismatch. Promises B3 and V1.
 # Cause: reprise.redraw gives seqmax less a counter, and Doubts.spread does not follow what a setval in doubt does to other sessions' draws.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 setup -c 'CREATE TABLE parcel (id serial PRIMARY KEY, kg int)'
 clients <<'PY'

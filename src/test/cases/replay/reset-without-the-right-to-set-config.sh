@@ -1,6 +1,6 @@
 # As reset-of-an-older-custom-default, where PUBLIC may not call set_config: `regressions` on an unchanged server. Right: no mismatch. Promise: B3, T11.
 # Cause: a gateway needs set_config to learn a custom setting's older default.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c "ALTER DATABASE app SET app.region = 'north'"
 trigger setup -c 'REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC'
 clients <<'PY'

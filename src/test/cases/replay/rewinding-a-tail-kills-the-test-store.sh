@@ -5,7 +5,7 @@
 # Cause: SliceEnd.rewind limits a tail in requests, not bytes. Undo.of then reads every row that the tail changed in one call a table,
 # and TestStore.rewind writes them all back in one commit.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 small_store 256
 q "$GW" -c 'CREATE TABLE parcel (id int PRIMARY KEY, label text)' || fail "set-up: no table"
 sessions "$GW" <<PY || fail "set-up: production did not take the rows"

@@ -1,7 +1,7 @@
 # Code catches the lock_timeout of a SET clause: that of a routine which it calls, and one that is given and taken away during the capture.
 # Right: no mismatch, and a call that did not wait keeps its verdict. Promise: B3, V1, V2.
 # Cause: the captured catalog had no SET clauses.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup <<'SQL'
 CREATE TABLE rate (cents int); INSERT INTO rate VALUES (100);
 CREATE FUNCTION hasty() RETURNS int LANGUAGE plpgsql STABLE SET lock_timeout = '0.3s' AS 'BEGIN RETURN (SELECT cents FROM rate); END';

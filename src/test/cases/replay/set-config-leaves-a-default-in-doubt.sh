@@ -2,7 +2,7 @@
 # sets its tenant with set_config and reads. A changed policy shows it another tenant's rows, and the read is only undecidable.
 # Right: `regressions`, as without the DISCARD ALL (the control), since that call has replaced the default. Promises B2, B9, V2.
 # Cause: UnknownDefaults ended a doubt only at a SET command, and not at a set_config of the same name.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; role clerk; setup <<'SQL'
 REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION set_config TO clerk;

@@ -1,6 +1,6 @@
 # Where PUBLIC may not call set_config, a pooled session's read after a reset is in doubt. One before it, or after the next SET, is not.
 # Right: no mismatch on an unchanged server, and a mismatch for each of those reads once their function has changed. Promises B2, B3, T11.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup <<'SQL'
 ALTER DATABASE app SET app.region = 'north';
 REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC;

@@ -2,7 +2,7 @@
 # The run ends `inconclusive` with "snapshot too old". Right: `consistent`. Promise R2. With CONTROL=1 the client reads first.
 # Cause: Stamper placed a statement where it ended, so the replay held it back until the job had run.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 small_store 192
 q "$GW" -c 'CREATE TABLE t (id int PRIMARY KEY, note text)' -c "INSERT INTO t VALUES (1, '')" -c 'CREATE TABLE report (id int PRIMARY KEY, line text)' || fail "set-up: no tables"
 "$PY" - "$GW" <<'PY' || fail "set-up: no rows"

@@ -1,6 +1,6 @@
 # A client prepares and describes a statement before the capture, and runs it in the window. Its parameter now has another type, and the result is the same.
 # Right: not `consistent`, and `consistent` with no change. Promise V6.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c "CREATE FUNCTION fee(kg int) RETURNS int LANGUAGE sql AS 'SELECT 1'"
 clients <<'PY'
 for session in a, b:

@@ -3,7 +3,7 @@
 # Promise: R2, S5, S11
 # Cause: a replayed transaction waited for memory only before a read, and such a load reads nothing.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 small_store 256
 q "$GW" -c 'CREATE TABLE staging (id int, note text)' || fail "set-up: no table"
 start

@@ -4,7 +4,7 @@
 # Cause: TableView.awaitRoom asks for 0 bytes, so ReplayPressure.spares lets every transaction make its first write, however large. It then waits at
 # its next read and keeps the document. No commit tells WriteHorizon of these sizes.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 small_store 256
 q "$GW" -c 'CREATE TABLE staging (id int, document text)' -c 'CREATE TABLE quota (id int PRIMARY KEY, bytes int)' -c 'INSERT INTO quota VALUES (1, 0)' || fail "set-up: no tables"
 start

@@ -2,7 +2,7 @@
 # Promise: S5, R2.
 # Cause: a layout task is weighed by its blocks' stored bytes, but kept each lane's last page uncompressed until its end.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 store
 heap 256 "(store|planner)"
 q "$GW" -c 'CREATE TABLE t (id int PRIMARY KEY, document text)' -c "INSERT INTO t VALUES (1, '')" || fail "set-up: no table"

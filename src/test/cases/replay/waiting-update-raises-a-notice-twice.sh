@@ -2,7 +2,7 @@
 # row again, so the client gets two notices. The replay has no wait and gets one, which gives `regressions` on an unchanged server.
 # Right: no mismatch. Promises B3 and V1.
 # Cause: a write by key that waited has no race and no doubt, and Footprint.doubtsAboutMessages does not ask whether it waited.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 setup <<'SQL'
 CREATE TABLE parcel (id int PRIMARY KEY, n int);

@@ -2,7 +2,7 @@
 # or its function writes or raises twice. A replay has no wait. Right: no mismatch, with row changes or without, and a trigger that runs
 # once after such a wait is still judged. Promises B3 and V1.
 # Cause: a statement that had waited for its own row was taken to do just what it does with no wait.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers "-c wal_level=${WAL_LEVEL:-replica} -c max_slot_wal_keep_size=1GB"
 setup <<'SQL'
 CREATE SEQUENCE edition;

@@ -1,3 +1,3 @@
 # Runs of version 3 open, and can be resumed.
 RELEASE=fc28437
-. "$(dirname "$0")/_runs-of-a-release.sh"
+. "${CASES_LIB%/*}/_runs-of-a-release.sh"

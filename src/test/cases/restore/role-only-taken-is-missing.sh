@@ -2,7 +2,7 @@
 # Right: the restore is refused and names each, and no other role. Once they are there, the run is `consistent`.
 # Promise: T5, B3.
 # Cause: replay/Users asked only for the roles that log in or that the database depends on.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; role clerk
 setup -c 'CREATE ROLE by_command; CREATE ROLE "By call"; CREATE ROLE by_code; CREATE ROLE earlier; CREATE ROLE asked; CREATE ROLE unused' \
   -c 'GRANT by_command, "By call", by_code, earlier, unused TO clerk; CREATE TABLE parcel ()' \

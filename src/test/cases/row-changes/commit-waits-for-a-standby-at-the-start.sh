@@ -2,7 +2,7 @@
 # It is then in neither the base nor the row changes. Right: a gap, or `consistent`.
 # Promise: B3, X19, X20.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_broken-links.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB -c synchronous_standby_names=absent -c synchronous_commit=local'
 setup -c 'CREATE TABLE t (id int PRIMARY KEY)'
 cluster

@@ -1,7 +1,7 @@
 # The test server asks for passwords, and gets its roles as step 1 of "Testing an upgrade" says. Both users have defaults that only a superuser may set.
 # Right: SQL that resets its session's user stays that user. Promises B3 and T6.
 # Cause: a session logged in as the test URL's user.
-. "$CASES_LIB"; . "$(dirname "$0")/_evasion.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_evasion.sh"
 guide=$(sed -n '/^## Testing an upgrade$/,/^ *reprise up /p' docs/postgres.md | sed -n '/^ *OLD=/,$p' | sed '1d;$d')
 setup -c "ALTER ROLE clerk SET log_statement = 'ddl'" -c "ALTER ROLE postgres SET log_min_duration_statement = '1s'"
 (cd "$W" && OLD=$DIRECT NEW=$SERVER SPARE=$SERVER bash -c "$guide") >"$W/guide.log" 2>&1

@@ -1,6 +1,6 @@
 # One user has no password on the test server, one may have no connection there, and a pooled session of a third holds a setting that only a superuser may set.
 # Right: all are replayed, the server sees one failed password, and the verdict says that the sessions had the test URL's login.
-. "$CASES_LIB"; . "$(dirname "$0")/_evasion.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_evasion.sh"
 setup -c 'CREATE ROLE few LOGIN CONNECTION LIMIT 9; CREATE ROLE pooled LOGIN' \
   -c "CREATE FUNCTION audit() RETURNS text LANGUAGE sql SECURITY DEFINER AS \$\$SELECT set_config('log_statement', 'ddl', false)\$\$"
 q "$SERVER" -c "CREATE ROLE clerk LOGIN; CREATE ROLE few LOGIN PASSWORD 'sesame' CONNECTION LIMIT 0; CREATE ROLE pooled LOGIN PASSWORD 'sesame'"

@@ -6,7 +6,7 @@
 # Cause: StateLoad loads the base, and then the net changes newest first. So the new rows arrive before the deletions of the old ones, and
 # RowRoom.load refuses once the two together pass the limit. A table whose rows turn over does that to any store that is over half full.
 . "$CASES_LIB"
-. "$(dirname "$0")/_shared.sh"
+. "${CASES_LIB%/*}/_store-replays.sh"
 small_store 256
 q "$GW" -c 'CREATE TABLE parcel (id int PRIMARY KEY, label text)' || fail "set-up: no table"
 load() {

@@ -2,7 +2,7 @@
 # `inconclusive`, but a stretch and a sliced run are `consistent`. Right: `inconclusive`. A statement that is run later is judged as a request,
 # so it can be accepted (the control has only that one). Promises V9, L2.
 # Cause: Preparations made its remarks as the session ended.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 NEW=$P18
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup -c 'CREATE TABLE marker ()'

@@ -2,7 +2,7 @@
 # and runs others in the window. On PostgreSQL 18 all requests match, yet the run is `inconclusive`: that statement "now fails with 42501". No list can accept that.
 # Right: `consistent`, as the statement works there under its role. Promise: B3, V9. CONTROL=1 closes the statement before the start.
 # Cause: proxy/UnrunStatements.addEarlier records it with the session's state between transactions, and replay/Preparations parses it as the login's user.
-. "$CASES_LIB"; . "$(dirname "$0")/../pg-verdict/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 export NEW=$P18
 servers
 role web; role authenticator 'NOINHERIT IN ROLE web'

@@ -1,7 +1,7 @@
 # A session connects through a gateway and runs nothing, while the real work passes no gateway. A whole replay is `inconclusive`, since it
 # has no request to compare. A stretch over the same capture is `consistent`. Right: `inconclusive`. Promise: R7.
 # Cause: Verdicts.unsure spared each slice of a sliced run that rule, and took a stretch for one.
-. "$CASES_LIB"; . "$(dirname "$0")/_shared.sh"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup -c 'CREATE TABLE parcel (id int PRIMARY KEY)'
 export DIRECT

@@ -4,7 +4,7 @@
 # Cause: each such row has a Leaf with an array of its own, a quarter larger than the row. G1 gives an array of over half a region whole regions (1 MiB up to a heap of 2 GiB,
 # and 4 MiB at the default), so the row takes 2.5 times what RowSizes counts. Rows that "fit" in half the heap then take all of it.
 . "$CASES_LIB"
-. "$(dirname "$0")/../store-record/_store.sh"
+. "${CASES_LIB%/*}/_small-store.sh"
 small_store 512 512
 q "$GW" -c 'CREATE TABLE document (id int PRIMARY KEY, content bytea)' || fail "set-up: no table"
 until_a_store_node_dies 100 "$PY" - "$GW" "$([ -n "${CONTROL:-}" ] && echo 100000 || echo 850000)" <<'PY'

@@ -4,7 +4,7 @@
 # Promise: S1, S5
 # Cause: RowTree never merges leaves, and a Leaf has arrays of 800 bytes for its 64 slots even if one row is left. RowSizes counts 30 bytes for that row.
 . "$CASES_LIB"
-. "$(dirname "$0")/../store-record/_store.sh"
+. "${CASES_LIB%/*}/_small-store.sh"
 small_store 48 512
 q "$GW" -c 'CREATE TABLE event (id int PRIMARY KEY)' || fail "set-up: no table"
 until_a_store_node_dies 200 "$PY" - "$GW" "${CONTROL:-}" <<'PY'
