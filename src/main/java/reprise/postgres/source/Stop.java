@@ -4,40 +4,22 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
-import reprise.capture.Captures;
 import reprise.capture.Gap;
 import reprise.model.Codec;
 import reprise.model.Failure;
-import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
 import reprise.postgres.base.Needs;
-import reprise.postgres.base.Parts;
 import reprise.postgres.base.Sequences;
-import reprise.postgres.base.TimeWords;
-import reprise.postgres.cuts.CutIndexWriter;
-import reprise.postgres.objects.Schema;
-import reprise.postgres.objects.StoredTimes;
-import reprise.postgres.objects.Survivors;
-import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
-import reprise.postgres.ordering.UnseenLockers;
 import reprise.postgres.proxy.Control;
-import reprise.postgres.raw.ClockJumps;
-import reprise.postgres.raw.Snapshot;
-import reprise.postgres.rows.Authors;
-import reprise.postgres.rows.RowIndex;
 import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
@@ -54,7 +36,6 @@ import reprise.vault.Vault;
 final class Stop {
   private static final Logger LOG = LoggerFactory.getLogger(Stop.class);
   private static final String ANSWERS = "postgres/answers";
-  private static final String MENDS = "postgres/rows/mends";
   private static final String CLOSING = "postgres/closing";
   private static final Codec<CaptureSource.Closing> CLOSING_CODEC =
       Codec.json(CaptureSource.Closing.class);
@@ -167,57 +148,19 @@ final class Stop {
 
   private CaptureSource.Closing order(
       Beginning beginning, Ending ending, List<RawBlocks> streams, Consumer<String> gap) {
-    report("reading the statements", 0, 0);
-    var schema =
-        Schema.during(
-            beginning.moment().catalog(),
-            ending.moment().catalog(),
-            streams.stream().flatMap(RawBlocks::statements));
-    var draft = new Draft(loop, vault, folder);
-    Snapshot first = beginning.moment().snapshot();
     report("reading the row changes", 0, 0);
-    RowIndex rows =
-        gateways.rowChanges(vault, folder).end().map(log -> new RowIndex(log, first)).orElse(null);
-    Supplier<Stream<String>> statements = () -> streams.stream().flatMap(RawBlocks::statements);
-    var survivors = new Survivors(schema, table -> written(table, first, ending), statements, rows);
-    List<String> jumps = loop.call(() -> vault.keys(folder, ClockJumps.KEYS));
-    var authors = new Authors(loop, vault, folder);
-    var cuts = new CutIndexWriter(loop, vault, folder);
-    Ordering.Rows forOrdering =
-        rows == null
-            ? null
-            : new Ordering.Rows(
-                rows,
-                authors,
-                cuts,
-                once(MENDS, Codec.json(Boolean.class), rehearsal::allowsMending));
-    var ordering =
-        new Ordering(
-            schema,
-            beginning.shell().server(),
-            first,
-            ending.moment().snapshot(),
-            jumps,
-            forOrdering,
-            unseenLockers(first, ending, streams),
-            new StoredTimes(schema, timeWords(beginning)::in),
-            draft::append);
-    long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
-    RawStream.merge(
-        streams.stream()
-            .map(
-                stream ->
-                    new RawStream(stream, new Intake(schema, survivors, first), ending.after()))
-            .toList(),
-        ordering,
-        done -> report("ordering blocks", done, blocks));
-    Ordering.Summary summary = ordering.finish();
+    if (gateways.rowChanges(vault, folder).end().isPresent()) {
+      once(OrderingPass.MENDS, OrderingPass.MENDS_CODEC, rehearsal::allowsMending);
+    }
+    var draft = new Draft(loop, vault, folder);
+    var pass = new OrderingPass(loop, vault, folder, opening, beginning, ending, streams);
+    Ordering.Summary summary =
+        pass.run(draft::append, (phase, done, total, _) -> report(phase, done, total));
     draft.seal();
-    Set<String> decoded = rows == null ? Set.of() : rows.keys.tables().keySet();
     Bypass.Finding bypass =
         visit(
             reader ->
-                new Bypass(reader, summary.ledger(), ending, statements, decoded)
+                new Bypass(reader, summary.ledger(), ending, pass::statements, pass.decodedTables())
                     .find(
                         new Trail(loop, vault, Control.rawFolder(folder)),
                         beginning.moment().catalog()));
@@ -229,8 +172,7 @@ final class Stop {
     }
     RowUse use = summary.rows();
     if (use != null && gaps.isEmpty()) {
-      authors.save();
-      cuts.save();
+      pass.saveIndexes();
       use.save(loop, vault, folder);
       use.note().forEach(LOG::warn);
     }
@@ -243,55 +185,6 @@ final class Stop {
         summary.caveats(),
         null,
         bypass.doubt());
-  }
-
-  private TimeWords timeWords(Beginning beginning) {
-    Parts parts = beginning.parts();
-    return new TimeWords(
-        parts == null ? List.of() : parts.loads(),
-        new Archive(
-            opening.baseParts() - 1,
-            part -> loop.require(vault, folder, Captures.baseKey(part + 1))));
-  }
-
-  private UnseenLockers unseenLockers(Snapshot first, Ending ending, List<RawBlocks> streams) {
-    return new UnseenLockers(
-        first,
-        ending.moment().snapshot().xmax() + Objects.requireNonNullElse(ending.unlisted(), 0L),
-        () -> streams.stream().flatMap(RawBlocks::records),
-        () -> {
-          LongStream.Builder harmless = LongStream.builder();
-          new Trail(loop, vault, Control.rawFolder(folder))
-              .forEach(
-                  writer -> {
-                    if (writer.lockedNoRows()) {
-                      harmless.add(first.widen(writer.xid()));
-                    }
-                  });
-          return harmless.build();
-        });
-  }
-
-  private List<List<String>> written(Survivors.Wanted table, Snapshot first, Ending ending) {
-    WrittenRows.Saved written =
-        ending.written() == null ? null : ending.written().get(table.qualified());
-    if (written == null) {
-      return List.of();
-    }
-    var rows = new WrittenRows(loop, vault, Control.rawFolder(folder));
-    long last = ending.moment().snapshot().xmax();
-    if (last <= 1L << 32) {
-      return rows.load(table, written, null);
-    }
-    WrittenRows.Saved lookAlikes =
-        Outset.read(loop, vault, folder)
-            .map(outset -> outset.lookAlikes().get(table.qualified()))
-            .orElse(null);
-    boolean known =
-        lookAlikes == null
-            ? !opening.digests().tables().containsKey(table.qualified())
-            : last - first.xmax() <= WrittenRows.LOOK_AHEAD;
-    return known ? rows.load(table, written, lookAlikes) : List.of();
   }
 
   /** Reads production briefly, under a new snapshot. */
