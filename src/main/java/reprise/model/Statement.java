@@ -12,6 +12,7 @@ import java.util.List;
  * @param parameterFormats as in a Bind message: none, one for all, or one each; 1 is binary
  * @param resultFormats likewise, for the result's columns
  * @param columnTypes type OIDs of the result's columns where known, to show binary rows as text
+ * @param origin the SQL behind the cursor or the prepared statement that the text names, or empty
  */
 public record Statement(
     String text,
@@ -19,9 +20,21 @@ public record Statement(
     List<Integer> parameterTypes,
     List<Integer> parameterFormats,
     List<Integer> resultFormats,
-    List<Integer> columnTypes) {
+    List<Integer> columnTypes,
+    String origin) {
   public static final Statement COMMIT = plain("COMMIT");
   public static final Statement ROLLBACK = plain("ROLLBACK");
+
+  /** One with no origin. */
+  public Statement(
+      String text,
+      boolean inline,
+      List<Integer> parameterTypes,
+      List<Integer> parameterFormats,
+      List<Integer> resultFormats,
+      List<Integer> columnTypes) {
+    this(text, inline, parameterTypes, parameterFormats, resultFormats, columnTypes, "");
+  }
 
   /** A statement with text arguments of undeclared types, and text results. */
   public static Statement plain(String text) {
@@ -31,6 +44,15 @@ public record Statement(
   /** Another text that takes the same arguments. */
   public Statement withText(String other, List<Integer> formats) {
     return new Statement(other, inline, parameterTypes, parameterFormats, formats, List.of());
+  }
+
+  public Statement withOrigin(String sql) {
+    return new Statement(text, inline, parameterTypes, parameterFormats, resultFormats, columnTypes, sql);
+  }
+
+  /** The text by which it is named, timed and listed, such as {@code FETCH c FOR SELECT 1}. */
+  public String label() {
+    return origin.isEmpty() ? text : text + "\nFOR " + origin;
   }
 
   /**

@@ -45,7 +45,7 @@ record Decoder(boolean values, @Nullable RunInfo repeatable) {
             trace.id(),
             trace.request().session(),
             Template.splice(statement, call.arguments()),
-            statement.text(),
+            statement.label(),
             statement.inline()
                 ? List.of()
                 : texts(call.arguments(), statement.parameterFormats(), statement.parameterTypes()),

@@ -39,7 +39,7 @@ final class Tally {
     size++;
     long request = trace.id();
     boolean firstCause = cause == request;
-    String shape = decoder.label(trace.request().call().statement().text());
+    String shape = decoder.label(trace.request().call().statement().label());
     Outcome expected = trace.request().outcome();
     Map<String, Count> groups = firstCause ? firstCauses : knockOns;
     String name = groups.size() < MAX_SHAPES || groups.containsKey(shape) ? shape : OTHER_SHAPES;

@@ -18,6 +18,7 @@ public final class Skeleton {
   private static final Set<String> BEFORE_SIGN =
       Set.of("(", "[", ",", "=", "<", ">", "<=", ">=", "<>");
   private static final Set<String> BEFORE_LIST = Set.of("in", "array");
+  private static final Set<String> HAVE_ORIGINS = Set.of("fetch", "move", "execute");
 
   /** Statements whose only names are a session's own. */
   private static final Set<String> ON_SESSION_NAMES =
@@ -50,8 +51,26 @@ public final class Skeleton {
 
   public static List<String> of(String sql) {
     var skeleton = new Skeleton();
-    skeleton.addAll(Lexer.tokens(sql), 0);
+    List<Token> tokens = Lexer.tokens(sql);
+    int origin = originIn(tokens);
+    skeleton.addAll(tokens.subList(0, origin), 0);
+    skeleton.addAll(tokens.subList(origin, tokens.size()), 0);
     return skeleton.out;
+  }
+
+  /** Where the origin in a statement's label begins, which is a statement of its own, or 0. */
+  private static int originIn(List<Token> tokens) {
+    if (tokens.isEmpty() || !HAVE_ORIGINS.contains(tokens.getFirst().name())) {
+      return 0;
+    }
+    for (int i = 0, depth = 0; i < tokens.size(); i++) {
+      Token token = tokens.get(i);
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+      if (depth == 0 && token.is("for")) {
+        return i + 1;
+      }
+    }
+    return 0;
   }
 
   private void addAll(List<Token> tokens, int depth) {

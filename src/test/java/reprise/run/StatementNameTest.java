@@ -29,6 +29,7 @@ class StatementNameTest {
           INSERT INTO t VALUES (1, now()) RETURNING a | INSERT INTO t VALUES (1, now()), (2, now()), (NULL, now()) RETURNING a
           FETCH 100 FROM "_django_curs_1401_sync_1" | FETCH 100 FROM "_django_curs_977_sync_23"
           FETCH ALL FROM c_7f3a9b_9            | FETCH ALL FROM c_55e0c1_a
+          FETCH c_1; FOR SELECT f(1)           | FETCH c_2 FOR SELECT f(2);
           DECLARE c1 CURSOR FOR SELECT 1       | DECLARE c2 CURSOR FOR SELECT 2
           DELETE FROM t WHERE CURRENT OF c_1   | DELETE FROM t WHERE CURRENT OF c_2
           DO $$ BEGIN PERFORM f('a'); END $$   | DO 'BEGIN PERFORM f(''b''); END'
@@ -51,6 +52,9 @@ class StatementNameTest {
           SELECT a IS NULL                     | SELECT a IS TRUE
           SELECT a IN (1, 2)                   | SELECT a IN (1, random())
           FETCH ALL FROM orders_1              | FETCH ALL FROM prices_1
+          FETCH c FOR TABLE t1                 | FETCH c FOR TABLE t2
+          MOVE c FOR DO 'BEGIN f(); END'       | MOVE c FOR DO 'BEGIN g(); END'
+          EXECUTE s(1) FOR SELECT a            | EXECUTE s(1) FOR SELECT b
           EXECUTE s_1                          | EXECUTE s_2
           DECLARE c CURSOR FOR TABLE t1        | DECLARE c CURSOR FOR TABLE t2
           DO $$ BEGIN PERFORM f(); END $$      | DO $$ BEGIN PERFORM g(); END $$

@@ -10,9 +10,12 @@ import reprise.model.Request;
  * @param sampleBytes the part of {@code bytes} that is result samples
  */
 public record Block(int count, OrderKey lowest, OrderKey highest, byte[] bytes, int sampleBytes) {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
-  /** That of a block with no snapshot node, which is all that version 2 adds. */
+  /** That of a block in which no statement has an origin, which is all that version 3 adds. */
+  static final int SECOND_VERSION = 2;
+
+  /** That of one with no snapshot node either, which is all that version 2 adds. */
   static final int FIRST_VERSION = 1;
 
   /** A block's parts, in their stored order. Each is compressed on its own. */

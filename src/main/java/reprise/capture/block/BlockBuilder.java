@@ -52,7 +52,7 @@ public final class BlockBuilder {
       section(Section.DIGESTS).int64(outcome.digest());
     }
     section(Section.SAMPLES).bytes(outcome.sample());
-    version = request.snapshotNode() ? Block.VERSION : version;
+    version = request.snapshotNode() ? Math.max(version, Block.SECOND_VERSION) : version;
     count++;
   }
 
@@ -121,6 +121,7 @@ public final class BlockBuilder {
       index = statements.size();
       statements.put(statement, index);
       section(Section.STATEMENTS).bytes(CallFormat.encode(statement));
+      version = statement.origin().isEmpty() ? version : Block.VERSION;
     }
     return index;
   }

@@ -123,8 +123,8 @@ public final class BlockReader {
   public List<Statement> statements() {
     var statements = new ArrayList<Statement>();
     for (ByteReader in = section(Section.STATEMENTS); in.hasMore(); ) {
-      in.varint();
-      statements.add(CallFormat.readStatement(in));
+      int length = in.smallVarint();
+      statements.add(CallFormat.decode(in.array(), in.skip(length), length));
     }
     return statements;
   }

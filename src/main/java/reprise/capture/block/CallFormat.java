@@ -25,12 +25,16 @@ public final class CallFormat {
     writeNumbers(statement.parameterFormats(), out);
     writeNumbers(statement.resultFormats(), out);
     writeNumbers(statement.columnTypes(), out);
+    if (!statement.origin().isEmpty()) {
+      out.string(statement.origin());
+    }
     return out.toArray();
   }
 
-  public static Statement readStatement(ByteReader in) {
+  public static Statement decode(byte[] bytes, int offset, int length) {
+    var in = new ByteReader(bytes, offset, length);
     return new Statement(
-        in.string(), in.bool(), readNumbers(in), readNumbers(in), readNumbers(in), readNumbers(in));
+        in.string(), in.bool(), readNumbers(in), readNumbers(in), readNumbers(in), readNumbers(in), in.hasMore() ? in.string() : "");
   }
 
   public static void writeBody(Call call, Outcome outcome, ByteWriter out) {

@@ -37,7 +37,7 @@ public final class StatementCache {
         return entry.statement;
       }
     }
-    Statement statement = CallFormat.readStatement(new ByteReader(page, offset, length));
+    Statement statement = CallFormat.decode(page, offset, length);
     if (bytes + length > maxBytes) {
       Arrays.fill(entries, null);
       bytes = 0;

@@ -29,7 +29,7 @@ public final class StepOutline<T> {
   private long session;
   private @Nullable Outcome expected;
 
-  /** Takes a text's UTF-8 bytes where they lie. */
+  /** Takes a statement's {@link CallFormat} bytes where they lie. */
   public interface Texts<T> {
     T of(byte[] bytes, int offset, int length);
   }
@@ -41,9 +41,7 @@ public final class StepOutline<T> {
     ByteReader statements = Packing.unpack(page);
     for (int left = statements.count(); left > 0; left--) {
       int length = statements.smallVarint();
-      var statement = new ByteReader(statements.array(), statements.skip(length), length);
-      int textLength = statement.smallVarint();
-      texts.add(known.of(statement.array(), statement.skip(textLength), textLength));
+      texts.add(known.of(statements.array(), statements.skip(length), length));
     }
     textOfRequest = new int[statements.count()];
     for (int i = 0; i < textOfRequest.length; i++) {

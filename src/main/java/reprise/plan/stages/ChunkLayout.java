@@ -152,7 +152,8 @@ public final class ChunkLayout {
     }
     var texts = new ArrayList<String>();
     for (int number = 0; number < statements.size(); number++) {
-      texts.add(CallFormat.readStatement(new ByteReader(statements.get(number))).text());
+      byte[] encoded = statements.get(number);
+ texts.add(CallFormat.decode(encoded, 0, encoded.length).label());
     }
     blobs.put(PlanFolders.graphKey(chunk), graph.finish(texts, joins));
     var laidOut =

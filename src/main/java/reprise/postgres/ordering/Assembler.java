@@ -97,6 +97,7 @@ final class Assembler {
         assembler.add(schemas.get(i), record, fetchedLater.contains(record));
       }
     }
+    client.origins.endTransaction();
     client.lastEnd = Math.max(last.end, transaction.closing);
     records.clear();
     transaction.deferred = assembler.deferred.toList();
@@ -175,6 +176,7 @@ final class Assembler {
       effects = schema.effects(client.prepared.expand(call.statement.text()));
       subject = withoutArguments(call);
     }
+    client.origins.follow(call, sql, effects);
     if (!failed && !keep(call, verb, sql)) {
       return;
     }
@@ -218,7 +220,7 @@ final class Assembler {
 
   /** Notes what a successful command did to the session. Returns whether replay needs it. */
   private boolean keep(Exchange call, Verb verb, Tokens sql) {
-    String name = sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
+    String name = sql.lastName();
     if (modes.turnsReadOnly(verb, sql, !savepoints.isEmpty())) {
       call.statement = READ_ONLY;
       return true;

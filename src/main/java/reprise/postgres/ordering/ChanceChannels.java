@@ -27,7 +27,7 @@ final class ChanceChannels {
       if (statements.size() < MAX_CHANNELS || statements.containsKey(channel)) {
         Set<String> texts = statements.computeIfAbsent(channel, _ -> new TreeSet<>());
         if (doubted && texts.size() < MAX_STATEMENTS) {
-          texts.add(action.call.statement.text());
+          texts.add(action.call.statement.label());
         }
       }
     }

@@ -23,6 +23,7 @@ final class Client {
 
   final UsageMeter meter = new UsageMeter();
   final PreparedTexts prepared;
+  final Origins origins;
   final ZoneChanges zones;
   final SessionRoutines routines = new SessionRoutines();
   final CurrentValues currentValues = new CurrentValues();
@@ -77,5 +78,6 @@ final class Client {
     // Only a session that was open at the start has settings.
     zones = new ZoneChanges(!state.settings().isEmpty(), state.changedZone());
     prepared = new PreparedTexts(state.prepared());
+    origins = new Origins(prepared);
   }
 }

@@ -36,6 +36,6 @@ final class Cursors {
     Tokens sql = action.footprint.effects.command();
     return sql.is(0, "fetch")
         && !action.failed()
-        && sure.contains(sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1)));
+        && sure.contains(sql.lastName());
   }
 }

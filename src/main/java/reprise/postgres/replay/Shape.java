@@ -59,7 +59,7 @@ final class Shape {
                 it -> it.contains(database.production()) ? Repeatable.rewrite(it, database) : it)
             : whole;
     verb = Verb.of(sql);
-    savepoint = sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
+    savepoint = sql.lastName();
     lockCheck = verb == Verb.LOCK ? withoutWaiting(sql) : null;
     setting = SetCommand.of(sql).orElse(null);
     resetsUser = SessionSetup.resetsUser(sql);

@@ -29,6 +29,11 @@ public final class PreparedTexts {
     return texts.remove(name) != null;
   }
 
+  /** The statement that has this name, or empty. */
+  public String textOf(String name) {
+    return texts.getOrDefault(name, "");
+  }
+
   /** An EXECUTE, behind the statement that it runs. */
   public String expand(String execute) {
     return texts.getOrDefault(Tokens.of(execute).name(1), "SELECT") + "\n;" + execute;

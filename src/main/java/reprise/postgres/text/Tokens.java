@@ -264,6 +264,11 @@ public record Tokens(List<Token> list) {
     return inner;
   }
 
+  /** The name that a command ends with. */
+  public String lastName() {
+    return name(size() - (is(size() - 1, ";") ? 2 : 1));
+  }
+
   /** The source, from the first token to the last. */
   public String text() {
     return list.isEmpty() ? "" : get(0).sql().substring(get(0).start(), list.getLast().end());

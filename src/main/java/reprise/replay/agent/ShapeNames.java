@@ -1,5 +1,6 @@
 package reprise.replay.agent;
 
+import reprise.capture.block.CallFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -26,7 +27,7 @@ final class ShapeNames {
         known.clear();
         knownBytes = 0;
       }
-      shape = new Shape(new String(bytes, offset, length, UTF_8));
+      shape = new Shape(CallFormat.decode(bytes, offset, length).label());
       known.put(key, shape);
       knownBytes += length;
     }

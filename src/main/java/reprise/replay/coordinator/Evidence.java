@@ -91,7 +91,7 @@ final class Evidence {
   }
 
   private boolean alwaysMatched(Request request) {
-    var name = StatementName.of(request.call().statement().text());
+    var name = StatementName.of(request.call().statement().label());
     return undecidable.stream()
         .noneMatch(it -> it.key() == Group.OTHERS || Group.nameIn(it.key()).equals(name));
   }

@@ -72,7 +72,7 @@ final class Revision {
   }
 
   private static long groupOf(Finding finding, Request request) {
-    var name = StatementName.of(request.call().statement().text());
+    var name = StatementName.of(request.call().statement().label());
     return Undecidable.Group.keyOf(name, request.outcome(), finding.actual());
   }
 

@@ -75,7 +75,8 @@ class BlockTest {
             List.of(23, -5),
             List.of(1),
             List.of(),
-            List.of(random.nextInt(2)));
+            List.of(random.nextInt(2)),
+ random.nextInt(4) == 0 ? "TABLE é" : "");
     List<Touch> touches = touches(random);
     return new Request(
         new OrderKey(number(random), number(random)),
