@@ -70,10 +70,18 @@ final class Changes {
   /** The others in which noise would hide a slowdown of 20%, the most frequent first. */
   final List<Change> unjudged = new ArrayList<>();
 
+  /** The requests of both sides whose statements were too many to be timed apart. */
+  final long unnamed;
+
   private final List<StatementPair> pairs;
+
+  /** The two that met the longest pauses in B. */
+  private final List<StatementPair> mostPaused;
+
   private final Yardstick yardstick;
   private final double mostDrift;
   private final int runsOfA;
+  private final int runsOfB;
   private final UnaryOperator<String> shapeText;
   private double leastNoise;
 
@@ -91,6 +99,9 @@ final class Changes {
     yardstick = Yardstick.of(pairs);
     mostDrift = Math.log1p(noisePercent / 100);
     runsOfA = a.size();
+    runsOfB = b.size();
+    unnamed = Stream.concat(a.stream(), b.stream()).flatMap(List::stream).filter(Timings.Shape::isOthers).mapToLong(it -> it.replay().getTotalCount()).sum();
+    mostPaused = pairs.stream().sorted(Comparator.comparingDouble(it -> -it.b().longestPause())).limit(2).toList();
     leastNoise = pairs.isEmpty() ? 0 : Double.MAX_VALUE;
     pairs.forEach(pair -> judge(pair, yardstick.apartFrom(pair)));
     Stream.of(slower, faster, maybeSlower)
@@ -190,7 +201,7 @@ final class Changes {
 
   private Optional<Change> total(StatementPair pair, Yardstick others) {
     double longest =
-        pairs.stream()
+        mostPaused.stream()
             .filter(it -> !it.statement().equals(pair.statement()))
             .mapToDouble(it -> it.b().longestPause())
             .max()
@@ -218,16 +229,20 @@ final class Changes {
   }
 
   private Change change(StatementPair pair, Measure measure, double change, double noise) {
-    double lostByEach =
-        measure == Measure.TYPICAL
-            ? Math.expm1(change) * pair.a().mean()
-            : pair.b().mean() - pair.a().mean();
+    double lostByEach = pair.b().mean() - pair.a().mean();
+    if (measure == Measure.TYPICAL) {
+      // Pauses can swamp that. Each request lost what a typical one did, or at most the same share.
+      double same = -Math.expm1(-change) * Math.min(pair.b().typical().micros(), pair.b().mean());
+      double share = Math.expm1(change) * pair.a().mean();
+      lostByEach = Math.clamp(lostByEach, Math.min(same, share), Math.max(same, share));
+    }
+    double requests = Math.min((double) pair.a().count() / runsOfA, (double) pair.b().count() / runsOfB);
     return new Change(
         shapeText.apply(pair.statement()),
         measure,
         Math.exp(change),
         Math.exp(noise),
-        Math.round(lostByEach * (double) pair.a().count() / runsOfA),
+        Math.round(lostByEach * requests),
         pair.a().summary(),
         pair.b().summary());
   }

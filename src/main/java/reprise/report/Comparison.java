@@ -15,6 +15,7 @@ import reprise.run.RunResult.Verdict;
  * @param inDoubt true if all of B is slower by over half of what is allowed for a busy machine
  * @param finished false if a run stopped before its end
  * @param compared the statement shapes that ran on both sides
+ * @param unnamedRequests those that were not compared, since a run had too many statements
  * @param slower ranked by total time, as are the next two lists
  * @param maybeSlower those that seem slower, but within noise or only against the others
  * @param unjudged the other statements in which noise would hide a slowdown of 20%, the most
@@ -32,6 +33,7 @@ public record Comparison(
     boolean inDoubt,
     boolean finished,
     int compared,
+    long unnamedRequests,
     List<Change> slower,
     List<Change> faster,
     List<Change> maybeSlower,
@@ -69,7 +71,7 @@ public record Comparison(
    * @param measure the one that changed most, of those that changed by more than noise
    * @param ratio of that measure, less what a change of the whole run explains
    * @param noiseRatio the largest ratio that is put down to noise in this statement
-   * @param lostMicros what that ratio adds to its total time in run A
+   * @param lostMicros what the change adds to its total time in one run
    */
   public record Change(
       String statement,
@@ -134,6 +136,7 @@ public record Comparison(
             ? " That may be a busy machine, or real: run both again, or pass --noise 0."
             : "")
         + (finished ? "" : " A run stopped before its end, so some statements may be missing.")
+        + (unnamedRequests == 0 ? "" : " There were too many statements to time each, so this leaves out " + Words.count(unnamedRequests, "request.", "requests."))
         + (a.capture.equals(b.capture) ? "" : " The runs replayed different captures.");
   }
 
@@ -147,7 +150,7 @@ public record Comparison(
     boolean allSlower =
         overallRatio > limit
             || Math.max(overallTailRatio, overallTotalRatio) > Math.max(limit, OVERALL_TAIL_NOISE);
-    return compared == 0 || !finished || allSlower || hidden
+    return compared == 0 || unnamedRequests > 0 || !finished || allSlower || hidden
         ? Verdict.INCONCLUSIVE
         : Verdict.CONSISTENT;
   }

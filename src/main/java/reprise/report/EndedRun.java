@@ -78,6 +78,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
         overall > 1 + noisePercent / 200 && noisePercent > 0,
         Stream.concat(a.stream(), b.stream()).allMatch(run -> run.result.finished()),
         changes.compared(),
+        changes.unnamed,
         changes.slower,
         changes.faster,
         changes.maybeSlower,

@@ -31,7 +31,7 @@ record StatementPair(String statement, Latencies a, Latencies b) {
     var pooled = new LinkedHashMap<StatementName, Timings.Shape>();
     runs.stream()
         .flatMap(List::stream)
-        .filter(it -> it.replay().getTotalCount() > 0)
+        .filter(it -> it.replay().getTotalCount() > 0 && !it.isOthers())
         .forEach(
             it ->
                 pooled

@@ -1,5 +1,6 @@
 package reprise.report;
 
+import reprise.run.Timings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,7 +20,7 @@ final class Tally {
   private static final int GROUPS_WITH_EXAMPLES = 30;
 
   private static final int EXAMPLES_A_GROUP = 3;
-  static final String OTHER_SHAPES = "(other statements)";
+  static final String OTHER_SHAPES = Timings.Shape.OTHERS;
 
   private final Map<String, Count> firstCauses = new LinkedHashMap<>();
   private final Map<String, Count> knockOns = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package reprise.run;
 
+import org.HdrHistogram.PackedHistogram;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 
@@ -20,6 +21,7 @@ public record Timings(
     long replayerMicros,
     Histogram readyToSent,
     Histogram behindSchedule) {
+  private static final int DIGITS = 2;
 
   public static Timings none() {
     return new Timings(List.of(), List.of(), 0, 0, 0, histogram(), histogram());
@@ -27,7 +29,7 @@ public record Timings(
 
   /** Grows as needed, and is exact to one percent. */
   public static Histogram histogram() {
-    return new Histogram(2);
+    return new Histogram(DIGITS);
   }
 
   /**
@@ -36,8 +38,16 @@ public record Timings(
    * @param statement the first of those texts
    */
   public record Shape(String statement, Histogram production, Histogram replay) {
+    /** Stands for all statements that found no room. */
+    public static final String OTHERS = "(other statements)";
+
+    /** Its histograms take room only for the values that occur, and are slower for it. */
     public static Shape empty(String statement) {
-      return new Shape(statement, histogram(), histogram());
+      return new Shape(statement, new PackedHistogram(DIGITS), new PackedHistogram(DIGITS));
+    }
+
+    public boolean isOthers() {
+      return statement.equals(OTHERS);
     }
 
     public StatementName name() {

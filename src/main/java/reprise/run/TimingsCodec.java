@@ -17,7 +17,7 @@ public final class TimingsCodec {
               out.string(shape.statement())
                   .value(shape.production(), HISTOGRAM)
                   .value(shape.replay(), HISTOGRAM),
-          in -> new Timings.Shape(in.string(), read(in), read(in)));
+          TimingsCodec::readShape);
 
   private static final Codec<Timings.Second> SECOND =
       new Codec<>(
@@ -46,6 +46,13 @@ public final class TimingsCodec {
   private static Timings readAll(ByteReader in) {
     return new Timings(
         in.list(SHAPE), in.list(SECOND), in.varint(), in.varint(), in.varint(), read(in), read(in));
+  }
+
+  private static Timings.Shape readShape(ByteReader in) {
+    var shape = Timings.Shape.empty(in.string());
+    shape.production().add(read(in));
+    shape.replay().add(read(in));
+    return shape;
   }
 
   private static void write(Histogram histogram, ByteWriter out) {

@@ -47,6 +47,36 @@ class ChangesTest {
   }
 
   @Test
+  void aFewSlowRequestsDoNotInflateWhatAStatementLost() {
+    Change slower =
+        between(
+                with(1, timed("s", 100, i -> i % 20 == 0 ? 100_000 : 100)),
+                with(1, timed("s", 100, i -> i % 20 == 0 ? 110_000 : 10_100)))
+            .slower
+            .getFirst();
+    assertThat(slower.lostMicros()).isCloseTo(100 * 10_000L, within(20_000L));
+  }
+
+  @Test
+  void aStatementThatRanLessOftenLosesNoMoreThanItsTotal() {
+    Change slower =
+        between(with(1, timed("s", 5000, _ -> 100)), with(1, timed("s", 100, _ -> 1000)))
+            .slower
+            .getFirst();
+    assertThat(slower.lostMicros()).isPositive().isLessThan(slower.b().totalMicros());
+  }
+
+  @Test
+  void statementsThatWereTimedAsOneAreCountedAndNotJudged() {
+    Changes changes =
+        between(
+            with(1, timed(Timings.Shape.OTHERS, 100, _ -> 100)),
+            with(1, timed(Timings.Shape.OTHERS, 100, _ -> 1000)));
+    assertThat(changes.unnamed).isEqualTo(200);
+    assertThat(changes.slower).isEmpty();
+  }
+
+  @Test
   void aSmallChangeStandsOutInSteadyRunsAndNotInUnsteadyOnes() {
     assertThat(between(run(1, 3, _ -> 1), run(1, 3, _ -> 1, _ -> 1.1)).slower).hasSize(1);
     List<Timings.Shape> before = run(1, 5, _ -> 1);

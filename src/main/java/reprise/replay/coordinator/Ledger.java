@@ -32,6 +32,10 @@ final class Ledger {
   private static final int UNSAVED_BYTES = 32 << 20;
   private static final long TIMINGS_INTERVAL_MILLIS = 30_000;
 
+  /** More statements are saved less often, so that they take no more room in the vault. */
+  private static final int SHAPES_AN_INTERVAL = 4000;
+
+
   final Tally tally;
 
   private final Env env;
@@ -226,7 +230,8 @@ final class Ledger {
     var checkpoint = new Checkpoint(standing(), List.copyOf(marks), findings, undecidable.take());
     findings = new ArrayList<>();
     findingBytes = 0;
-    boolean due = elapsedMillis() - timingsSavedMillis > TIMINGS_INTERVAL_MILLIS;
+    long interval = TIMINGS_INTERVAL_MILLIS * (1 + tally.shapes() / SHAPES_AN_INTERVAL);
+    boolean due = elapsedMillis() - timingsSavedMillis > interval;
     timingsSavedMillis = due ? elapsedMillis() : timingsSavedMillis;
     return log.save(checkpoint, tally.takeSamples(), due ? tally.timings() : null)
         .thenApply(

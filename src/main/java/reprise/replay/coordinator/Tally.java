@@ -13,8 +13,13 @@ import reprise.run.Timings;
 
 /** Adds up a run's timings. */
 final class Tally {
-  private static final int MAX_SHAPES = 4000;
-  private static final String OTHER_SHAPES = "(other statements)";
+  /** The saved timings must fit one message. */
+  private static final int MAX_SHAPES = 100_000;
+
+  private static final int MAX_CHARACTERS = 48 << 20;
+
+  /** The first to run, among which are the frequent ones, get large and fast histograms. */
+  private static final int FAST_SHAPES = 1000;
 
   private final Long2ObjectLinkedOpenHashMap<Timings.Shape> shapes =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -23,6 +28,7 @@ final class Tally {
   private final GateTimes totals = new GateTimes();
   private final ByteWriter samples = new ByteWriter();
   private long second;
+  private long characters;
 
   private enum Sample {
     SHAPE,
@@ -41,10 +47,14 @@ final class Tally {
   }
 
   void addShape(String statement) {
-    if (shapes.size() < MAX_SHAPES && !shapes.containsKey(StatementName.of(statement).hash())) {
+    if (shapes.size() < MAX_SHAPES && characters + statement.length() <= MAX_CHARACTERS && !shapes.containsKey(StatementName.of(statement).hash())) {
       samples.int8(Sample.SHAPE.ordinal()).string(statement);
       shape(statement);
     }
+  }
+
+  int shapes() {
+    return shapes.size();
   }
 
   /** Takes {@link Poll.Answer#latencies}. */
@@ -53,7 +63,7 @@ final class Tally {
       samples.int8(Sample.LATENCIES.ordinal()).bytes(latencies);
     }
     LatencyCounts.addTo(
-        hash -> shapes.containsKey(hash) ? shapes.get(hash) : shape(OTHER_SHAPES), latencies);
+        hash -> shapes.containsKey(hash) ? shapes.get(hash) : shape(Timings.Shape.OTHERS), latencies);
   }
 
   void add(GateTimes times, long elapsedMillis) {
@@ -104,7 +114,14 @@ final class Tally {
 
   private Timings.Shape shape(String statement) {
     return shapes.computeIfAbsent(
-        StatementName.of(statement).hash(), _ -> Timings.Shape.empty(statement));
+        StatementName.of(statement).hash(), _ -> newShape(statement));
+  }
+
+  private Timings.Shape newShape(String statement) {
+    characters += statement.length();
+    return shapes.size() < FAST_SHAPES
+        ? new Timings.Shape(statement, Timings.histogram(), Timings.histogram())
+        : Timings.Shape.empty(statement);
   }
 
   /** The second in which a run was resumed gets two entries. */
