@@ -35,6 +35,7 @@ final class Analysis {
   final Repeats repeats = new Repeats(effects);
   final Builtins builtins;
   final Choices choices;
+  final ApproximateSearches approximate;
   final Terms terms;
   final Routines routines;
   final Writes writes;
@@ -71,6 +72,7 @@ final class Analysis {
     this.filling = filling;
     builtins = new Builtins(effects, schema);
     choices = new Choices(effects, schema);
+    approximate = new ApproximateSearches(schema);
     terms = new Terms(this);
     routines = new Routines(this);
     writes = new Writes(this);
@@ -107,6 +109,9 @@ final class Analysis {
     }
     if (testsLocks && effects.maySubcommit) {
       effects.doubts.add(Doubt.SKIPS_LOCKED);
+    }
+    if (approximate.areAmong(effects.accesses)) {
+      effects.doubts.add(Doubt.APPROXIMATE);
     }
     effects.opaqueByQueries = unreadQueries && !effects.opaque;
     effects.opaque |= unreadQueries;

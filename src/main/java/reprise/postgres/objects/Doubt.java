@@ -25,6 +25,9 @@ public enum Doubt {
           + " not recorded",
       Reach.CATALOG),
   MATERIALIZED("reads a materialized view, which a restore fills afresh"),
+  APPROXIMATE(
+      "may search an index that is not known to be exact, which a restore builds afresh",
+      Reach.VALUE),
   ARBITRARY(
       "leaves the choice or order of rows to the database, as LIMIT with no total order does",
       Reach.VALUE),

@@ -207,6 +207,9 @@ record Queries(Analysis analysis) {
       analysis.effects.leavesNoChoice =
           showsInOneOrder(Proofs.afterGrouping(scope, List.of()), scope);
     }
+    if (counted) {
+      analysis.approximate.noteShown(shown.terms, sorted);
+    }
     SequencedMap<String, ValueType> columns = shown.columns();
     List<String> key = scope.sets == null ? key(select, shown, columns, distinctOn, scope) : null;
     boolean listed = scope.sources.stream().allMatch(it -> it.rows.listed());

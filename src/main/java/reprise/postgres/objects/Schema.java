@@ -37,6 +37,7 @@ public final class Schema {
   private final Map<String, List<Catalog.Routine>> sessionRoutines;
 
   final Map<String, List<Catalog.Sequence>> sequences;
+  final List<Catalog.Index> approximateIndexes;
   private final Map<String, Effects> cache = new ConcurrentHashMap<>();
 
   /** The trees of the catalog's code. */
@@ -61,6 +62,7 @@ public final class Schema {
     routines = shared.routines;
     temporaryRoutines = shared.temporaryRoutines;
     sequences = shared.sequences;
+    approximateIndexes = shared.approximateIndexes;
     parsed = shared.parsed;
   }
 
@@ -75,6 +77,7 @@ public final class Schema {
     parser = catalog.parser();
     volatileBuiltins = Set.copyOf(catalog.volatileBuiltins());
     routines = catalog.routines().stream().collect(Collectors.groupingBy(Catalog.Routine::name));
+    approximateIndexes = catalog.indexes().stream().filter(it -> !it.approximateOperators().isEmpty()).toList();
     var versions = new LinkedHashMap<List<Object>, Catalog.Sequence>();
     for (Catalog.Sequence it : catalog.sequences()) {
       versions.merge(List.of(it.oid(), it.qualified()), it, (first, _) -> first.uncountable());

@@ -201,6 +201,7 @@ final class Terms {
     }
     Term term = Term.of(operator, symbol, operands, type);
     effects.badRows.operator(term, own, scope);
+    analysis.approximate.note(term);
     return term;
   }
 

@@ -140,7 +140,12 @@ WITH RECURSIVE spaces AS (
       OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0) AS rejects,
     ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey::int2[] || ARRAY(
       SELECT refobjsubid::int2 FROM pg_depend
-      WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refobjid = indrelid)) ORDER BY attnum) AS columns
+      WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refobjid = indrelid)) ORDER BY attnum) AS columns,
+    -- The server's own methods find every matching row, and so does the extension bloom.
+    ARRAY(SELECT DISTINCT oprname FROM pg_am m JOIN pg_opclass k ON opcmethod = m.oid
+        JOIN pg_amop ON amopfamily = opcfamily JOIN pg_operator o ON o.oid = amopopr
+      WHERE i.relam >= 16384 AND m.oid = i.relam AND amname <> 'bloom' AND k.oid = ANY (indclass::oid[])
+      ORDER BY 1) AS approximate_operators
   FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class c ON c.oid = indrelid
     JOIN spaces s ON s.oid = c.relnamespace
 ), types AS (
