@@ -47,7 +47,8 @@ public record Statement(
   }
 
   public Statement withOrigin(String sql) {
-    return new Statement(text, inline, parameterTypes, parameterFormats, resultFormats, columnTypes, sql);
+    return new Statement(
+        text, inline, parameterTypes, parameterFormats, resultFormats, columnTypes, sql);
   }
 
   /** The text by which it is named, timed and listed, such as {@code FETCH c FOR SELECT 1}. */

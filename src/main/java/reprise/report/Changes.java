@@ -100,8 +100,17 @@ final class Changes {
     mostDrift = Math.log1p(noisePercent / 100);
     runsOfA = a.size();
     runsOfB = b.size();
-    unnamed = Stream.concat(a.stream(), b.stream()).flatMap(List::stream).filter(Timings.Shape::isOthers).mapToLong(it -> it.replay().getTotalCount()).sum();
-    mostPaused = pairs.stream().sorted(Comparator.comparingDouble(it -> -it.b().longestPause())).limit(2).toList();
+    unnamed =
+        Stream.concat(a.stream(), b.stream())
+            .flatMap(List::stream)
+            .filter(Timings.Shape::isOthers)
+            .mapToLong(it -> it.replay().getTotalCount())
+            .sum();
+    mostPaused =
+        pairs.stream()
+            .sorted(Comparator.comparingDouble(it -> -it.b().longestPause()))
+            .limit(2)
+            .toList();
     leastNoise = pairs.isEmpty() ? 0 : Double.MAX_VALUE;
     pairs.forEach(pair -> judge(pair, yardstick.apartFrom(pair)));
     Stream.of(slower, faster, maybeSlower)
@@ -236,7 +245,8 @@ final class Changes {
       double share = Math.expm1(change) * pair.a().mean();
       lostByEach = Math.clamp(lostByEach, Math.min(same, share), Math.max(same, share));
     }
-    double requests = Math.min((double) pair.a().count() / runsOfA, (double) pair.b().count() / runsOfB);
+    double requests =
+        Math.min((double) pair.a().count() / runsOfA, (double) pair.b().count() / runsOfB);
     return new Change(
         shapeText.apply(pair.statement()),
         measure,

@@ -136,7 +136,10 @@ public record Comparison(
             ? " That may be a busy machine, or real: run both again, or pass --noise 0."
             : "")
         + (finished ? "" : " A run stopped before its end, so some statements may be missing.")
-        + (unnamedRequests == 0 ? "" : " There were too many statements to time each, so this leaves out " + Words.count(unnamedRequests, "request.", "requests."))
+        + (unnamedRequests == 0
+            ? ""
+            : " There were too many statements to time each, so this leaves out "
+                + Words.count(unnamedRequests, "request.", "requests."))
         + (a.capture.equals(b.capture) ? "" : " The runs replayed different captures.");
   }
 

@@ -1,6 +1,5 @@
 package reprise.report;
 
-import reprise.run.Timings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import reprise.model.Outcome;
 import reprise.plan.read.Trace;
 import reprise.report.Report.ErrorChange;
 import reprise.report.Report.Group;
+import reprise.run.Timings;
 
 /** Sums up any number of mismatches in bounded memory. They come in request order. */
 final class Tally {

@@ -1,8 +1,8 @@
 package reprise.run;
 
-import org.HdrHistogram.PackedHistogram;
 import java.util.List;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.PackedHistogram;
 
 /**
  * A run's speed. Every duration is in microseconds, and the three totals are over all requests.

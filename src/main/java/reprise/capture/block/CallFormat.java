@@ -34,7 +34,13 @@ public final class CallFormat {
   public static Statement decode(byte[] bytes, int offset, int length) {
     var in = new ByteReader(bytes, offset, length);
     return new Statement(
-        in.string(), in.bool(), readNumbers(in), readNumbers(in), readNumbers(in), readNumbers(in), in.hasMore() ? in.string() : "");
+        in.string(),
+        in.bool(),
+        readNumbers(in),
+        readNumbers(in),
+        readNumbers(in),
+        readNumbers(in),
+        in.hasMore() ? in.string() : "");
   }
 
   public static void writeBody(Call call, Outcome outcome, ByteWriter out) {

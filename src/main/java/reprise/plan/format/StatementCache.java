@@ -3,7 +3,6 @@ package reprise.plan.format;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.block.CallFormat;
-import reprise.model.ByteReader;
 import reprise.model.Hashes;
 import reprise.model.Statement;
 

@@ -153,7 +153,7 @@ public final class ChunkLayout {
     var texts = new ArrayList<String>();
     for (int number = 0; number < statements.size(); number++) {
       byte[] encoded = statements.get(number);
- texts.add(CallFormat.decode(encoded, 0, encoded.length).label());
+      texts.add(CallFormat.decode(encoded, 0, encoded.length).label());
     }
     blobs.put(PlanFolders.graphKey(chunk), graph.finish(texts, joins));
     var laidOut =

@@ -1,9 +1,9 @@
 package reprise.postgres.objects;
 
-import reprise.postgres.text.Tokens;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import reprise.postgres.text.Tokens;
 
 /**
  * Finds whether a plan may answer a statement from an index that is not known to be exact, such as

@@ -289,9 +289,15 @@ public record Catalog(
   /**
    * @param rejects true if a row can fail it: by a key, an expression or a value's size
    * @param columns those that it holds or computes on. None in a capture before format 6.
-   * @param approximateOperators those that it serves, unless its method is known to be exact. None in a capture before format 8.
+   * @param approximateOperators those that it serves, unless its method is known to be exact. None
+   *     in a capture before format 8.
    */
-  public record Index(String name, String table, boolean rejects, List<String> columns, List<String> approximateOperators) {
+  public record Index(
+      String name,
+      String table,
+      boolean rejects,
+      List<String> columns,
+      List<String> approximateOperators) {
     public Index {
       approximateOperators = Objects.requireNonNullElse(approximateOperators, List.of());
       columns = Objects.requireNonNullElse(columns, List.of());

@@ -77,7 +77,8 @@ public final class Schema {
     parser = catalog.parser();
     volatileBuiltins = Set.copyOf(catalog.volatileBuiltins());
     routines = catalog.routines().stream().collect(Collectors.groupingBy(Catalog.Routine::name));
-    approximateIndexes = catalog.indexes().stream().filter(it -> !it.approximateOperators().isEmpty()).toList();
+    approximateIndexes =
+        catalog.indexes().stream().filter(it -> !it.approximateOperators().isEmpty()).toList();
     var versions = new LinkedHashMap<List<Object>, Catalog.Sequence>();
     for (Catalog.Sequence it : catalog.sequences()) {
       versions.merge(List.of(it.oid(), it.qualified()), it, (first, _) -> first.uncountable());

@@ -34,8 +34,6 @@ final class Cursors {
 
   boolean isSureFetch(Action action) {
     Tokens sql = action.footprint.effects.command();
-    return sql.is(0, "fetch")
-        && !action.failed()
-        && sure.contains(sql.lastName());
+    return sql.is(0, "fetch") && !action.failed() && sure.contains(sql.lastName());
   }
 }

@@ -54,7 +54,8 @@ final class Origins {
     if (sql.is(0, "declare")) {
       int query = sql.find(2, FOR) + 1;
       close(sql.name(1));
-      (sql.slice(0, query).has("with", "hold") ? held : own).put(sql.name(1), sql.from(query).text());
+      (sql.slice(0, query).has("with", "hold") ? held : own)
+          .put(sql.name(1), sql.from(query).text());
     } else if (sql.is(0, "close", "all") || sql.is(0, "discard", "all")) {
       own.clear();
       held.clear();

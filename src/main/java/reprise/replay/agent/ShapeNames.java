@@ -1,12 +1,10 @@
 package reprise.replay.agent;
 
-import reprise.capture.block.CallFormat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import reprise.capture.block.CallFormat;
 import reprise.model.Hashes;
 
 /** Lets latencies go by their statement's name, and has each text sent to the coordinator once. */

@@ -35,7 +35,6 @@ final class Ledger {
   /** More statements are saved less often, so that they take no more room in the vault. */
   private static final int SHAPES_AN_INTERVAL = 4000;
 
-
   final Tally tally;
 
   private final Env env;

@@ -47,7 +47,9 @@ final class Tally {
   }
 
   void addShape(String statement) {
-    if (shapes.size() < MAX_SHAPES && characters + statement.length() <= MAX_CHARACTERS && !shapes.containsKey(StatementName.of(statement).hash())) {
+    if (shapes.size() < MAX_SHAPES
+        && characters + statement.length() <= MAX_CHARACTERS
+        && !shapes.containsKey(StatementName.of(statement).hash())) {
       samples.int8(Sample.SHAPE.ordinal()).string(statement);
       shape(statement);
     }
@@ -63,7 +65,8 @@ final class Tally {
       samples.int8(Sample.LATENCIES.ordinal()).bytes(latencies);
     }
     LatencyCounts.addTo(
-        hash -> shapes.containsKey(hash) ? shapes.get(hash) : shape(Timings.Shape.OTHERS), latencies);
+        hash -> shapes.containsKey(hash) ? shapes.get(hash) : shape(Timings.Shape.OTHERS),
+        latencies);
   }
 
   void add(GateTimes times, long elapsedMillis) {
@@ -113,8 +116,7 @@ final class Tally {
   }
 
   private Timings.Shape shape(String statement) {
-    return shapes.computeIfAbsent(
-        StatementName.of(statement).hash(), _ -> newShape(statement));
+    return shapes.computeIfAbsent(StatementName.of(statement).hash(), _ -> newShape(statement));
   }
 
   private Timings.Shape newShape(String statement) {

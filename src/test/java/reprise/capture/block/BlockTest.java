@@ -76,7 +76,7 @@ class BlockTest {
             List.of(1),
             List.of(),
             List.of(random.nextInt(2)),
- random.nextInt(4) == 0 ? "TABLE é" : "");
+            random.nextInt(4) == 0 ? "TABLE é" : "");
     List<Touch> touches = touches(random);
     return new Request(
         new OrderKey(number(random), number(random)),
