@@ -17,8 +17,10 @@
     <lint.test>${lint} -Xep:NullAway:OFF -Xep:RequireExplicitNullMarking:OFF</lint.test>
     <lint.warnings>-Werror</lint.warnings>
     <forkCount>0.25C</forkCount>
-    <!-- Keeps apart the files of test runs that go side by side, as in .ci/run. -->
-    <lane>all</lane>
+    <javac.jit>4</javac.jit>
+    <!-- tools/test reads these two as well. -->
+    <unit.flags>--enable-native-access=ALL-UNNAMED -Xmx4g -XX:+UseParallelGC -XX:ParallelGCThreads=4 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</unit.flags>
+    <integration.flags>--enable-native-access=ALL-UNNAMED -Xmx4g</integration.flags>
   </properties>
 
   <dependencies>
@@ -51,6 +53,7 @@
     <dependency><groupId>org.webjars.npm</groupId><artifactId>uplot</artifactId><version>1.6.30</version></dependency>
 
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><version>6.1.3</version><scope>test</scope></dependency>
+    <dependency><groupId>org.junit.platform</groupId><artifactId>junit-platform-console</artifactId><version>6.1.3</version><scope>test</scope></dependency>
     <dependency><groupId>org.assertj</groupId><artifactId>assertj-core</artifactId><version>3.27.7</version><scope>test</scope></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
   </dependencies>
@@ -95,6 +98,7 @@
             <arg>-J--add-opens=${javac}.comp=ALL-UNNAMED</arg>
             <arg>-J-XX:+UseParallelGC</arg>
             <arg>-J-XX:ParallelGCThreads=4</arg>
+            <arg>-J-XX:TieredStopAtLevel=${javac.jit}</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>
             <arg>${lint.warnings}</arg>
@@ -120,7 +124,7 @@
         <version>3.6.1</version>
         <configuration>
           <excludes><exclude>**/*IT.java</exclude></excludes>
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g -XX:+UseParallelGC -XX:ParallelGCThreads=4 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
+          <argLine>${unit.flags}</argLine>
         </configuration>
       </plugin>
       <plugin>
@@ -129,9 +133,7 @@
         <configuration>
           <!-- Starts the longest classes early. -->
           <runOrder>alphabetical</runOrder>
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
-          <summaryFile>${project.build.directory}/failsafe-reports/${lane}-summary.xml</summaryFile>
-          <tempDir>failsafe-${lane}</tempDir>
+          <argLine>${integration.flags}</argLine>
           <systemPropertyVariables>
             <archive>${project.build.directory}/reprise-${project.version}.tar.gz</archive>
             <packaged>${project.build.directory}</packaged>
@@ -227,6 +229,7 @@
         <lint.main>-proc:none</lint.main>
         <lint.test>-proc:none</lint.test>
         <lint.warnings>-nowarn</lint.warnings>
+        <javac.jit>1</javac.jit>
         <exec.skip>true</exec.skip>
       </properties>
     </profile>

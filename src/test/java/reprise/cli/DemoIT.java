@@ -21,6 +21,8 @@ import reprise.host.PrivateFiles;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the demo from the unpacked archive. */
+// Cores: 4
+// Memory: 6 GB
 class DemoIT {
   private static Path shared;
 

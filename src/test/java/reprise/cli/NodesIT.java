@@ -19,6 +19,8 @@ import reprise.harness.Running;
 import reprise.host.PostgresServer;
 import tools.jackson.databind.JsonNode;
 
+// Cores: 3
+// Memory: 6 GB
 class NodesIT {
   private static Map<String, JsonNode> nodes(JsonNode status) {
     return status.get("nodes").valueStream().collect(toMap(n -> n.get("name").asString(), n -> n));

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.TestFactory;
  * -Dvariants=PATTERN} runs only the variants that have it in their names, even those that are left
  * out. So {@code -Dvariants=.} is the whole product, which takes hours of processor time.
  */
+// Cores: 10
+// Memory: 16 GB
 class ScriptFilesIT {
   private static final Path LISTS = Path.of("src/test/resources/reprise/postgres");
 

@@ -20,7 +20,7 @@ import reprise.postgres.Script.Option;
 final class ScriptPool implements AutoCloseable {
   /** The most rigs at once, which {@code -Drigs} sets. */
   private static final int RIGS =
-      Integer.getInteger("rigs", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 5));
+      Integer.getInteger("rigs", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 7));
 
   /** Starting a rig costs about as much as running a few scripts. */
   private static final int SCRIPTS_WORTH_A_RIG = 8;

@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Clients' histories and the capture of them, while production's nodes and the recorders fail. */
+// Cores: 4
+// Memory: 10 GB
 class CaptureFaultsIT extends OnOneRig {
   CaptureFaultsIT() {
     super(Rig.onStore("--planners", "1"));

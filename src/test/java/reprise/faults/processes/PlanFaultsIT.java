@@ -8,6 +8,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checker holds every build here to the bytes of an undisturbed one. */
+// Cores: 4
+// Memory: 8 GB
 class PlanFaultsIT extends OnOneRig {
   private PlanBuild.Calm calm;
 

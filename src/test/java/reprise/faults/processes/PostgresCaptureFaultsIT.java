@@ -3,6 +3,8 @@ package reprise.faults.processes;
 import org.junit.jupiter.api.Test;
 
 /** Captures of PostgreSQL, while its gateways and the recorders fail. */
+// Cores: 4
+// Memory: 6 GB
 class PostgresCaptureFaultsIT extends OnOneRig {
   PostgresCaptureFaultsIT() {
     super(Rig.onPostgres("--agents", "3", "--planners", "3"));

@@ -4,6 +4,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** The same load and checker, with PostgreSQL on both sides. */
+// Cores: 6, exclusive
+// Memory: 6 GB
 class PostgresFaultsIT extends OnOneRig {
   PostgresFaultsIT() {
     super(Rig.onPostgres("--agents", "3", "--planners", "3"));

@@ -9,6 +9,8 @@ import reprise.harness.Ran;
 import tools.jackson.databind.JsonNode;
 
 /** The losses that a replay on PostgreSQL cannot outlive. */
+// Cores: 4
+// Memory: 6 GB
 class PostgresLossFaultsIT extends OnOneRig {
   PostgresLossFaultsIT() {
     super(Rig.onPostgres("--agents", "3", "--planners", "3"));

@@ -10,6 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Replays on the store, while each role fails. */
+// Cores: 6, exclusive
+// Memory: 10 GB
 class ReplayFaultsIT extends OnOneRig {
   ReplayFaultsIT() {
     super(Rig.onStore("--agents", "3", "--planners", "1", "--shards", "4"));

@@ -1,0 +1,68 @@
+"""Builds once for the classes and the launcher, and gives the command that runs a class."""
+import functools
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from .suite import Kind
+
+TARGET = Path("target")
+CLASS_PATH = TARGET / "test-classpath"
+BUILT = TARGET / "tests-built"
+MAVEN = ["mvn", "-q", "-B", "-Pquick"]
+
+
+def is_stale():
+    sources = [Path("pom.xml")] + [it for top in ("main", "test/java", "test/resources") for it in Path("src", top).rglob("*")]
+    return not BUILT.exists() or max(it.stat().st_mtime for it in sources) > BUILT.stat().st_mtime
+
+
+def side_by_side(*commands):
+    for process in [subprocess.Popen(command, stdin=subprocess.DEVNULL) for command in commands]:
+        if process.wait():
+            raise subprocess.CalledProcessError(process.returncode, " ".join(process.args))
+
+
+def prepare(tests):
+    launcher = ["./reprise", "--version"]
+    if any(test.kind in (Kind.UNIT, Kind.INTEGRATION) for test in tests) and is_stale():
+        begun = TARGET / "tests-building"
+        TARGET.mkdir(exist_ok=True)
+        begun.touch()
+        side_by_side([*MAVEN, "-DskipTests", "package", "dependency:build-classpath", f"-Dmdep.outputFile={CLASS_PATH}"])
+        give_to_launcher(begun)
+        side_by_side([*MAVEN, "toolchains:select-jdk-toolchain", "exec:exec@class-cache"], launcher)
+        begun.rename(BUILT)
+    elif any(test.kind is Kind.CASE for test in tests):
+        side_by_side(launcher)
+
+
+def give_to_launcher(stamp):
+    """Saves the launcher the same build. LauncherIT tests its own."""
+    home = TARGET / "launcher"
+    shutil.rmtree(home, ignore_errors=True)
+    shutil.copytree(TARGET / "lib", home / "lib")
+    shutil.copy(TARGET / "reprise.jar", home)
+    shutil.copy2(stamp, home / "built")
+
+
+@functools.cache
+def java():
+    return subprocess.check_output(["tools/find-java"], text=True).strip()
+
+
+def junit_command(test, properties):
+    """With the flags that the POM gives Surefire or Failsafe."""
+    pom, target = Path("pom.xml").read_text(), TARGET.resolve()
+    flags = re.search(rf"<{test.kind.value}\.flags>(.*?)<", pom)[1].split()
+    if test.kind is Kind.INTEGRATION:
+        version = re.search(r"<version>(.*?)<", pom)[1]
+        flags += [f"-Dpackaged={target}", f"-Darchive={target}/reprise-{version}.tar.gz"]
+    return [
+        java(), "-ea", *flags, *test.properties, *properties,
+        "-cp", f"{target}/test-classes:{target}/classes:{CLASS_PATH.read_text().strip()}",
+        "org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors",
+        "--details=testfeed", "--fail-if-no-tests", f"--select-class=reprise.{test.name}",
+        *([f"--include-methodname=.*#{test.method}"] if test.method else []),
+    ]
