@@ -109,10 +109,24 @@ class ChangesTest {
 
   @Test
   void aLoneStatementCanBeSlower() {
-    assertThat(between(run(1, 1, _ -> 1), run(1, 1, _ -> 3)).slower).hasSize(1);
+    assertThat(between(run(1, 1, _ -> 1), run(1, 1, _ -> 2.5)).slower).hasSize(1);
     assertThat(between(run(1, 1, _ -> 1), run(1, 1, _ -> 1.2)).overallRatio(Measure.TYPICAL))
         .isCloseTo(1.2, within(0.02));
     assertThat(between(run(1, 1, _ -> 1), run(1, 1, _ -> 1)).slower).isEmpty();
+  }
+
+  @Test
+  void onAQuietMachineALoneStatementIsSlowerByAFifth() {
+    var before = List.of(run(1, 1, _ -> 1));
+    assertThat(new Changes(before, List.of(run(1, 1, _ -> 1.2)), 0, it -> it).slower).hasSize(1);
+    assertThat(new Changes(before, before, 0, it -> it).slower).isEmpty();
+  }
+
+  @Test
+  void aLoneStatementIsNotFlaggedForTheMachinesDrift() {
+    for (int seed = 0; seed < PAIRS; seed++) {
+      assertThat(between(run(seed, 1, _ -> 1), run(seed + 1000, 1, _ -> 1)).slower).isEmpty();
+    }
   }
 
   @Test
