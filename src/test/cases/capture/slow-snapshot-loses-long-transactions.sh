@@ -2,6 +2,7 @@
 # takes that transaction for an unrecorded one, and waits for it until --wait is over. Right: the start succeeds, and the capture is `consistent`.
 # Promise: "a pause of any length" in guarantees.md. CONTROL=1 pauses nothing.
 # Cause: source/Start abandoned the early recording with each failed pause.
+# Cores: 2, exclusive
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_broken-links.sh"
 servers
 setup -c 'CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)'

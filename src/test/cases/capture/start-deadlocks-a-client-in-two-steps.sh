@@ -2,6 +2,7 @@
 # Just before the migration's deadlock check, m is freed, so the dump waits for z, and the other client alters a. The server fails the migration with 40P01.
 # Right: the clients have no cycle among them, so all succeed, as they do with no start (the control). Promise: X7.
 # Cause: lock-guard.sql ended the dump only once it waited for the migration itself.
+# Cores: 2, exclusive
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 setup -c 'CREATE TABLE a (n int); CREATE TABLE m (n int); CREATE TABLE z (n int)'

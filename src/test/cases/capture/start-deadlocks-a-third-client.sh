@@ -2,6 +2,7 @@
 # Either that client is a third one and the dump had been waiting for z, or it is the migration and the dump had not locked any table yet.
 # Right: the clients have no cycle among them, so all succeed, as they do with no start (the control). Promise: X7.
 # Cause: lock-guard.sql ended only a reader that held a table, and only once the migration itself waited.
+# Cores: 2, exclusive
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 setup -c 'CREATE TABLE a (n int); CREATE TABLE z (n int)'

@@ -2,6 +2,7 @@
 # storm of logins or after a lost SYN. Through a recording gateway the session's next UPDATE, which needs 2 s, then gets 57014 "due to user request".
 # Right: it succeeds, as on a direct connection. Nobody has cancelled it. Promise: X2. CONTROL=1 records no capture.
 # Cause: proxy/TimeLimit sends a cancel over a new connection, and Session.standStill waits only 500 ms for that to arrive. It then hits whatever runs.
+# Cores: 2, exclusive
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 twins -c 'CREATE TABLE t (id int, n int); INSERT INTO t VALUES (1, 0)'

@@ -2,6 +2,7 @@
 # of the server's CPU in place of 1 ms, and fails if its statement_timeout is less. Right: that setting does not change what the probes cost.
 # Promise: X2, and the costs of probes in postgres-production.md. CONTROL=1 turns enable_hashjoin off instead.
 # Cause: ProbeQuery.AFTER_DRAWS can only be planned with a nested loop, so its cost passes jit_optimize_above_cost, and the server compiles it for each run.
+# Cores: 2, exclusive
 . "$CASES_LIB"
 servers
 setup -c 'CREATE TABLE t (id serial PRIMARY KEY, n int)'

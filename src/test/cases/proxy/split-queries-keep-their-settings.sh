@@ -1,5 +1,6 @@
 # While a capture records, queries of several statements change how text is read in ways that no SET shows, a query waits for its table and then works
 # past its timeout, and a client fetches from a cursor slowly in the midst of a query. Right: each does what it does on a direct connection. Promise: X2, X3.
+# Cores: 2, exclusive
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 twins -c "CREATE TABLE t (n int, s text);

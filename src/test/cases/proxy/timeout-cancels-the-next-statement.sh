@@ -2,6 +2,7 @@
 # Through a recording gateway the UPDATE gets 57014 "due to user request", which nobody made. Right: both succeed, as on a direct connection. Promise: X2.
 # Cause: the INSERT's TimeLimit runs until the gateway sees its tag. In a Batch with one snapshot no Flush follows it, so the server keeps that tag while the
 # next statements run, and the timer cancels one of them.
+# Cores: 2, exclusive
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 twins -c 'CREATE TABLE orders (id serial, n int); CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 9)'

@@ -2,6 +2,7 @@
 # sequence. Through a recording gateway it gets 57014 once its fetches add up to the timeout, and its transaction is lost.
 # Right: each fetch has the whole timeout, as on a direct connection. Promise: X2.
 # Cause: an Execution keeps one TimeLimit for all of its portal's Executes, and spentMicros is never reset, though a Sync ends the server's timer.
+# Cores: 2, exclusive
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 twins -c "CREATE TABLE labels (id serial, parcel int);

@@ -2,6 +2,7 @@
 # server the replay ends there with no verdict, "far past its client's statement_timeout". Every later replay ends there too.
 # Right: `consistent`. Promise B2.
 # Cause: reprise.runs (fences.sql) takes a step of PL/pgSQL for each word and each sign, also inside strings: over a second a megabyte.
+# Cores: 2, exclusive
 . "$CASES_LIB"
 servers
 items=300000

@@ -1,5 +1,6 @@
 # The test store's sequencer is paused for good during a replay at full speed. The run must be `consistent`, and stall for under 2 s. CONTROL=1 pauses nothing.
 # Cause: the followers wait 950 ms before they elect another, whose code is not compiled yet, and which must first repeat the work since the last marks.
+# Cores: 4, exclusive
 . "$CASES_LIB"
 store
 r generate c --workload hot-row --requests 1000000 --rows 2000 >/dev/null 2>&1 && r restore c >/dev/null 2>&1 || fail "set-up: no capture"

@@ -3,6 +3,7 @@
 # Right: it exits 1 and names the statement, as it does without the comments. Promise: P9.
 # Cause: timings are kept by a request's text with its comments, and not by its StatementName. So each request is a statement that ran once, the
 # first 4,000 fill coordinator/Tally, and all later ones are pooled as "(other statements)", which compare judges as one steady statement.
+# Cores: 4, exclusive
 . "$CASES_LIB"
 servers
 setup -c 'CREATE TABLE t (id int PRIMARY KEY, customer int); INSERT INTO t SELECT g, g FROM generate_series(1, 30000) g' -c 'CREATE INDEX by_customer ON t (customer)' -c 'VACUUM ANALYZE'
