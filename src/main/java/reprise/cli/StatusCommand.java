@@ -35,7 +35,10 @@ final class StatusCommand extends BaseCommand {
   /** A section may itself wait a second for a silent node. */
   private static final Duration SECTION_PATIENCE = Duration.ofSeconds(3);
 
-  /** If every node has answered, a slow section is one of a busy machine, and worth the wait. */
+  /**
+   * For a silence that only a busy machine explains: that of a process which is seen to run, and
+   * that of a section once every node has answered.
+   */
   private static final Duration BUSY_PATIENCE = Duration.ofSeconds(15);
 
   /** What else is shown, by its JSON field. One that fails or is slow is left out. */
@@ -101,11 +104,12 @@ final class StatusCommand extends BaseCommand {
     if (pid == null && processes.isStopped(node)) {
       return completedFuture(line(deployment, node, State.STOPPED, null, dir, ""));
     }
+    Duration patience = pid == null || NodeProcesses.isPaused(pid) ? PATIENCE : BUSY_PATIENCE;
     var client = new RpcClient(env, node.control());
     return client
-        .call(NodeStatus.METHOD, Done.DONE, PATIENCE)
+        .call(NodeStatus.METHOD, Done.DONE, patience)
         .thenCombine(
-            detail(client),
+            detail(client, patience),
             (status, detail) ->
                 line(deployment, node, State.RUNNING, status.pid(), status.dir(), detail))
         .exceptionally(
@@ -119,11 +123,11 @@ final class StatusCommand extends BaseCommand {
         .whenComplete((_, _) -> client.close());
   }
 
-  private static CompletableFuture<String> detail(RpcClient client) {
+  private static CompletableFuture<String> detail(RpcClient client, Duration patience) {
     return client
-        .call(NodeStatus.SAME_BUILD, Done.DONE, PATIENCE)
+        .call(NodeStatus.SAME_BUILD, Done.DONE, patience)
         .thenCombine(
-            client.call(NodeStatus.DETAIL, Done.DONE, PATIENCE).exceptionally(_ -> ""),
+            client.call(NodeStatus.DETAIL, Done.DONE, patience).exceptionally(_ -> ""),
             (_, detail) -> detail)
         .exceptionally(Failure::describe);
   }

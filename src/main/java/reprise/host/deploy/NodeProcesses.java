@@ -95,6 +95,16 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
     return node.control().isLoopback() && pid(node).isEmpty() && !isListening(node);
   }
 
+  /** Whether Linux shows that a signal or a debugger holds the process. */
+  public static boolean isPaused(long pid) {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+      return stat.regionMatches(true, stat.lastIndexOf(')'), ") T", 0, 3);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Whether a call failed in a way that shows that the node does not run. */
   public boolean showsStopped(Node node, Throwable error) {
     return RpcClient.isRefusal(error)
