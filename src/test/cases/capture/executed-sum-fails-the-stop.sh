@@ -9,4 +9,4 @@ sum='sum(kg)'
 setup -c 'CREATE TABLE parcel (id int PRIMARY KEY, town int, kg float8)' \
   -c 'INSERT INTO parcel SELECT i, i % 3, 1.0 / i FROM generate_series(1, 50) i'
 capture -c "PREPARE weights AS SELECT town, $sum FROM parcel GROUP BY town" -c 'EXECUTE weights'
-no_false_alarm
+no_false_alarm 0

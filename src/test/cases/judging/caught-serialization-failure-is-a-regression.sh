@@ -24,4 +24,4 @@ a.execute("SELECT go_home(1)"); a.execute("ROLLBACK" if os.environ.get("CONTROL"
 b.execute("SELECT go_home(2)"); b.execute("ROLLBACK")
 PY
 stop
-no_false_alarm
+no_false_alarm 1

@@ -10,4 +10,4 @@ run(a, 'DECLARE export CURSOR WITH HOLD FOR SELECT id FROM parcel ORDER BY id')
 start()
 run(a, *(['BEGIN', 'FETCH 3 FROM export', 'COMMIT'] if TRIGGER else ['FETCH 3 FROM export']))
 PY
-unchanged
+no_false_alarm 1

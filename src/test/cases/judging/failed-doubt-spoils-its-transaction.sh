@@ -11,4 +11,4 @@ start()
 reserve = "SELECT setval('parcel_id_seq', nextval('parcel_id_seq') + 99)"
 run(a, *(['BEGIN', reserve] if TRIGGER else [reserve, 'BEGIN']), 'INSERT INTO parcel VALUES (1, 5)', 'COMMIT')
 PY
-unchanged
+no_false_alarm 0

@@ -11,4 +11,4 @@ CREATE TABLE orders (no $(when 'varchar(8)' text) PRIMARY KEY DEFAULT 'A' || nex
 SQL
 insert="INSERT INTO orders (reference) VALUES ('po-17')"
 capture -c "$insert" -c "$insert"
-unchanged
+no_false_alarm 1

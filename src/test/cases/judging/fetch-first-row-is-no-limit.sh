@@ -12,4 +12,4 @@ SELECT id FROM courier ORDER BY random(), id FETCH FIRST $count ROW ONLY;
 SELECT id FROM courier ORDER BY random() FETCH NEXT $count ROW WITH TIES;
 SQL
 change -c 'CREATE INDEX ON courier (town)'
-no_false_alarm
+no_false_alarm 2

@@ -9,4 +9,4 @@ order=
 setup -c 'CREATE TABLE courier (id int PRIMARY KEY, town int)' -c 'INSERT INTO courier SELECT i, i % 3 FROM generate_series(1, 50) i'
 capture -c "SELECT id, rank() OVER (ORDER BY lot), row_number() OVER ($order) FROM (SELECT id, random() AS lot FROM courier ORDER BY id) c"
 change -c 'CREATE INDEX ON courier (town)'
-no_false_alarm
+no_false_alarm 1

@@ -13,4 +13,4 @@ SELECT $by, sum(kg) FROM parcel GROUP BY ROLLUP ($by);
 SELECT $by, string_agg(label, ',') FROM parcel GROUP BY ROLLUP ($by);
 SQL
 change -c 'CREATE INDEX back ON parcel (id DESC)' -c 'CLUSTER parcel USING back'
-no_false_alarm
+no_false_alarm 2

@@ -12,4 +12,4 @@ SELECT id, town, row_number() OVER (ORDER BY id) FROM parcel GROUP BY ROLLUP (to
 SELECT DISTINCT ON (id) id, town FROM parcel GROUP BY ROLLUP (town, id) ORDER BY id;
 SQL
 change -c "DO \$\$ BEGIN EXECUTE format('ALTER DATABASE %I SET enable_hashagg = off', current_database()); END \$\$"
-no_false_alarm
+no_false_alarm 3

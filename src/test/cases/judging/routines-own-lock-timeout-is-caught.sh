@@ -10,4 +10,4 @@ run(a, 'BEGIN', 'LOCK rate' if TRIGGER else 'SELECT 1')
 run(b, 'SELECT cents()')
 run(a, 'COMMIT')
 PY
-unchanged
+no_false_alarm 1

@@ -7,4 +7,4 @@ servers
 setup -c 'CREATE TABLE parcel (id serial PRIMARY KEY, kg int)' -c "INSERT INTO parcel VALUES ($(when 1 100), 5)"
 insert='INSERT INTO parcel (kg) VALUES (7) RETURNING id'
 capture -c "$insert" -c "$insert"
-unchanged
+no_false_alarm 1

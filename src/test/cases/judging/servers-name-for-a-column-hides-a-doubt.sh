@@ -13,4 +13,4 @@ SELECT id FROM (SELECT id, CASE WHEN random() > 0.9 THEN 1 END $choice FROM cour
 SELECT CASE WHEN random() > 0.5 THEN 1 END $choice, count(*) FROM courier GROUP BY "case";
 SQL
 change -c 'CREATE INDEX ON courier (town)'
-no_false_alarm
+no_false_alarm 3

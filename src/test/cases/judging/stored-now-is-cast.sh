@@ -4,4 +4,4 @@
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c "CREATE TABLE scan (id int PRIMARY KEY, at text); INSERT INTO scan VALUES (1, '$(when now 2026-01-01)')"
 capture -c 'SELECT at::timestamptz FROM scan'
-unchanged
+no_false_alarm 1

@@ -20,5 +20,5 @@ INSERT INTO raw VALUES (1, '{"at": "now"}');
 SELECT (doc ->> 'at')::timestamp FROM raw;
 SELECT day::date, at, fee() FROM "Scan";
 SQL
-unchanged
+no_false_alarm 5
 change -c "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'"; expect regressions

@@ -15,4 +15,4 @@ for n, session in enumerate([a, b, a, b]):
 a.execute("SELECT * FROM orders ORDER BY id")
 PY
 stop
-no_false_alarm
+no_false_alarm 0

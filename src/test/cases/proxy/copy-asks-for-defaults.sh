@@ -15,4 +15,4 @@ ${key:-1},2
 SELECT * FROM t ORDER BY id;
 SQL
 grep -qx '1|2' "$W/client.out" || fail "set-up: $(tail -1 "$W/client.out")"
-no_false_alarm
+no_false_alarm 0

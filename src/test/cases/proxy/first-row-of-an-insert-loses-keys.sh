@@ -15,4 +15,4 @@ async def main():
 asyncio.run(main())
 PY
 stop
-no_false_alarm
+no_false_alarm 0

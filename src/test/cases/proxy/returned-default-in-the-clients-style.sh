@@ -11,4 +11,4 @@ $(trigger echo 'SET client_encoding = LATIN1; SET DateStyle = SQL;')
 INSERT INTO parcel (id) VALUES (1) RETURNING *;
 INSERT INTO scan (id) VALUES (1) RETURNING *;
 SQL
-no_false_alarm
+no_false_alarm 0

@@ -10,4 +10,4 @@ a.execute("SELECT to_regclass(%s)::text, %s::text", ["app.public.parcel"] * 2)
 a.execute("INSERT INTO parcel VALUES (%s)", ["app.public.parcel"])
 PY
 stop
-no_false_alarm
+no_false_alarm 2

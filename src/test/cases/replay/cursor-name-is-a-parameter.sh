@@ -15,4 +15,4 @@ name, = a.execute('SELECT parcels()').fetchone()
 a.execute('SELECT next_of(%s)', [name]) if TRIGGER else run(a, f'FETCH 1 FROM "{name}"')
 run(a, 'COMMIT')
 PY
-unchanged
+no_false_alarm 0

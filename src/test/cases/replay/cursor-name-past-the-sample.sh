@@ -16,4 +16,4 @@ a.execute("SELECT id, lines(id) FROM orders WHERE id <= ${orders:-10} ORDER BY i
 a.execute("COMMIT")
 PY
 stop
-no_false_alarm
+no_false_alarm 0

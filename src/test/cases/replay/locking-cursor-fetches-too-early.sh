@@ -17,4 +17,4 @@ a.execute("FETCH job")
 a.execute("COMMIT")
 PY
 stop
-no_false_alarm
+no_false_alarm 0

@@ -15,6 +15,6 @@ start()
 run(a, "SELECT current_setting('claim.user')")
 run(b, "SELECT current_setting('shop.currency', true)", "SELECT get('tenant')", "SELECT put('tenant', 'south')", "SELECT get('tenant'), price()")
 PY
-unchanged
+no_false_alarm 3
 jq -e '.undecidable == 3' "$W/run.json" >/dev/null || fail "$(jq .undecidable "$W/run.json") requests are undecidable"
 change -c "CREATE OR REPLACE FUNCTION price() RETURNS int LANGUAGE sql AS 'SELECT 2'"; expect regressions

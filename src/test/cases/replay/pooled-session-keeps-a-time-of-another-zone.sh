@@ -19,4 +19,4 @@ serve('Asia/Tokyo' if TRIGGER else 'UTC')
 start()
 serve('UTC')
 PY
-unchanged
+no_false_alarm 2

@@ -8,4 +8,4 @@ run(b, "ALTER DATABASE app SET app.region = 'south'")
 start()
 run(a, 'RESET app.region', "SELECT current_setting('app.region')")
 PY
-unchanged
+no_false_alarm 1

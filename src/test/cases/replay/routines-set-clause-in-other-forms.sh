@@ -17,5 +17,5 @@ run(a, 'ALTER FUNCTION later() SET lock_timeout TO 200')
 run(a, 'BEGIN', 'LOCK rate'); run(b, 'SELECT later()'); run(a, 'COMMIT')
 run(a, 'ALTER FUNCTION later() RESET ALL')
 PY
-unchanged
+no_false_alarm 2
 change -c "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE plpgsql STABLE SET lock_timeout = '10min' AS 'BEGIN RETURN 2; END'"; expect regressions

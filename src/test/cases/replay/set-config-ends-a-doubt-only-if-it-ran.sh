@@ -19,7 +19,7 @@ assert a.connection.pgconn.exec_params(b'SELECT set_config($1, $2, $3)', [b'app.
 run(a, SURE)
 run(a, "SELECT set_config('app.region', NULL, false) IS NULL", UNSURE)
 PY
-unchanged
+no_false_alarm 4
 change -c "CREATE OR REPLACE FUNCTION region() RETURNS text LANGUAGE sql STABLE AS \$\$SELECT upper(current_setting('app.region', true))\$\$"
 expect regressions
 jq -e '.mismatches == 3' "$W/run.json" >/dev/null || fail "$(jq .mismatches "$W/run.json") mismatches, and not 3"
