@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import reprise.capture.CaptureFolder.Start;
 import reprise.capture.CaptureSource.Closing;
 import reprise.capture.CaptureSource.Opening;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -16,7 +17,6 @@ import reprise.vault.Refusals;
 
 /** Gives up a capture. Production is freed of it even if the recorders are away. */
 record Abort(Env env, Catalog catalog, String name, CaptureSource source) {
-  private static final String CAUSE = "the capture was aborted";
 
   /** Completes with false if the capture has its verdict, and so is kept. */
   CompletableFuture<Boolean> run() {
@@ -92,7 +92,8 @@ record Abort(Env env, Catalog catalog, String name, CaptureSource source) {
               if (opening == null) {
                 return completedFuture(Optional.<Manifest>empty());
               }
-              Closing closing = Stopping.allGap(env, opening, CAUSE);
+              Closing closing =
+                  Stopping.allGap(env, opening, Cause.ABORTED, "the capture was aborted");
               return folder
                   .decide(
                       new Manifest(
@@ -115,7 +116,7 @@ record Abort(Env env, Catalog catalog, String name, CaptureSource source) {
 
   /** Whether it is the verdict of an abort, which may have been killed before it could delete. */
   static boolean isAborted(Manifest verdict) {
-    return verdict.gaps().stream().anyMatch(gap -> gap.cause().equals(CAUSE));
+    return verdict.gaps().stream().anyMatch(gap -> gap.code() == Cause.ABORTED);
   }
 
   private boolean requireChecked(boolean deleted) {

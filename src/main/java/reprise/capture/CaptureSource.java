@@ -1,10 +1,14 @@
 package reprise.capture;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
 import reprise.model.TableDigests;
 import reprise.runtime.Progress;
@@ -70,8 +74,7 @@ public interface CaptureSource {
    * @param caveats what cannot be replayed exactly, named before a replay starts
    * @param commits how many commits the database made in the window, if it can tell. The streams
    *     must hold as many requests whose keys are commits' own.
-   * @param doubt why the capture may lack a write, if that was neither found nor ruled out. A
-   *     replay that differs then proves no regression.
+   * @param uncertainties all but the gaps
    */
   record Closing(
       List<String> streams,
@@ -80,26 +83,61 @@ public interface CaptureSource {
       List<Gap> gaps,
       List<Caveat> caveats,
       @Nullable Long commits,
-      @Nullable String doubt) {
+      List<Uncertainty> uncertainties) {
     public Closing(
         List<String> streams,
         long wallMicros,
         TableDigests digests,
         List<Gap> gaps,
         List<Caveat> caveats) {
-      this(streams, wallMicros, digests, gaps, caveats, null, null);
+      this(streams, wallMicros, digests, gaps, caveats, null, List.of());
+    }
+
+    /** Formats 1 to 3 have one {@code doubt} and their caveats' tables, with no positions. */
+    @JsonCreator
+    static Closing stored(
+        @JsonProperty("streams") List<String> streams,
+        @JsonProperty("wall_micros") long wallMicros,
+        @JsonProperty("digests") TableDigests digests,
+        @JsonProperty("gaps") List<Gap> gaps,
+        @JsonProperty("caveats") List<Caveat> caveats,
+        @JsonProperty("commits") @Nullable Long commits,
+        @JsonProperty("uncertainties") @Nullable List<Uncertainty> uncertainties,
+        @JsonProperty("doubt") @Nullable String doubt) {
+      if (uncertainties == null) {
+        uncertainties =
+            Stream.concat(
+                    Stream.ofNullable(doubt).map(it -> Uncertainty.whole(Cause.UNSTATED_DOUBT, it)),
+                    caveats.stream()
+                        .map(
+                            it ->
+                                Uncertainty.since(
+                                    1, Cause.UNREPEATABLE_WRITE, it.reason, it.tables)))
+                .toList();
+      }
+      return new Closing(streams, wallMicros, digests, gaps, caveats, commits, uncertainties);
+    }
+
+    /** Its uncertainties that have this effect. */
+    public List<Uncertainty> with(Uncertainty.Effect effect) {
+      return uncertainties.stream().filter(it -> it.cause().effect == effect).toList();
+    }
+
+    /** Whether a table's rows may differ from production's at any of these requests. */
+    public boolean taints(String table, long first, long last) {
+      return with(Uncertainty.Effect.TAINT).stream()
+          .anyMatch(it -> it.reaches(table) && it.reaches(first, last));
     }
 
     Closing withStreams(List<String> all) {
-      return new Closing(all, wallMicros, digests, gaps, caveats, commits, doubt);
+      return new Closing(all, wallMicros, digests, gaps, caveats, commits, uncertainties);
     }
   }
 
   /**
    * Requests that may turn out undecidable for one reason.
    *
-   * @param tables those whose rows they may leave unlike production's, or {@code *} for all. A
-   *     final state that differs only there is no regression.
+   * @param tables those whose rows they may leave unlike production's, or {@code *} for all
    */
   record Caveat(String reason, String example, long requests, List<String> tables) {
     public Caveat(String reason, String example, long requests) {

@@ -3,18 +3,35 @@ package reprise.capture;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import reprise.capture.Uncertainty.Cause;
 
-/** A window in which requests may have been served and not recorded. */
-public record Gap(Instant from, Instant to, String cause) {
+/**
+ * An {@link Uncertainty} in whose window requests may have been served and not recorded. They have
+ * no IDs, so its positions are times.
+ *
+ * @param cause for people only
+ */
+public record Gap(Instant from, Instant to, Cause code, String cause) {
+  /** All that tells an abort in the stored gaps of formats 1 to 3, which have no code. */
+  private static final String EARLIER_ABORT = "the capture was aborted";
+
+  public Gap {
+    code =
+        Objects.requireNonNullElse(
+            code, cause.equals(EARLIER_ABORT) ? Cause.ABORTED : Cause.UNSTATED_GAP);
+  }
+
   /** The times may come in any order, as they do when a clock jumps. */
-  static Gap spanning(List<Instant> times, String cause) {
-    return new Gap(Collections.min(times), Collections.max(times), cause);
+  static Gap spanning(List<Instant> times, Cause code, String cause) {
+    return new Gap(Collections.min(times), Collections.max(times), code, cause);
   }
 
   /** From a capture's start to a time in microseconds since 1970. */
-  public static Gap since(CaptureSource.Opening opening, long wallMicros, String cause) {
+  public static Gap since(
+      CaptureSource.Opening opening, long wallMicros, Cause code, String cause) {
     return spanning(
-        List.of(Layout.instant(opening.wallMicros()), Layout.instant(wallMicros)), cause);
+        List.of(Layout.instant(opening.wallMicros()), Layout.instant(wallMicros)), code, cause);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.Uncertainty.Cause;
 
 /** A stream's gaps. Those that are close together are joined, so that the list stays short. */
 final class GapLog {
@@ -21,7 +22,7 @@ final class GapLog {
     this.stream = stream;
   }
 
-  void add(Instant from, Instant to, String cause) {
+  void add(Instant from, Instant to, Cause code, String cause) {
     int same = causes.lastIndexOf(cause);
     if (same >= 0 && from.isBefore(gaps.get(same).to().plus(JOINED_WITHIN))) {
       widen(same, from, to);
@@ -30,7 +31,7 @@ final class GapLog {
     } else {
       LOG.warn("the capture has a gap: {}", cause);
       causes.add(cause);
-      gaps.add(Gap.spanning(List.of(from, to), stream + ": " + cause));
+      gaps.add(Gap.spanning(List.of(from, to), code, stream + ": " + cause));
     }
   }
 
@@ -40,6 +41,6 @@ final class GapLog {
 
   private void widen(int index, Instant from, Instant to) {
     Gap gap = gaps.get(index);
-    gaps.set(index, Gap.spanning(List.of(gap.from(), gap.to(), from, to), gap.cause()));
+    gaps.set(index, Gap.spanning(List.of(gap.from(), gap.to(), from, to), gap.code(), gap.cause()));
   }
 }

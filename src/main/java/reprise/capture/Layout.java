@@ -21,7 +21,7 @@ final class Layout {
   /** What else a replay on PostgreSQL needs, such as the pieces of a large COPY. */
   static final String POSTGRES = "postgres/";
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,63}");
 
   private Layout() {}

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource.Closing;
 import reprise.capture.CaptureSource.Opening;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -190,6 +191,7 @@ final class Proof {
             gaps.add(
                 Gap.spanning(
                     List.of(note.until(), end),
+                    Cause.UNSEALED,
                     stream
                         + ": the gateway never sealed its stream, so it may have served requests"
                         + " that are not recorded. It was stopped, restarted or cut off.")));
@@ -199,7 +201,10 @@ final class Proof {
         .forEach(
             part ->
                 gaps.add(
-                    Gap.spanning(List.of(start, end), "no good copy is left of " + part.key())));
+                    Gap.spanning(
+                        List.of(start, end),
+                        Cause.DATA_LOST,
+                        "no good copy is left of " + part.key())));
     // Any other gap says better where commits went missing.
     long recorded = notes().mapToLong(Note::commits).sum();
     if (gaps.isEmpty()
@@ -209,6 +214,7 @@ final class Proof {
       gaps.add(
           Gap.spanning(
               List.of(start, end),
+              Cause.UNRECORDED_COMMIT,
               "a commit took effect without its gateway learning of it. Commits in the window: "
                   + closing.commits()
                   + ". Recorded: "

@@ -29,16 +29,33 @@ public record SealedStream(List<String> blocks, List<Gap> gaps) {
             seal ->
                 seal.isPresent()
                     ? completedFuture(seal.get().gaps)
-                    : vault
-                        .keys(folder, Layout.NOTES + name + "/")
-                        .thenCompose(
-                            notes ->
-                                notes.isEmpty()
-                                    ? completedFuture(Optional.<byte[]>empty())
-                                    : vault.get(folder, notes.getLast()))
-                        .thenApply(
-                            note ->
-                                note.map(Note.CODEC::decode).map(Note::gaps).orElse(List.of())));
+                    : latestNote(vault, folder, name)
+                        .thenApply(note -> note.map(Note::gaps).orElse(List.of())));
+  }
+
+  /** Shortens the gap of a stream with no seal to what follows its last confirmed block. */
+  public static CompletableFuture<Gap> unconfirmed(
+      Vault vault, String folder, String name, Gap whole) {
+    return latestNote(vault, folder, name)
+        .thenApply(
+            note ->
+                note.map(
+                        it ->
+                            Gap.spanning(
+                                List.of(it.until(), whole.to()), whole.code(), whole.cause()))
+                    .orElse(whole));
+  }
+
+  private static CompletableFuture<Optional<Note>> latestNote(
+      Vault vault, String folder, String name) {
+    return vault
+        .keys(folder, Layout.NOTES + name + "/")
+        .thenCompose(
+            notes ->
+                notes.isEmpty()
+                    ? completedFuture(Optional.<byte[]>empty())
+                    : vault.get(folder, notes.getLast()))
+        .thenApply(note -> note.map(Note.CODEC::decode));
   }
 
   private static SealedStream of(Seal seal) {

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import reprise.capture.CaptureSource.Closing;
 import reprise.capture.CaptureSource.Opening;
 import reprise.capture.Catalog.Opened;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.TableDigests;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
@@ -52,13 +53,21 @@ record Stopping(Env env, Vault vault, Opened capture, CaptureSource source, Prog
     Function<String, CompletableFuture<Closing>> giveUp =
         why ->
             completedFuture(
-                allGap(env, capture.opening(), "production could not close the capture: " + why));
+                allGap(
+                    env,
+                    capture.opening(),
+                    Cause.PRODUCTION_LOST,
+                    "production could not close the capture: " + why));
     return Refusals.recover(stop.get(), _ -> Refusals.recover(stop.get(), giveUp));
   }
 
-  static Closing allGap(Env env, Opening opening, String cause) {
+  static Closing allGap(Env env, Opening opening, Cause code, String cause) {
     long now = env.wallMicros();
     return new Closing(
-        List.of(), now, TableDigests.NONE, List.of(Gap.since(opening, now, cause)), List.of());
+        List.of(),
+        now,
+        TableDigests.NONE,
+        List.of(Gap.since(opening, now, code, cause)),
+        List.of());
   }
 }

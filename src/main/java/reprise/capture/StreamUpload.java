@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty.Cause;
 import reprise.capture.block.Block;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -103,8 +104,8 @@ final class StreamUpload {
     return room.made;
   }
 
-  void markGap(Instant since, String cause) {
-    gaps.add(since, now(), cause);
+  void markGap(Instant since, Cause code, String cause) {
+    gaps.add(since, now(), code, cause);
     note();
   }
 
@@ -151,7 +152,10 @@ final class StreamUpload {
                   if (error == null) {
                     confirmed(key, next.encoded);
                   } else if (deleted == null) {
-                    markGap(begun, "a block could not be stored: " + Failure.describe(error));
+                    markGap(
+                        begun,
+                        Cause.DATA_LOST,
+                        "a block could not be stored: " + Failure.describe(error));
                   }
                   underWay--;
                   heldBytes -= block.bytes().length;

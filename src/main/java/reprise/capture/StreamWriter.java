@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
 import reprise.model.OrderKey;
 import reprise.model.Request;
@@ -65,10 +66,10 @@ public final class StreamWriter {
   public void append(Request request) {
     requireOpen();
     if (!order.grows(request)) {
-      markGap("a session's requests were stamped out of order");
+      markGap(Cause.DISORDER, "a session's requests were stamped out of order");
     }
     if (upload.heldBytes() + ordinary.bytes() + late.bytes() >= bufferBytes) {
-      markGap(OVERFLOW);
+      markGap(Cause.OVERFLOW, OVERFLOW);
     } else {
       add(request);
     }
@@ -91,14 +92,14 @@ public final class StreamWriter {
   }
 
   /** Says that something was served unrecorded just now. */
-  public void markGap(String cause) {
-    markGap(now(), cause);
+  public void markGap(Cause code, String cause) {
+    markGap(now(), code, cause);
   }
 
   /** Says that something may have been served unrecorded between then and now. */
-  public void markGap(Instant since, String cause) {
+  public void markGap(Instant since, Cause code, String cause) {
     requireOpen();
-    upload.markGap(since, cause);
+    upload.markGap(since, code, cause);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import reprise.capture.CaptureSource;
 import reprise.capture.Gap;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
 import reprise.model.Json;
 import reprise.report.Words;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,7 +34,13 @@ final class CaptureText {
         .put("row_bytes", capture.rowBytes())
         .putPOJO("gaps", capture.gaps())
         .putPOJO("caveats", closing == null ? List.of() : closing.caveats())
-        .put("doubt", closing == null ? null : closing.doubt());
+        .put("doubt", doubts(capture).stream().map(Uncertainty::detail).findFirst().orElse(null))
+        .putPOJO("uncertainties", closing == null ? List.of() : closing.uncertainties());
+  }
+
+  private static List<Uncertainty> doubts(Manifest capture) {
+    CaptureSource.Closing closing = capture.closing();
+    return closing == null ? List.of() : closing.with(Uncertainty.Effect.DOUBT);
   }
 
   static String details(Manifest capture) {
@@ -58,9 +65,7 @@ final class CaptureText {
             capture.bytes(),
             capture.rowBytes()));
     capture.gaps().forEach(gap -> lines.add("  gap       " + gap));
-    if (closing != null && closing.doubt() != null) {
-      lines.add("  doubt     " + closing.doubt());
-    }
+    doubts(capture).forEach(it -> lines.add("  doubt     " + it));
     if (closing != null) {
       closing
           .caveats()

@@ -19,6 +19,7 @@ import picocli.CommandLine.Parameters;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
 import reprise.model.Failure;
 import reprise.node.Roles;
 import reprise.plan.build.Planning;
@@ -35,6 +36,7 @@ import reprise.report.Report;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
 import reprise.run.AcceptFile;
+import reprise.run.OpenDoubts;
 import reprise.run.Reservation;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
@@ -78,8 +80,12 @@ final class ReplayCommand extends ClusterCommand {
             capture -> {
               Replays.checkReplayable(capture, context.cluster());
               options.checkSlowTable(capture);
-              nameCaveats(capture);
-              return reserveAndRun(context, vault, capture, replays, fleet);
+              return OpenDoubts.of(new Runs(env, vault), capture)
+                  .thenCompose(
+                      doubts -> {
+                        nameCaveats(capture, doubts);
+                        return reserveAndRun(context, vault, capture, replays, fleet);
+                      });
             })
         .exceptionallyCompose(
             error ->
@@ -225,12 +231,13 @@ final class ReplayCommand extends ClusterCommand {
         .thenApply(cut -> whole.withSlice(new Slice(cut, last)));
   }
 
-  private static void nameCaveats(Manifest capture) {
+  private static void nameCaveats(Manifest capture, OpenDoubts doubts) {
     CaptureSource.Closing closing = requireNonNull(capture.closing());
-    if (closing.doubt() != null) {
+    for (Uncertainty doubt : doubts.ofCapture()) {
       LOG.warn(
-          "any difference is inconclusive until one replay has been consistent: {}",
-          closing.doubt());
+          "a difference that this doubt reaches is inconclusive until one replay has been"
+              + " consistent: {}",
+          doubt);
     }
     for (CaptureSource.Caveat caveat : closing.caveats()) {
       LOG.warn(

@@ -10,11 +10,25 @@ import java.util.stream.Stream;
 public record TableDigests(SortedMap<String, Digest> tables) {
   public static final TableDigests NONE = new TableDigests(new TreeMap<>());
 
+  private static final String OVERWRITTEN = " before it was overwritten";
+
   /** One table's rows. */
   public record Digest(long rows, long sum) {
     public Digest plus(Digest other) {
       return new Digest(rows + other.rows, sum + other.sum);
     }
+  }
+
+  /** The name under which a table differs, if it did so only before the end. */
+  public static String overwritten(String table) {
+    return table + OVERWRITTEN;
+  }
+
+  /** The table that a name in digests stands for. */
+  public static String tableOf(String name) {
+    return name.endsWith(OVERWRITTEN)
+        ? name.substring(0, name.length() - OVERWRITTEN.length())
+        : name;
   }
 
   /** The first few of these tables, in words. */

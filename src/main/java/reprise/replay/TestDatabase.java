@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
@@ -84,11 +85,9 @@ public interface TestDatabase {
     return false;
   }
 
-  /**
-   * Whether nothing but a regression can explain the mismatches of an attempt that was cut short.
-   */
-  default CompletableFuture<Boolean> vouchesForMismatches(Manifest capture, String attempt) {
-    return CompletableFuture.completedFuture(false);
+  /** The doubts of an attempt that was cut short. It fails if they cannot be known. */
+  default CompletableFuture<List<Uncertainty>> doubtsSoFar(Manifest capture, String attempt) {
+    return CompletableFuture.failedFuture(Failure.refused("only a finished run can be judged"));
   }
 
   /** For a control's check, which only PostgreSQL has. */
@@ -103,7 +102,7 @@ public interface TestDatabase {
    * @param foreignWrites counts the commits that were not the replay's
    * @param doubtful what may differ from production without a regression
    * @param note sentences on what was not compared, and on what else a verdict should be read with
-   * @param doubt why a difference would prove no regression, or empty
+   * @param doubts those that come from the restore or the run
    * @param untested what keeps a run that matched from being consistent, or empty
    */
   record FinalState(
@@ -111,10 +110,10 @@ public interface TestDatabase {
       long foreignWrites,
       List<String> doubtful,
       String note,
-      String doubt,
+      List<Uncertainty> doubts,
       String untested) {
     public FinalState(TableDigests digests, long foreignWrites) {
-      this(digests, foreignWrites, List.of(), "", "", "");
+      this(digests, foreignWrites, List.of(), "", List.of(), "");
     }
   }
 }

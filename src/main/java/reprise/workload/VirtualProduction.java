@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Hashes;
@@ -180,7 +181,7 @@ final class VirtualProduction {
     }
 
     @Override
-    public void markGap(Instant since, String cause) {
+    public void markGap(Instant since, Cause code, String cause) {
       throw Failure.failed("the generated capture has a gap: " + cause);
     }
 

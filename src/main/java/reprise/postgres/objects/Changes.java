@@ -107,8 +107,12 @@ final class Changes {
     }
     var keys = new Keys(target, scope, analysis);
     Rows rows = keys.selected();
+    int first = effects.accesses.size();
     Trace written = analysis.trace(() -> write(change, target, rows, keys.exposed(rows, own)));
     analysis.noteComputed(target, computed);
+    if (change.kind() != Change.Kind.MERGE) {
+      describeRows(change, effects.accesses.get(first), keys);
+    }
     effects.unordered |= !own && !oneRow && (scope.draws || written.draws);
     if (scope.callsInOrder || written.changesAnyOf(scope.readByCalls)) {
       analysis.repeats.orderedValue();
@@ -117,6 +121,19 @@ final class Changes {
       analysis.choices.openUnless(takesNothingFrom(joined) || matchesOnce(joined));
     }
     return returned.ordered(returned.order(), oneRow && joined.isEmpty() ? List.of() : null);
+  }
+
+  private void describeRows(Change change, Effects.Access access, Keys keys) {
+    effects.recomputed.equalities.put(access, keys.equalities());
+    if (access.own() && change.where() == null && change.from().isEmpty() && !change.atCursor()) {
+      effects.unconditional.add(access);
+    }
+    if (own
+        && assigned.stream()
+            .anyMatch(
+                it -> it.value.expr() instanceof Expr.Call call && call.name().equals("nextval"))) {
+      effects.recomputed.counted = access;
+    }
   }
 
   private void compute(Change change) {

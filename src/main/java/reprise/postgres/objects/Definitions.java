@@ -64,7 +64,9 @@ final class Definitions {
     if (query != null && (!sql.slice(0, 6).has("view") || sql.is(1, "materialized"))) {
       analysis.run(query, scope, Command.Locking.NONE);
     }
-    definition.tables().forEach(name -> replaces(name, alters ? Table.ALL : 0));
+    Trace replaced =
+        analysis.trace(
+            () -> definition.tables().forEach(name -> replaces(name, alters ? Table.ALL : 0)));
     var others = new LinkedHashSet<>(definition.names());
     definition.tables().forEach(others::remove);
     for (String name : others.stream().filter(schema::hasTable).toList()) {
@@ -73,6 +75,9 @@ final class Definitions {
               schema.table(name), Effects.Mode.READ, Rows.ANY, Table.ALL, Table.ALL, 0, false));
     }
     if (sql.is(0, "truncate")) {
+      if (!scope.context.nested()) {
+        effects.unconditional.addAll(replaced.accesses);
+      }
       definition
           .tables()
           .forEach(it -> analysis.writes.follow(schema.table(it), Catalog.Trigger.TRUNCATE));

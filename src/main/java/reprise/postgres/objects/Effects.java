@@ -65,6 +65,9 @@ public final class Effects {
   /** Those reads that come to the same under any plan, even if two rows have one unique key. */
   final Set<Access> totals = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
+  /** Those writes that reach every row of their tables. */
+  final Set<Access> unconditional = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
   final Set<Generated> generated = new LinkedHashSet<>();
 
   /** The columns with such values that it may fill by itself. */

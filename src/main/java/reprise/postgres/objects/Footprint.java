@@ -229,6 +229,12 @@ public final class Footprint {
         : Set.of(Difference.MESSAGE_NUMBERS);
   }
 
+  /** Whether another's write, which committed meanwhile, may have made it compute a row again. */
+  public boolean mayRecomputeAfter(Footprint writer) {
+    return effects.accesses.stream()
+        .anyMatch(it -> recomputes(it) && Recomputed.mayFollow(writer, this, it));
+  }
+
   /** Whether computing a row again does more than raise notices. */
   public boolean recomputesEffects() {
     return !effects.recomputed.withEffects.isEmpty();
@@ -452,23 +458,28 @@ public final class Footprint {
             > 1;
   }
 
+  /** Whether it names rows by their keys, and its row count shows that it found them all. */
+  boolean hitAllKeys(Effects.Access access) {
+    return access.own()
+        && !call.outcome.failed()
+        && access.rows() instanceof Rows.Keys(var named)
+        && named.size() == call.outcome.rowCount();
+  }
+
+  private boolean recomputes(Effects.Access access) {
+    return effects.recomputed.mayShowIn(access, call, effects.generated.size());
+  }
+
   private void add(Effects.Access access, List<Touch> rows) {
     Table table = access.table();
     Effects.Mode mode = access.mode();
-    boolean keysHit =
-        access.own()
-            && !call.outcome.failed()
-            && access.rows() instanceof Rows.Keys(var named)
-            && named.size() == call.outcome.rowCount();
+    boolean keysHit = hitAllKeys(access);
     allKeysHit |= keysHit;
     boolean meetsKeys =
         mode == Effects.Mode.SHARE || call.outcome.failed() || effects.skipsConflicts;
     long keys = meetsKeys ? table.keyMask() | table.uniqueMask() : 0;
     boolean isExposed = access.exposed() != 0 && (!keysHit || sortsBeforeLocking());
-    boolean recomputes =
-        (mode == Effects.Mode.UPDATE || mode == Effects.Mode.DELETE || mode == Effects.Mode.LOCK)
-            && (effects.recomputed.withEffects.contains(table)
-                || (call.notices != Raised.NONE && effects.recomputed.withNotices.contains(table)));
+    boolean recomputes = recomputes(access);
     boolean isUnseen = isExposed && !showsItsRows(access);
     for (Touch read : rows) {
       // An insert that succeeds shows only its own rows, and depends on others by their keys alone.

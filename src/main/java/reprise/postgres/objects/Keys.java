@@ -1,7 +1,9 @@
 package reprise.postgres.objects;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -31,6 +33,18 @@ record Keys(Source source, Scope scope, Analysis analysis) {
               .toList();
     }
     return new Rows.Keys(keys);
+  }
+
+  /** For any columns, key or not, the values that its conditions confine them to. */
+  Map<Catalog.Column, Rows> equalities() {
+    var all = new HashMap<Catalog.Column, Rows>();
+    for (Catalog.Column column : source.columns()) {
+      List<Rows.Value> values = KeyValues.canPlace(column) ? compared(column, "=") : List.of();
+      if (!values.isEmpty() && values.size() <= MAX_KEYS) {
+        all.put(column, new Rows.Keys(values.stream().map(List::of).toList()));
+      }
+    }
+    return analysis.schema.hasOwnComparisons() ? Map.of() : all;
   }
 
   /**

@@ -79,8 +79,9 @@ record Queries(Analysis analysis) {
     if (locking.locks()) {
       boolean own = alone && outermost;
       long exposed = alone ? keys.exposed(rows, own) : source.used;
-      analysis.add(
-          new Effects.Access(table, Effects.Mode.LOCK, rows, source.used, exposed, 0, own));
+      var lock = new Effects.Access(table, Effects.Mode.LOCK, rows, source.used, exposed, 0, own);
+      analysis.add(lock);
+      analysis.effects.recomputed.equalities.put(lock, keys.equalities());
     }
     // FOR KEY SHARE gives its snapshot's version of a row whose key has not changed.
     if (!locking.locks() || locking.keyOnly()) {

@@ -1,8 +1,17 @@
 package reprise.postgres.objects;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Touch;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.Raised;
 
 /**
  * The tables for whose rows a statement may run code twice, in a way that shows. Under READ
@@ -13,6 +22,78 @@ final class Recomputed {
   final Set<Table> withEffects = new HashSet<>(0);
 
   final Set<Table> withNotices = new HashSet<>(0);
+
+  /** The {@link Keys#equalities} of the accesses that lock or change rows. */
+  final IdentityHashMap<Effects.Access, Map<Catalog.Column, Rows>> equalities =
+      new IdentityHashMap<>(0);
+
+  /** The statement's own update, if it draws from a sequence each time that it computes a row. */
+  Effects.@Nullable Access counted;
+
+  /**
+   * Whether computing one of these rows again would show, and this execution may have done so.
+   *
+   * @param sequences how many sources of generated values the statement has
+   */
+  boolean mayShowIn(Effects.Access access, Exchange call, int sequences) {
+    Table table = access.table();
+    return (rewrites(access) || access.mode() == Effects.Mode.LOCK)
+        && (withEffects.contains(table)
+            || (call.notices != Raised.NONE && withNotices.contains(table)))
+        && !(access.equals(counted) && sequences == 1 && drewOncePerRow(call));
+  }
+
+  /**
+   * Whether a writer may be the first to change a row since another statement's snapshot of it. The
+   * first finds the same version as that statement did, so the row meets the conditions of both.
+   */
+  static boolean mayFollow(Footprint writer, Footprint statement, Effects.Access computed) {
+    return writer.effects.opaque
+        || writer.effects.accesses.stream()
+            .filter(it -> it.table() == computed.table() && rewrites(it))
+            .anyMatch(it -> !exclude(values(writer, it), values(statement, computed)));
+  }
+
+  private static boolean rewrites(Effects.Access access) {
+    return access.mode() == Effects.Mode.UPDATE || access.mode() == Effects.Mode.DELETE;
+  }
+
+  private static boolean drewOncePerRow(Exchange call) {
+    return !call.outcome.failed()
+        && !call.is(Exchange.Flag.SUSPENDED)
+        && call.draws.size() == 1
+        && call.outcome.rowCount() > 0
+        && call.draws.getFirst().count() == call.outcome.rowCount();
+  }
+
+  /** Each column's values as points on a line. One that is not known is the whole line. */
+  private static Map<Catalog.Column, List<Touch>> values(
+      Footprint footprint, Effects.Access access) {
+    var values = new HashMap<Catalog.Column, List<Touch>>();
+    footprint
+        .effects
+        .recomputed
+        .equalities
+        .getOrDefault(access, Map.of())
+        .forEach(
+            (column, rows) ->
+                values.put(
+                    column,
+                    footprint.values.rows(column.name(), new KeyLayout(List.of(column)), rows)));
+    return values;
+  }
+
+  private static boolean exclude(
+      Map<Catalog.Column, List<Touch>> one, Map<Catalog.Column, List<Touch>> other) {
+    return one.entrySet().stream()
+        .anyMatch(
+            it -> {
+              List<Touch> theirs = other.get(it.getKey());
+              return theirs != null
+                  && Stream.concat(theirs.stream(), it.getValue().stream()).allMatch(Touch::isRow)
+                  && Collections.disjoint(theirs, it.getValue());
+            });
+  }
 
   /** {@code computed} is what runs for a row of those tables before it is locked. */
   void note(List<Table> tables, Trace computed) {

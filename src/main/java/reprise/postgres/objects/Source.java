@@ -108,6 +108,13 @@ final class Source {
     return table != null && plain ? table.key() : List.of();
   }
 
+  /** The table's columns, if the statement's names for them surely are the catalog's. */
+  List<Catalog.Column> columns() {
+    return table != null && plain && table.isAsInCatalog()
+        ? table.root().orElseThrow().columns()
+        : List.of();
+  }
+
   boolean isKey(String column) {
     List<String> key = key();
     return key != null && key.contains(column);

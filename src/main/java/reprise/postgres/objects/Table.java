@@ -30,6 +30,9 @@ public final class Table {
 
   public static final long ALL = -1;
 
+  /** Further columns share these. */
+  static final int COLUMN_BITS = 62;
+
   /** What comes before the name of a materialized view in digests. */
   public static final String MATERIALIZED = "materialized view ";
 
@@ -96,7 +99,9 @@ public final class Table {
     relation.columns().stream()
         .filter(Catalog.Column::derived)
         .forEach(it -> derived.add(it.name()));
-    relation.columns().forEach(column -> bits.putIfAbsent(column.name(), 1L << (bits.size() % 62)));
+    relation
+        .columns()
+        .forEach(column -> bits.putIfAbsent(column.name(), 1L << (bits.size() % COLUMN_BITS)));
     uniqueMask |= mentioned(String.join(" ", relation.uniques()));
     checkMask |= mentioned(relation.checks());
     keyMask |= mask(relation.key());
@@ -217,6 +222,11 @@ public final class Table {
   /** {@code kind} is as in {@code pg_class}. */
   boolean hasKind(String kind) {
     return definitions.stream().anyMatch(it -> it.kind().equals(kind));
+  }
+
+  /** Whether it has one definition, which the capture has not changed. */
+  boolean isAsInCatalog() {
+    return root().isPresent() && definitions.size() == parts.size();
   }
 
   boolean isOneRelation() {

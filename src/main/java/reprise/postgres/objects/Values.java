@@ -54,6 +54,7 @@ public final class Values {
   private final Writer writer;
   private final Map<String, long[]> drawn = new HashMap<>();
   private boolean unknownInCode;
+  private boolean fromLastRows;
 
   /** Whether it succeeded, and a constraint may turn away the spare values that a replay draws. */
   boolean sparesMayFail;
@@ -72,6 +73,11 @@ public final class Values {
   /** Whether the statement's own code, or a constraint, gets a value that is not known. */
   public boolean isUnknownInCode() {
     return unknownInCode || sparesMayFail;
+  }
+
+  /** Whether a replay gets values for it from the rows at the capture's end. */
+  public boolean areFromLastRows() {
+    return fromLastRows;
   }
 
   /** Those that it made and that lasted, if they were recorded. */
@@ -222,6 +228,7 @@ public final class Values {
     }
     if (values.isEmpty() && table != null) {
       values = draw.count() > 0 ? writer.drawn(table, value, draw) : allDraws(table, value, step);
+      fromLastRows |= !values.isEmpty();
     }
     writer.noteGiven(value);
     give(sequence, value, values);
@@ -279,6 +286,7 @@ public final class Values {
     }
     List<String> values = returned(value);
     values = values.isEmpty() ? writer.inserted(table, value, effects, call) : values;
+    boolean shown = !values.isEmpty();
     List<Effects.Access> inserts =
         effects.accesses.stream()
             .filter(access -> access.table() == table && access.mode() == Effects.Mode.INSERT)
@@ -290,6 +298,7 @@ public final class Values {
       values = writer.survivors.byKey(table, value.column(), rows(table, rows), !serial);
     }
     values = values.isEmpty() ? writer.all(table, value) : values;
+    fromLastRows |= !shown && !values.isEmpty();
     writer.noteGiven(value);
     given.add(new Given(target.qualified(), value.column(), values));
     return values.size() == 1 || (!values.isEmpty() && keepsOrder());

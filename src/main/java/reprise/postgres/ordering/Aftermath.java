@@ -14,8 +14,17 @@ import reprise.postgres.objects.Table;
 /**
  * Follows, in order, all that depends on each of the {@link Causes}. A replay mostly repeats such a
  * write, so these requests are in doubt only in a run where it may not have.
+ *
+ * <p>It follows the unlogged tables in the same way, in case someone else may have written to them.
  */
 final class Aftermath {
+  /** The cause that stands for those tables. It is not stored, and no race gets its bit. */
+  static final long UNLOGGED = Long.highestOneBit(Causes.RACES);
+
+  static final long RACES = Causes.RACES & ~UNLOGGED;
+
+  final PlaceRanges afterUnlogged = new PlaceRanges();
+
   private final Schema schema;
   private final Map<String, Long> racesByText = new HashMap<>();
   private final Map<Long, Taints> taints = new HashMap<>();
@@ -30,9 +39,41 @@ final class Aftermath {
     this.schema = schema;
   }
 
+  /** Takes their qualified names, before the first statement. */
+  void followUnlogged(List<String> names) {
+    for (String name : names) {
+      String table =
+          schema.catalog().relations().stream()
+              .filter(it -> it.qualified().equals(name))
+              .map(it -> schema.table(it.name()).name())
+              .findAny()
+              .orElse(Touch.EVERY_TABLE);
+      taint(List.of(Touch.wholeTable(Touch.Mode.WRITE, table)), UNLOGGED);
+    }
+  }
+
+  /** Takes a step once it has its place. */
+  void placed(Step step, long place) {
+    if (step.transaction != null && (step.transaction.causes & UNLOGGED) != 0) {
+      afterUnlogged.add(place);
+    }
+  }
+
+  /** Its deferred checks read rows that may have been reached since its statements ran. */
+  void closing(Transaction transaction) {
+    Taints reached = taints.get(UNLOGGED);
+    if (reached != null && reached.reach(Watchlist.allColumns(transaction.deferred))) {
+      include(transaction, UNLOGGED);
+    }
+  }
+
+  List<String> tablesAfterUnlogged() {
+    return new Causes(tables, 0).tablesOf(UNLOGGED);
+  }
+
   /** The cause that stands for a statement's races. */
   long raceOf(Statement statement) {
-    int place = racesByText.size() % Long.bitCount(Causes.RACES);
+    int place = racesByText.size() % Long.bitCount(RACES);
     return racesByText.computeIfAbsent(statement.text(), _ -> 1L << place);
   }
 
@@ -53,7 +94,7 @@ final class Aftermath {
     followingPlans |= action.metDoubledKey ? own : 0;
     taint(action.locks(), transaction.causes);
     include(transaction, causes);
-    return causes & Causes.RACES;
+    return causes & RACES;
   }
 
   /** One of its requests may fail, and take all that it has done with it. */
@@ -71,7 +112,9 @@ final class Aftermath {
   }
 
   Causes summary() {
-    return new Causes(tables, followingPlans);
+    var stored = new TreeMap<>(tables);
+    stored.replaceAll((_, causes) -> causes & ~UNLOGGED);
+    return new Causes(stored, followingPlans);
   }
 
   /** Whether one of the races met a doubled key. */

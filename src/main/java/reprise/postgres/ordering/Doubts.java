@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.model.Request;
@@ -57,29 +59,35 @@ final class Doubts {
   final Lockers lockers;
   final ChanceChannels channels = new ChanceChannels();
   final ChanceTracker chance;
+  final TaintHistory taints;
+  final AdvisoryDoubts advisoryLocks = new AdvisoryDoubts();
   private final AdvisoryKeys advisoryKeys = new AdvisoryKeys();
   private final LockTimeouts lockTimeouts;
   private final EarlierSettings earlierSettings;
   private final StoredTimes storedTimes;
-  private final Taints taints;
+
   private final UnreplayedCommands unreplayed;
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
-
-  /** Whether a replay's sessions may hold other advisory locks than production's did. */
-  private boolean advisoryLocksInDoubt;
 
   /** Which objects a replay may lack. They widen what the doubts of later requests excuse. */
   private final Set<Doubt> aboutObjects = EnumSet.noneOf(Doubt.class);
 
-  Doubts(Schema schema, UnseenLockers unseen, LockTimeouts lockTimeouts, StoredTimes storedTimes) {
+  /** {@code place} gives that of the next step. */
+  Doubts(
+      Schema schema,
+      Aftermath aftermath,
+      LongSupplier place,
+      UnseenLockers unseen,
+      LockTimeouts lockTimeouts,
+      StoredTimes storedTimes) {
     this.storedTimes = storedTimes;
     this.lockTimeouts = lockTimeouts;
     lockers = new Lockers(unseen);
     earlierSettings = new EarlierSettings(schema.catalog());
-    taints = new Taints(schema);
+    taints = new TaintHistory(schema, place);
     chance = new ChanceTracker(schema);
     unreplayed = new UnreplayedCommands(schema);
-    aftermath = new Aftermath(schema);
+    this.aftermath = aftermath;
   }
 
   /** Why a session's next statement may not give production's result, leaving races aside. */
@@ -144,7 +152,7 @@ final class Doubts {
     return action.transaction.doubtful
         || (action.transaction.client.settingsInDoubt && effects.readsSettings())
         || (action.transaction.client.locksInDoubt && new Residue(action.footprint).asksForLocks())
-        || (advisoryLocksInDoubt && effects.usesAdvisoryLocks());
+        || advisoryLocks.reach(action);
   }
 
   /** Has the other columns of a read compared, if its doubts can reach only some, or none. */
@@ -225,7 +233,9 @@ final class Doubts {
 
   /** Follows what neither undoing nor mending puts right: advisory locks and notifications. */
   void followBeyondRows(Action action, Set<Doubt> doubts) {
-    advisoryLocksInDoubt |= !doubts.isEmpty() && action.footprint.effects.usesAdvisoryLocks();
+    if (!doubts.isEmpty()) {
+      advisoryLocks.follow(action);
+    }
     channels.note(action, !doubts.isEmpty());
   }
 
@@ -250,7 +260,7 @@ final class Doubts {
       noteLostObjects(action, doubts);
       if (unreplayed.upsetsAll(action)) {
         action.transaction.doubtful = true;
-        taintAll(doubts.iterator().next(), statement);
+        taintAll(doubts.iterator().next(), action);
       }
     }
     if (!action.transaction.committed && !action.verb.commitsUnseen()) {
@@ -259,33 +269,42 @@ final class Doubts {
       return;
     }
     for (Footprint.Cells cells : footprint.values.unknown) {
-      taint(cells.rows(), cells.columns(), Doubt.GENERATED, statement, true);
+      taint(cells.rows(), cells.columns(), Doubt.GENERATED, action, true);
       tally(Doubt.GENERATED, statement).requests++;
+    }
+    if (doubts.isEmpty()) {
+      taints.follow(action);
     }
     if (doubts.isEmpty() || action.failed()) {
       return;
     }
     Doubt cause = doubts.iterator().next();
     if (doubts.contains(Doubt.SCHEMA_CHANGE)) {
-      taintAll(cause, statement);
+      taintAll(cause, action);
     }
     boolean upsets = upsets(action, doubts);
     for (Footprint.Cells cells : upsets ? footprint.changes : footprint.reachedByValues()) {
-      taint(cells.rows(), cells.columns(), cause, statement, byChance);
+      taint(cells.rows(), cells.columns(), cause, action, byChance);
     }
     if (upsets && !footprint.releases.isEmpty()) {
       action.transaction.doubtful = true;
       for (Touch locked : action.transaction.held()) {
-        taint(locked, Table.ALL, cause, statement, byChance);
+        taint(locked, Table.ALL, cause, action, byChance);
       }
     }
+  }
+
+  /** Ends what a transaction's end settles. {@code later} waits for those that are open now. */
+  void closed(Transaction transaction, Executor later) {
+    taints.closed(transaction, later);
+    advisoryLocks.closed(transaction, later);
   }
 
   /** A stray's rows cannot be applied if those that it needs, or their keys, may differ. */
   void followStray(Action write) {
     if (taints.reach(write.footprint.uses)) {
       write.footprint.changes.forEach(
-          it -> taint(it.rows(), Table.ALL, Doubt.INHERITED, write.call.statement, true));
+          it -> taint(it.rows(), Table.ALL, Doubt.INHERITED, write, true));
     }
     aftermath.follow(write, 0);
   }
@@ -306,7 +325,7 @@ final class Doubts {
   /** For a command that is not replayed, and that has committed a part of its work. */
   void noteHalfDone(Action action) {
     aboutObjects.add(Doubt.AFTER_UNREPLAYED);
-    taintAll(Doubt.UNREPLAYED, action.call.statement);
+    taintAll(Doubt.UNREPLAYED, action);
   }
 
   private void noteLostObjects(Action action, Set<Doubt> doubts) {
@@ -332,17 +351,17 @@ final class Doubts {
         .toList();
   }
 
-  private void taintAll(Doubt cause, Statement statement) {
-    taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, statement, true);
+  private void taintAll(Doubt cause, Action action) {
+    taint(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, action, true);
   }
 
-  private void taint(Touch rows, long columns, Doubt cause, Statement statement, boolean byChance) {
+  private void taint(Touch rows, long columns, Doubt cause, Action action, boolean byChance) {
     if (byChance) {
       chance.taint(rows, columns);
     }
-    List<String> tables = taints.add(rows, columns);
+    List<String> tables = taints.add(rows, columns, cause, action.transaction);
     if (!tables.isEmpty()) {
-      tally(cause, statement).tables.addAll(tables);
+      tally(cause, action.call.statement).tables.addAll(tables);
     }
   }
 

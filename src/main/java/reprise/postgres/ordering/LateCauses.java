@@ -14,7 +14,7 @@ import reprise.postgres.raw.Snapshot;
  */
 final class LateCauses {
   /** A probe reads the clock a little after it has taken its snapshot. */
-  private static final long PROBE_MICROS = 100_000;
+  static final long PROBE_MICROS = 100_000;
 
   private record Early(Client client, long latestEnd, Runnable doubt, Runnable release) {}
 

@@ -2,25 +2,34 @@ package reprise.postgres.ordering;
 
 import static reprise.postgres.ordering.Watchlist.allColumns;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import reprise.model.Touch;
 
 /** The transactions that have begun and not ended, and their locks. */
 final class OpenTransactions {
-  private final Set<Transaction> all = new LinkedHashSet<>();
+  private final SequencedSet<Transaction> all = new LinkedHashSet<>();
   private final Watchlist<Transaction> locks = new Watchlist<>();
 
   /** Those that have begun a statement since the last question about locks. */
   private final SequencedSet<Transaction> advanced = new LinkedHashSet<>();
 
+  /** It is due once all transactions up to that number have ended. */
+  private record Waiter(long number, Runnable work) {}
+
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long begun;
+
   /** Notes that its next statement begins. */
   void advance(Transaction transaction) {
     transaction.started++;
-    all.add(transaction);
+    if (all.add(transaction)) {
+      transaction.number = ++begun;
+      transaction.oldestBeside = all.getFirst().number;
+    }
     advanced.add(transaction);
   }
 
@@ -28,6 +37,20 @@ final class OpenTransactions {
     all.remove(transaction);
     advanced.remove(transaction);
     locks.remove(transaction);
+    wake();
+  }
+
+  /** Runs the work once all that are open now have ended, so that no older snapshot is left. */
+  void onceEnded(Runnable work) {
+    waiters.add(new Waiter(begun, work));
+    wake();
+  }
+
+  private void wake() {
+    while (!waiters.isEmpty()
+        && (all.isEmpty() || waiters.getFirst().number < all.getFirst().number)) {
+      waiters.removeFirst().work.run();
+    }
   }
 
   boolean isLockedByOthers(Transaction asker, List<Touch> needs) {

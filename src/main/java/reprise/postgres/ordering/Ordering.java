@@ -13,9 +13,11 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
+import reprise.capture.Uncertainty;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
@@ -47,7 +49,12 @@ public final class Ordering {
 
   /** What the pass found besides the order. {@code rows} is null without row changes. */
   public record Summary(
-      List<CaptureSource.Caveat> caveats, Needs needs, Ledger ledger, @Nullable RowUse rows) {}
+      List<CaptureSource.Caveat> caveats,
+      List<Uncertainty> taints,
+      Needs needs,
+      Ledger ledger,
+      BypassReach reach,
+      @Nullable RowUse rows) {}
 
   /**
    * A capture's row changes.
@@ -62,6 +69,7 @@ public final class Ordering {
   private final Snapshot first;
   private final Snapshot last;
   private final Ledger ledger;
+  private final Horizons horizons;
   private final Timeline timeline;
   private final Output output;
   private final Doubts doubts;
@@ -85,6 +93,8 @@ public final class Ordering {
   /**
    * The snapshots are the capture's two ends, each with a clock from before it was taken. {@code
    * batches} gets the requests nearly in their order, as work that any thread may do.
+   *
+   * @param unlogged the qualified names of such tables
    */
   public Ordering(
       Schema schema,
@@ -95,20 +105,27 @@ public final class Ordering {
       @Nullable Rows rows,
       UnseenLockers lockers,
       StoredTimes storedTimes,
+      List<String> unlogged,
       Consumer<Supplier<List<Request>>> batches) {
     this.schema = schema;
     this.first = first;
     this.last = last;
     ledger = new Ledger(schema, first);
+    horizons = new Horizons(first, last);
+    var aftermath = new Aftermath(schema);
+    aftermath.followUnlogged(unlogged);
     output =
         new Output(
             new ClockJumps(first.clock(), jumps),
             rows == null ? null : rows.authors,
             rows == null ? null : new CutSurvey(schema, rows.index, rows.cuts),
+            aftermath::placed,
             batches);
     doubts =
         new Doubts(
             schema,
+            aftermath,
+            output::next,
             lockers,
             new LockTimeouts(LockTimeouts.Setting.LOCK_TIMEOUT, schema.catalog(), serverDefaults),
             storedTimes);
@@ -116,7 +133,7 @@ public final class Ordering {
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
     var deadlockTimeouts =
         new LockTimeouts(LockTimeouts.Setting.DEADLOCK_TIMEOUT, schema.catalog(), serverDefaults);
-    stamper = new Stamper(output, doubts, deadlockTimeouts, ledger, mender);
+    stamper = new Stamper(output, doubts, deadlockTimeouts, ledger, horizons, mender);
     failures = new PendingFailures(stamper);
     departures =
         new Departures(
@@ -176,10 +193,13 @@ public final class Ordering {
             doubts.chance.summary(),
             changesSchema,
             causes);
+    LongUnaryOperator ids = output.ids();
     return new Summary(
         doubts.caveats(),
+        doubts.taints.history(ids),
         needs,
         ledger,
+        new BypassReach(horizons, doubts.aftermath, ids),
         strays == null ? null : strays.use(mender != null && mender.hasEdits));
   }
 

@@ -1,9 +1,13 @@
 package reprise.postgres.ordering;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
@@ -45,6 +49,7 @@ final class Output {
     private void emit() {
       if (step != null) {
         step.settle(number);
+        placed.accept(step, number);
         noteAuthor(step, number);
         if (cuts != null) {
           cuts.take(step, number);
@@ -53,9 +58,12 @@ final class Output {
         if (batch.size() == BATCH) {
           flush();
         }
-      } else if (authors != null && cuts != null) {
-        authors.noteEmpty(number);
-        cuts.noteEmpty(number);
+      } else {
+        emptyPlaces.add(number);
+        if (authors != null && cuts != null) {
+          authors.noteEmpty(number);
+          cuts.noteEmpty(number);
+        }
       }
     }
   }
@@ -65,6 +73,8 @@ final class Output {
   private final @Nullable CutSurvey cuts;
   private final Consumer<Supplier<List<Request>>> batches;
   private List<Step> batch = new ArrayList<>(BATCH);
+  private final LongArrayList emptyPlaces = new LongArrayList();
+  private final ObjLongConsumer<Step> placed;
   private long count;
 
   /** {@code authors} and {@code cuts} are null without row changes. */
@@ -72,7 +82,9 @@ final class Output {
       ClockJumps times,
       @Nullable Authors authors,
       @Nullable CutSurvey cuts,
+      ObjLongConsumer<Step> placed,
       Consumer<Supplier<List<Request>>> batches) {
+    this.placed = placed;
     this.cuts = cuts;
     this.authors = authors;
     this.times = times;
@@ -83,6 +95,21 @@ final class Output {
     var place = new Place(client.places);
     client.places.addLast(place);
     return place;
+  }
+
+  /** The place that the next step gets. */
+  long next() {
+    return count + 1;
+  }
+
+  /** Once all places are decided, gives for each the ID of the first request there or later. */
+  LongUnaryOperator ids() {
+    long[] empty = emptyPlaces.longStream().sorted().toArray();
+    return wished -> {
+      long place = Math.min(wished, next());
+      int found = Arrays.binarySearch(empty, place);
+      return place - (found < 0 ? -1 - found : found);
+    };
   }
 
   void add(Step step) {

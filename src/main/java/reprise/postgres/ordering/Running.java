@@ -89,8 +89,10 @@ final class Running {
       mayRaceUnseen.remove(other);
     }
     for (Action other : release.reached(mayRecompute, changes)) {
-      other.recomputed = true;
-      mayRecompute.remove(other);
+      if (source.actions.stream().anyMatch(it -> other.footprint.mayRecomputeAfter(it.footprint))) {
+        other.recomputed = true;
+        mayRecompute.remove(other);
+      }
     }
     Set<Action> disturbed = release.reached(withTries, allColumns(inReplay));
     Set<Action> inItsRows = release.reached(withTriesForItsRows, changes);

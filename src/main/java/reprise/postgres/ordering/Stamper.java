@@ -31,6 +31,7 @@ final class Stamper {
   private final Doubts doubts;
   private final LockTimeouts deadlockTimeouts;
   private final Ledger ledger;
+  private final Horizons horizons;
   private final @Nullable Mender mender;
 
   private final Running running = new Running();
@@ -50,12 +51,14 @@ final class Stamper {
       Doubts doubts,
       LockTimeouts deadlockTimeouts,
       Ledger ledger,
+      Horizons horizons,
       @Nullable Mender mender) {
     this.mender = mender;
     this.output = output;
     this.doubts = doubts;
     this.deadlockTimeouts = deadlockTimeouts;
     this.ledger = ledger;
+    this.horizons = horizons;
   }
 
   /** Takes the next snapshot in the order, after all commits that it sees. */
@@ -64,6 +67,7 @@ final class Stamper {
     lateCauses.observe(snapshot);
     stalePlans.observe(snapshot);
     ledger.observe(snapshot);
+    horizons.observe(snapshot);
   }
 
   void begin(Action action) {
@@ -71,6 +75,7 @@ final class Stamper {
     Transaction transaction = action.transaction;
     List<Touch> heldBefore = action.failed() ? transaction.held() : List.of();
     advance(transaction);
+    horizons.begin(action, output.next());
     doubts.lockers.note(action);
     action.schemaChangesBefore = schemaChanges;
     stalePlans.begin(action);
@@ -155,6 +160,7 @@ final class Stamper {
   void runAndCommit(Action action) {
     deferrals.releaseBefore(action);
     advance(action.transaction);
+    horizons.begin(action, output.next());
     doubts.lockers.note(action);
     action.schemaChangesBefore = schemaChanges;
     output.add(run(action, false).touch(action.footprint.reads).touch(action.footprint.releases));
@@ -196,6 +202,10 @@ final class Stamper {
 
   private void closeNow(Transaction transaction) {
     open.remove(transaction);
+    if (!transaction.deferred.isEmpty() || transaction.commitFailed) {
+      horizons.await(transaction.client, output.next(), transaction.latestEnd);
+      doubts.aftermath.closing(transaction);
+    }
     List<Touch> held = transaction.held();
     if (transaction.block || transaction.endCounts) {
       Step step = ending(transaction).touch(held).touch(transaction.deferred);
@@ -214,11 +224,13 @@ final class Stamper {
     release(transaction, held, transaction.doomed ? List.of() : held, transaction.committed);
     deferredCode.closed(transaction);
     ledger.account(transaction);
+    doubts.closed(transaction, open::onceEnded);
   }
 
   /** Lets statements that are running know of locks freed by a session's end. */
   void freedAtExit(Client client, List<Touch> locks) {
     release(new Transaction(client), locks, locks, false);
+    doubts.advisoryLocks.left(client, open::onceEnded);
   }
 
   /** Drops the statements that had not ended when the capture did, and rolls back what is open. */

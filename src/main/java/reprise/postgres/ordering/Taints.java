@@ -16,15 +16,33 @@ final class Taints {
     this.schema = schema;
   }
 
-  /** Returns the table's names in digests if it had no taint yet, and otherwise none. */
+  /** As {@link #add(Touch, long, long)}, for a taint that never ends. */
   List<String> add(Touch rows, long columns) {
+    return add(rows, columns, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the table's names in digests if it had no taint, and otherwise none.
+   *
+   * @param by the number of the transaction
+   */
+  List<String> add(Touch rows, long columns, long by) {
     String table = rows.table();
     boolean first = !byTable.containsKey(table);
-    byTable.computeIfAbsent(table, _ -> new Taint(schema.table(table))).add(rows, columns);
+    byTable.computeIfAbsent(table, _ -> new Taint(schema.table(table))).add(rows, columns, by);
     if (!first) {
       return List.of();
     }
     return table.equals(Touch.EVERY_TABLE) ? List.of(table) : schema.table(table).qualifiedNames();
+  }
+
+  /** As {@link Taint#remove}. Returns whether that has ended the table's last taint. */
+  boolean remove(Footprint.Cells cells, long before) {
+    Taint taint = byTable.get(cells.rows().table());
+    if (taint != null) {
+      taint.remove(cells.rows(), cells.columns(), before);
+    }
+    return taint != null && taint.isEmpty() && byTable.remove(cells.rows().table(), taint);
   }
 
   boolean reach(List<Footprint.Cells> uses) {

@@ -87,6 +87,15 @@ final class Transaction {
   /** Whether it may have written under the IDs of subtransactions. */
   boolean nests;
 
+  /** Its number in the order in which transactions begin, from 1. */
+  long number;
+
+  /** All transactions with lower numbers than this had ended when it began. */
+  long oldestBeside;
+
+  /** What it has overwritten of tainted cells, with values that are in no doubt. */
+  List<Footprint.Cells> restores = List.of();
+
   boolean begun;
   boolean opened;
   boolean closed;
@@ -132,7 +141,7 @@ final class Transaction {
 
   /** Those of its causes that are races. */
   long races() {
-    return causes & Causes.RACES;
+    return causes & Aftermath.RACES;
   }
 
   boolean failedDeferredCheck() {

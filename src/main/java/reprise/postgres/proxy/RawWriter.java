@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import reprise.capture.StreamWriter;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -84,6 +85,7 @@ final class RawWriter {
                           (_, error) -> {
                             if (error != null) {
                               stream.markGap(
+                                  Cause.DATA_LOST,
                                   "a COPY or a clock jump could not be stored: "
                                       + Failure.describe(error));
                             }
@@ -120,15 +122,17 @@ final class RawWriter {
     void store(String key, ByteWriter piece) {
       long raw = piece.array().length;
       if (pieceBytes.get() >= PIECE_BUFFER_BYTES) {
-        gap("a COPY's data was dropped because two recorders did not confirm it in time");
+        gap(
+            Cause.OVERFLOW,
+            "a COPY's data was dropped because two recorders did not confirm it in time");
       } else {
         pieceBytes.addAndGet(raw);
         env.execute(() -> storePiece(key, piece, raw));
       }
     }
 
-    void gap(String cause) {
-      whileOpen(() -> stream.markGap(cause));
+    void gap(Cause code, String cause) {
+      whileOpen(() -> stream.markGap(code, cause));
     }
 
     private void whileOpen(Runnable work) {

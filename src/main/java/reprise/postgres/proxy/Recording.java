@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.postgres.raw.Exchange;
@@ -95,7 +96,7 @@ final class Recording {
     long answered = env.nanoTime();
     clock.jumpTo(reading, answered).ifPresent(jump -> store(jump.key(), new ByteWriter()));
     if (!clock.observe(reading, floor, answered)) {
-      gap(Control.SET_BACK);
+      gap(Cause.DISORDER, Control.SET_BACK);
     }
   }
 
@@ -121,9 +122,14 @@ final class Recording {
     }
   }
 
+  /** For something that a client did, and that cannot be recorded. */
   void gap(String cause) {
+    gap(Cause.UNRECORDABLE, cause);
+  }
+
+  private void gap(Cause code, String cause) {
     if (!closed) {
-      feed.gap(cause);
+      feed.gap(code, cause);
     }
   }
 
@@ -175,7 +181,7 @@ final class Recording {
     if (untaken.size() < MAX_BATCHES_UNTAKEN) {
       untaken.add(feed.append(batch, horizon()));
     } else if (!batch.isEmpty()) {
-      gap("requests were dropped because the gateway's main loop stood still");
+      gap(Cause.OVERFLOW, "requests were dropped because the gateway's main loop stood still");
     }
     batch = new ArrayList<>(batch.size());
   }

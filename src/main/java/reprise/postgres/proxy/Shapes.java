@@ -272,9 +272,14 @@ final class Shapes {
         .anyMatch(
             i ->
                 words.contains(sql.name(i))
-                    || hints.peeking().contains(sql.name(i))
+                    || (hints.peeking().contains(sql.name(i)) && !isAssignedColumn(sql, i))
                     || sequences.unsettling().contains(sql.name(i))
                     || (Repeatable.isBody(sql, i) && codePeeks(sql.string(i))));
+  }
+
+  /** A column may share the name of the sequence that fills it. */
+  private static boolean isAssignedColumn(Tokens sql, int index) {
+    return sql.is(index + 1, "=") && (sql.is(index - 1, "set") || sql.is(index - 1, ","));
   }
 
   private boolean codePeeks(String body) {

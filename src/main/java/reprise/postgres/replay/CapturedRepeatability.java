@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Touch;
@@ -25,8 +26,8 @@ record CapturedRepeatability(Needs needs, List<String> tablesInDoubt) implements
   static Repeatability of(Manifest capture, Needs needs) {
     return new CapturedRepeatability(
         needs,
-        requireNonNull(capture.closing()).caveats().stream()
-            .flatMap(caveat -> caveat.tables().stream())
+        requireNonNull(capture.closing()).with(Uncertainty.Effect.TAINT).stream()
+            .flatMap(taint -> taint.tables().stream())
             .toList());
   }
 

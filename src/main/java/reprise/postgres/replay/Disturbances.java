@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import reprise.capture.Uncertainty;
+import reprise.capture.Uncertainty.Cause;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
 import reprise.postgres.base.ServerSettings;
@@ -16,9 +18,9 @@ import reprise.postgres.server.Database;
  *
  * @param commits how many of someone else's have changed its rows or its schema, at least
  * @param notes sentences on those that changed the schema
- * @param doubt a fault or a change of the server that may explain a difference, or empty
+ * @param doubt a fault or a change of the server that may explain a difference
  */
-record Disturbances(long commits, List<String> notes, String doubt) {
+record Disturbances(long commits, List<String> notes, Optional<Uncertainty> doubt) {
   private static final String DATABASE_SETTINGS =
       """
       SELECT ARRAY(SELECT setconfig::text FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
@@ -61,7 +63,7 @@ record Disturbances(long commits, List<String> notes, String doubt) {
     long writes = database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
     if (database.text("SELECT to_regclass('reprise.begun')").isEmpty()) {
       // An earlier release began the run.
-      return new Disturbances(writes, List.of(), "");
+      return new Disturbances(writes, List.of(), Optional.empty());
     }
     Definitions kept = Definitions.stored(database, "reprise.begun");
     Definitions begun = kept.only("(?!%s$).*".formatted(LeftAlone.KIND));
@@ -79,7 +81,8 @@ record Disturbances(long commits, List<String> notes, String doubt) {
     return new Disturbances(
         writes + changes.size(),
         changes.stream().distinct().sorted().map("Someone else %s."::formatted).toList(),
-        doubt(database, gone, () -> leftAlone.changedIn(database, kept, now)));
+        doubt(database, gone, () -> leftAlone.changedIn(database, kept, now))
+            .map(it -> Uncertainty.whole(Cause.TEST_DISTURBED, it)));
   }
 
   private static boolean isWatched(Database database) {
@@ -89,11 +92,12 @@ record Disturbances(long commits, List<String> notes, String doubt) {
   }
 
   /** What is new among roles and rights turns nobody away. */
-  private static String doubt(
+  private static Optional<String> doubt(
       Database database, List<Definition> gone, Supplier<Optional<String>> unasked) {
     if (database.number("SELECT count(*) FROM reprise.no_crash") == 0) {
-      return "the test server crashed during the replay, which empties unlogged tables and may"
-          + " lose commits: see its log, and replay again";
+      return Optional.of(
+          "the test server crashed during the replay, which empties unlogged tables and may"
+              + " lose commits: see its log, and replay again");
     }
     return gone.stream()
         .filter(Disturbances::isOfServer)
@@ -106,8 +110,7 @@ record Disturbances(long commits, List<String> notes, String doubt) {
                     .map(
                         ("%s changed during the replay and not on production, so someone else may"
                                 + " have worked on the test database: replay again")
-                            ::formatted))
-        .orElse("");
+                            ::formatted));
   }
 
   /** No replayed request alters these, and no event trigger sees them. */

@@ -12,8 +12,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.TableDigests;
 import reprise.model.Touch;
 import reprise.postgres.base.Archive;
@@ -76,7 +79,7 @@ record Finish(
     }
     RowFindings rows = rowFindings(database, doubtful);
     rows.compareRows(expected.differences(contents.digests()), commits);
-    rows.overwritten.forEach(table -> contents.addDifference(table + " before it was overwritten"));
+    rows.overwritten.forEach(table -> contents.addDifference(TableDigests.overwritten(table)));
     notes.addAll(rows.notes);
     if (rows.diverged) {
       doubtful.add(Touch.EVERY_TABLE);
@@ -88,7 +91,7 @@ record Finish(
     var lessons = new Lessons(loop, new Runs(loop.env(), vault), ticket);
     if (unexplained.isEmpty()
         && foreignWrites == 0
-        && rows.doubt.isEmpty()
+        && rows.doubt().isEmpty()
         && !rows.diverged
         && firstMismatch().isEmpty()) {
       lessons.noteClean();
@@ -131,7 +134,7 @@ record Finish(
         foreignWrites,
         doubtful,
         String.join(" ", notes),
-        doubt(disturbances, rows, RowErrors.mayExplainAll(unexplained, causes, last)),
+        doubts(disturbances, rows, RowErrors.mayExplainAll(unexplained, causes, last)),
         untested);
   }
 
@@ -154,7 +157,7 @@ record Finish(
         vault,
         database,
         ticket,
-        table -> covers(doubtful, table) || isInDoubt(closing, table));
+        table -> covers(doubtful, table) || closing.taints(table, 1, Uncertainty.END));
   }
 
   private Optional<Finding> firstMismatch() {
@@ -166,10 +169,12 @@ record Finish(
     return found.stream().findFirst();
   }
 
-  boolean vouchesForMismatches(Database database) {
+  List<Uncertainty> doubtsSoFar(Database database) {
     Disturbances disturbances = disturbances(database);
     return disturbances.commits() == 0
-        && doubt(disturbances, rowFindings(database, List.of()), true).isEmpty();
+        ? doubts(disturbances, rowFindings(database, List.of()), true)
+        : List.of(
+            Uncertainty.whole(Cause.TEST_DISTURBED, "someone else wrote to the test database"));
   }
 
   private Disturbances disturbances(Database database) {
@@ -190,30 +195,36 @@ record Finish(
   }
 
   /** {@code byBadRow} is false if a table differs that no failure on a bad row can reach. */
-  private String doubt(Disturbances disturbances, RowFindings rows, boolean byBadRow) {
-    if (!disturbances.doubt().isEmpty()) {
-      return disturbances.doubt();
-    }
-    return firstMismatch()
-        .filter(_ -> byBadRow)
-        .flatMap(RowErrors::doubt)
-        .orElseGet(() -> rows.doubt.isEmpty() ? doubtAboutRestore() : rows.doubt);
+  private List<Uncertainty> doubts(Disturbances disturbances, RowFindings rows, boolean byBadRow) {
+    return Stream.of(
+            disturbances.doubt(),
+            firstMismatch().filter(_ -> byBadRow).flatMap(RowErrors::doubt),
+            rows.doubt(),
+            doubtAboutRestore())
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private Format format() {
     return Beginning.read(loop, vault, capture.folder()).format();
   }
 
-  private String doubtAboutRestore() {
+  private Optional<Uncertainty> doubtAboutRestore() {
     if (format().needsMigration()
         && !loop.call(new Baselines(new Runs(loop.env(), vault), capture.folder())::anyClean)) {
-      return "an earlier release's order of requests may be why the replay differs. "
-          + Baselines.ADVICE;
+      return Optional.of(
+          Uncertainty.whole(
+              Cause.EARLIER_ORDER,
+              "an earlier release's order of requests may be why the replay differs. "
+                  + Baselines.ADVICE));
     }
     return ticket.unlike().isEmpty()
-        ? ""
-        : "a restore cannot copy %s, which may be why the replay differs. %s"
-            .formatted(String.join(", or ", ticket.unlike()), Baselines.ADVICE);
+        ? Optional.empty()
+        : Optional.of(
+            Uncertainty.whole(
+                Cause.INEXACT_RESTORE,
+                "a restore cannot copy %s, which may be why the replay differs. %s"
+                    .formatted(String.join(", or ", ticket.unlike()), Baselines.ADVICE)));
   }
 
   private String untested(
@@ -269,8 +280,9 @@ record Finish(
     return text -> all.countOf(Set.of(StatementName.of(text))) > 0;
   }
 
-  private static boolean isInDoubt(CaptureSource.Closing closing, String table) {
-    return closing.caveats().stream().anyMatch(caveat -> covers(caveat.tables(), table));
+  /** Whether a taint may last to where the run's rows are compared. */
+  private boolean isInDoubt(CaptureSource.Closing closing, String table) {
+    return closing.taints(table, ticket.slice() != null ? 1 : Uncertainty.END, Uncertainty.END);
   }
 
   private static boolean covers(List<String> tables, String table) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import reprise.capture.Uncertainty;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
@@ -63,11 +65,12 @@ final class RowErrors {
   }
 
   /** Why a run that has this as its first mismatch proves nothing, if it is such an error. */
-  static Optional<String> doubt(Finding first) {
+  static Optional<Uncertainty> doubt(Finding first) {
     return Optional.of(
             ("the first mismatch, request %d, failed on a row that production may have skipped or"
                     + " that changed code wrote, and its transaction with it")
                 .formatted(first.request()))
-        .filter(_ -> new String(first.actual().sample(), UTF_8).startsWith(MAYBE_SKIPPED));
+        .filter(_ -> new String(first.actual().sample(), UTF_8).startsWith(MAYBE_SKIPPED))
+        .map(it -> Uncertainty.whole(Cause.BAD_ROW, it));
   }
 }

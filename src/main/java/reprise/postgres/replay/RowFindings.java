@@ -10,6 +10,9 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Sensitive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
@@ -32,9 +35,6 @@ final class RowFindings {
   /** The tables and partitions whose rows differed before production's were written over them. */
   final List<String> overwritten = new ArrayList<>();
 
-  /** Why a difference would prove no regression, or empty. */
-  String doubt = "";
-
   /** Whether any table may differ for a {@link Divergence}. */
   boolean diverged;
 
@@ -44,6 +44,7 @@ final class RowFindings {
   private final Attempt.Ticket ticket;
   private final Predicate<String> inDoubt;
   private final Optional<RowUse> use;
+  private @Nullable Uncertainty doubt;
 
   /** {@code inDoubt} tells of a table whether it may differ without a regression. */
   RowFindings(
@@ -64,6 +65,10 @@ final class RowFindings {
           judgeMends();
           judgeFailures();
         });
+  }
+
+  Optional<Uncertainty> doubt() {
+    return Optional.ofNullable(doubt);
   }
 
   /** For a run that has reached its end. {@code differing} are names in digests. */
@@ -146,7 +151,10 @@ final class RowFindings {
   private void notRun(String writes) {
     untested.add("production's rows stand in for what the change would make of " + writes);
     if (!ticket.added().isEmpty()) {
-      doubt = untested.getLast() + ", so the added tables and columns may lack their part";
+      doubt =
+          Uncertainty.whole(
+              Cause.UNFILLED_ADDITIONS,
+              untested.getLast() + ", so the added tables and columns may lack their part");
     }
   }
 

@@ -1,7 +1,9 @@
 package reprise.postgres.replay;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.replay.Cut;
 import reprise.replay.TestDatabase;
@@ -36,8 +38,8 @@ record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start) implements
   }
 
   @Override
-  public CompletableFuture<Boolean> vouchesForMismatches(Manifest capture, String attempt) {
-    return server.vouchesForMismatches(capture, attempt);
+  public CompletableFuture<List<Uncertainty>> doubtsSoFar(Manifest capture, String attempt) {
+    return server.doubtsSoFar(capture, attempt);
   }
 
   @Override

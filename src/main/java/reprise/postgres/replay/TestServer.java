@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
@@ -353,8 +354,8 @@ public final class TestServer implements TestDatabase {
   }
 
   @Override
-  public CompletableFuture<Boolean> vouchesForMismatches(Manifest capture, String attempt) {
-    return atEnd(capture, attempt, Finish::vouchesForMismatches);
+  public CompletableFuture<List<Uncertainty>> doubtsSoFar(Manifest capture, String attempt) {
+    return atEnd(capture, attempt, Finish::doubtsSoFar);
   }
 
   @Override

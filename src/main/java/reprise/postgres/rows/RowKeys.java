@@ -4,13 +4,25 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Json;
 import reprise.postgres.server.Database;
 
-/** The tables whose changes are decoded and can be made again, by their qualified names. */
-public record RowKeys(Map<String, Key> tables) {
-  static final RowKeys NONE = new RowKeys(Map.of());
+/**
+ * The tables whose changes are decoded and can be made again, by their qualified names.
+ *
+ * @param views the materialized ones, whose refreshes are decoded too and cannot be made again
+ */
+public record RowKeys(Map<String, Key> tables, Set<String> views) {
+  static final RowKeys NONE = new RowKeys(Map.of(), Set.of());
+
+  /** Captures before version 8 list no views. */
+  public RowKeys {
+    views = Objects.requireNonNullElse(views, Set.of());
+  }
 
   /**
    * What tells a table's rows apart in its changes.
@@ -29,7 +41,9 @@ public record RowKeys(Map<String, Key> tables) {
   RowKeys and(RowKeys later) {
     var both = new HashMap<>(tables);
     both.entrySet().retainAll(later.tables.entrySet());
-    return new RowKeys(both);
+    var all = new TreeSet<>(views);
+    all.addAll(later.views);
+    return new RowKeys(both, all);
   }
 
   /** Why such a change cannot be made again from its record, or empty. */
@@ -37,6 +51,9 @@ public record RowKeys(Map<String, Key> tables) {
     Key key = tables.get(table);
     if (kind == RowChange.Kind.TRUNCATE) {
       return "truncated " + table;
+    }
+    if (views.contains(table)) {
+      return "refreshed the materialized view " + table;
     }
     if (key == null) {
       return "wrote to %s, which is new, was altered or has triggers that always fire"

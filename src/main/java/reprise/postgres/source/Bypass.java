@@ -1,10 +1,13 @@
 package reprise.postgres.source;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -14,9 +17,12 @@ import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty;
+import reprise.capture.Uncertainty.Cause;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.PlannedCode;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.ordering.BypassReach;
 import reprise.postgres.ordering.Ledger;
 import reprise.postgres.ordering.Ledger.Unseen;
 import reprise.postgres.server.Database;
@@ -38,9 +44,11 @@ final class Bypass {
 
   /**
    * @param gap set if there was such a write
-   * @param doubt set if there may have been one
+   * @param doubts why there may have been one
    */
-  record Finding(@Nullable String gap, @Nullable String doubt) {}
+  record Finding(@Nullable String gap, List<Uncertainty> doubts) {}
+
+  private record Suspicion(Cause cause, String why) {}
 
   private final SnapshotReader reader;
   private final Database database;
@@ -48,6 +56,7 @@ final class Bypass {
   private final Supplier<Stream<String>> statements;
   private final boolean minimalLog;
   private final Ledger ledger;
+  private final BypassReach reach;
   private final Set<String> decoded;
   private final BitSet mayBeAnalyses = new BitSet();
   private final BitSet early = new BitSet();
@@ -58,7 +67,9 @@ final class Bypass {
   private final BitSet alteredRoles = new BitSet();
   private final Surroundings.Change surroundings;
   private @Nullable String gap;
-  private @Nullable String doubt;
+
+  /** For each reason to doubt, the lowest ID of a transaction that it is about. */
+  private final Map<Suspicion, Long> suspicions = new LinkedHashMap<>();
 
   /**
    * @param statements gives the text of every statement in the capture
@@ -67,12 +78,14 @@ final class Bypass {
   Bypass(
       SnapshotReader reader,
       Ledger ledger,
+      BypassReach reach,
       Ending ending,
       Supplier<Stream<String>> statements,
       Set<String> decoded) {
     this.decoded = decoded;
     this.reader = reader;
     this.ledger = ledger;
+    this.reach = reach;
     this.ending = ending;
     this.statements = statements;
     surroundings = Objects.requireNonNullElse(ending.surroundings(), Surroundings.Change.NONE);
@@ -92,14 +105,39 @@ final class Bypass {
     if (!unread.isEmpty()) {
       var strays = new BitSet();
       ledger.strays().forEach(xid -> strays.set(bit(xid)));
-      search(strays, tables(), "the server's log could not be read (" + unread + ")");
+      search(
+          strays,
+          tables(),
+          Cause.POSSIBLE_BYPASS,
+          "the server's log could not be read (" + unread + ")");
     }
-    search(early, tables(), "a transaction of another client was open at the start");
+    search(
+        early,
+        tables(),
+        Cause.POSSIBLE_BYPASS,
+        "a transaction of another client was open at the start");
     judgeUnlogged(log.madeUnlogged());
-    if (doubt == null && !surroundings.settings().isEmpty()) {
-      doubt = "a replay has the settings of the capture's start, though " + surroundings.settings();
+    return new Finding(gap, gap == null ? doubts() : List.of());
+  }
+
+  private List<Uncertainty> doubts() {
+    var doubts = new ArrayList<Uncertainty>();
+    suspicions.forEach(
+        (it, xid) -> {
+          String detail = "a write past the gateways cannot be ruled out, as " + it.why;
+          doubts.add(
+              it.cause == Cause.UNLOGGED_WRITE
+                  ? reach.ofUnloggedWrite(xid, detail)
+                  : reach.ofAnyChange(xid, detail));
+        });
+    if (!surroundings.settings().isEmpty()) {
+      doubts.add(
+          Uncertainty.whole(
+              Cause.SETTINGS_RELOADED,
+              "a replay has the settings of the capture's start, though "
+                  + surroundings.settings()));
     }
-    return new Finding(gap, gap == null ? doubt : null);
+    return doubts;
   }
 
   private void judgeUnlogged(boolean madeAny) {
@@ -125,7 +163,14 @@ final class Bypass {
       if (analyses.cardinality() > surroundings.autoanalyses()) {
         traceless.or(analyses);
       }
-      search(traceless, unlogged, "writes to " + name + " are not logged");
+      // The order has followed only the tables that were unlogged at the capture's ends.
+      boolean followed =
+          !madeAny && unlogged.stream().allMatch(it -> surroundings.unlogged().contains(it.name()));
+      search(
+          traceless,
+          unlogged,
+          followed ? Cause.UNLOGGED_WRITE : Cause.POSSIBLE_BYPASS,
+          "writes to " + name + " are not logged");
       findWrite(committed, unlogged);
     }
   }
@@ -136,18 +181,21 @@ final class Bypass {
       return;
     }
     if (!surroundings.alteredRoles().isEmpty()) {
-      doubt("the attributes of the role " + surroundings.alteredRoles().getFirst() + " changed");
+      doubt(
+          changedRoles,
+          "the attributes of the role " + surroundings.alteredRoles().getFirst() + " changed");
     } else if (surroundings.rights()) {
-      doubt("the database's owner or the rights on it changed");
+      doubt(changedRoles, "the database's owner or the rights on it changed");
     } else if (alteredRoles.cardinality() > 1) {
-      doubt("a role's attributes may have changed and changed back");
+      doubt(changedRoles, "a role's attributes may have changed and changed back");
     } else if (!surroundings.otherRoles().isEmpty()) {
       var unnamed = new HashMap<String, Predicate<String>>();
       surroundings.otherRoles().forEach(role -> unnamed.put(role, mentions(role)));
       statements.get().forEach(text -> unnamed.values().removeIf(role -> role.test(text)));
       surroundings.otherRoles().stream()
           .filter(role -> !unnamed.containsKey(role))
-          .forEach(role -> doubt("the role " + role + " was made, renamed or dropped"));
+          .forEach(
+              role -> doubt(changedRoles, "the role " + role + " was made, renamed or dropped"));
     }
   }
 
@@ -198,20 +246,17 @@ final class Bypass {
       if (ledger.mayBe(Unseen.WRITES_ROWS, xid)
           || (catalog && ledger.mayBe(Unseen.CHANGES_CATALOG, xid))) {
         doubt(
+            xid,
             "it would look like a client's VACUUM FULL, REINDEX or statement that is not replayed");
       } else if (writer.mayBeAnalysis()) {
         mayBeAnalyses.set(bit(xid));
       } else {
-        gap =
-            "transaction "
-                + xid
-                + " "
-                + (catalog ? "changed the catalog" : wrote(writer.file()))
-                + unrecorded(xid);
+        gap = "transaction " + xid + " " + deed(writer) + unrecorded(xid);
       }
     } else if (writer.has(Mark.CATALOG) && dropped) {
       if (ledger.drops()) {
         doubt(
+            xid,
             "dropping a view or a routine would look like the end of a session with temporary"
                 + " tables");
       } else {
@@ -219,10 +264,11 @@ final class Bypass {
       }
     } else if (writer.has(Mark.CATALOG) && minimalLog) {
       doubt(
+          xid,
           "with wal_level = minimal, a schema change can hide beside the drop of a temporary"
               + " table");
     } else if (writer.has(Mark.ACCESS)) {
-      doubt("roles' memberships or default settings changed on the server");
+      doubt(xid, "roles' memberships or default settings changed on the server");
     }
   }
 
@@ -233,13 +279,25 @@ final class Bypass {
       return;
     }
     if (flags.unexplained() || statements.get().anyMatch(MAKES_HEIRS.asPredicate())) {
-      doubt("a GRANT would look like an ANALYZE of a table that has lost its heirs");
+      doubt(mayBeAnalyses, "a GRANT would look like an ANALYZE of a table that has lost its heirs");
     } else {
       gap = "a transaction changed the catalog" + PAST;
     }
   }
 
-  private String wrote(int file) {
+  private String deed(Writer writer) {
+    long file = Integer.toUnsignedLong(writer.file());
+    List<String> view =
+        database.column(
+            "SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relfilenode ="
+                + " ?::bigint::oid",
+            file);
+    if (!view.isEmpty()) {
+      return "refreshed the materialized view " + view.getFirst();
+    }
+    if (writer.changesCatalog()) {
+      return "changed the catalog";
+    }
     return "wrote to "
         + database.text(
             """
@@ -247,14 +305,18 @@ final class Bypass {
             FROM pg_class c LEFT JOIN pg_class owner ON owner.reltoastrelid = c.oid
             WHERE c.relfilenode = ?::bigint::oid
             """,
-            Integer.toUnsignedLong(file));
+            file);
   }
 
   /** The log does not tell whether these transactions wrote to these tables. */
-  private void search(BitSet suspects, List<Digests.Source> tables, String why) {
-    if (gap == null && anyCommitted(suspects)) {
-      doubt(why);
-      findWrite(suspects, tables);
+  private void search(BitSet suspects, List<Digests.Source> tables, Cause cause, String why) {
+    if (gap == null) {
+      firstCommitted(suspects)
+          .ifPresent(
+              xid -> {
+                suspicions.merge(new Suspicion(cause, why), xid, Math::min);
+                findWrite(suspects, tables);
+              });
     }
   }
 
@@ -296,6 +358,7 @@ final class Bypass {
               .formatted(table.from(), ledger.base(), foreign.length() - 1);
       if (unreadable.contains(table.oid())) {
         doubt(
+            foreign,
             "a table whose rows might have shown it cannot be read without running a user's code");
         continue;
       }
@@ -316,27 +379,33 @@ final class Bypass {
           });
     } catch (Overtaken _) {
       reader.requireSnapshot();
-      doubt("clients were changing a table whose rows might have shown it");
+      doubt(writers, "clients were changing a table whose rows might have shown it");
       return List.of();
     }
   }
 
-  private boolean anyCommitted(BitSet suspects) {
+  private Optional<Long> firstCommitted(BitSet suspects) {
     return xids(suspects)
         .mapToObj(Long::toString)
         .gather(Gatherers.windowFixed(BATCH))
-        .anyMatch(
+        .flatMap(
             xids ->
-                !database
-                    .rows(
-                        "SELECT FROM unnest(string_to_array(?, ',')::xid8[]) AS xid"
-                            + " WHERE pg_xact_status(xid) IS DISTINCT FROM 'aborted' LIMIT 1",
+                database
+                    .column(
+                        "SELECT xid FROM unnest(string_to_array(?, ',')::xid8[]) AS xid WHERE"
+                            + " pg_xact_status(xid) IS DISTINCT FROM 'aborted' ORDER BY 1 LIMIT 1",
                         String.join(",", xids))
-                    .isEmpty());
+                    .stream())
+        .map(Long::valueOf)
+        .findFirst();
   }
 
-  private void doubt(String why) {
-    doubt = doubt == null ? "a write past the gateways cannot be ruled out, as " + why : doubt;
+  private void doubt(BitSet suspects, String why) {
+    doubt(xids(suspects).findFirst().orElseThrow(), why);
+  }
+
+  private void doubt(long xid, String why) {
+    suspicions.merge(new Suspicion(Cause.POSSIBLE_BYPASS, why), xid, Math::min);
   }
 
   /** Those in which only a row can show a write. */

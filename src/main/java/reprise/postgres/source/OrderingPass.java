@@ -90,6 +90,7 @@ final class OrderingPass {
             rows,
             unseenLockers(),
             new StoredTimes(schema, timeWords()::in),
+            ending.surroundings() == null ? List.of() : ending.surroundings().unlogged(),
             batches);
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
     RawStream.merge(

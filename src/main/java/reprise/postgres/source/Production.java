@@ -132,7 +132,7 @@ public final class Production implements CaptureSource {
           var gaps =
               new ArrayList<>(Alarm.gaps(loop, vault, folder, () -> beginning.moment().snapshot()));
           new Roster(loop, vault, gateways, folder, beginning.roster())
-              .gapsSoFar(cause -> gaps.add(Gap.since(capture.opening(), now, cause)), gaps::add);
+              .gapsSoFar(capture.opening(), now, gaps::add);
           return gaps;
         });
   }

@@ -8,9 +8,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.CaptureSource.Opening;
 import reprise.capture.Gap;
 import reprise.capture.SealedStream;
 import reprise.capture.StreamWriter;
+import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.Incarnation;
 import reprise.postgres.base.End;
 import reprise.postgres.proxy.Control;
@@ -42,8 +44,8 @@ record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<
     return new Answers(answers, late);
   }
 
-  /** {@code gap} takes the causes of gaps that span the capture, and {@code own} the streams'. */
-  List<RawBlocks> sealedStreams(Answers answers, Consumer<String> gap, Consumer<Gap> own) {
+  /** The window is the capture's, and ends at {@code end} microseconds since 1970. */
+  List<RawBlocks> sealedStreams(Answers answers, Opening opening, long end, Consumer<Gap> gaps) {
     var whole = new ArrayList<RawBlocks>();
     var late = new TreeSet<>(answers.late == null ? outsiders(answers.gateways) : answers.late);
     String raw = Control.rawFolder(folder);
@@ -51,18 +53,19 @@ record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<
       Optional<SealedStream> sealed = loop.call(() -> SealedStream.read(vault, raw, stream));
       if (sealed.isEmpty()) {
         late.remove(Incarnation.gatewayOf(stream));
-        gap.accept(Incarnation.gatewayOf(stream) + UNSEALED);
+        loop.call(() -> SealedStream.gapsSoFar(vault, raw, stream)).forEach(gaps);
+        gaps.accept(unconfirmed(stream, opening, end));
       } else {
-        sealed.get().gaps().forEach(own);
+        sealed.get().gaps().forEach(gaps);
         whole.add(new RawBlocks(loop, vault, raw, sealed.get().blocks()));
       }
     }
-    late.forEach(name -> gap.accept(lateness(name)));
+    late.forEach(name -> gaps.accept(Gap.since(opening, end, Cause.LATE_GATEWAY, lateness(name))));
     return whole;
   }
 
   /** Gives those that a stop is sure to find, as {@link #sealedStreams} does. */
-  void gapsSoFar(Consumer<String> gap, Consumer<Gap> own) {
+  void gapsSoFar(Opening opening, long end, Consumer<Gap> gaps) {
     Set<String> lost = gateways.notRecording();
     lost.retainAll(unsealed());
     Set<String> late = lateOnRecord();
@@ -70,12 +73,20 @@ record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<
       return;
     }
     late.removeAll(lost);
-    lost.forEach(name -> gap.accept(name + UNSEALED));
-    late.forEach(name -> gap.accept(lateness(name)));
+    streams.stream()
+        .filter(it -> lost.contains(Incarnation.gatewayOf(it)))
+        .forEach(it -> gaps.accept(unconfirmed(it, opening, end)));
+    late.forEach(name -> gaps.accept(Gap.since(opening, end, Cause.LATE_GATEWAY, lateness(name))));
     for (String stream : streams) {
       loop.call(() -> SealedStream.gapsSoFar(vault, Control.rawFolder(folder), stream))
-          .forEach(own);
+          .forEach(gaps);
     }
+  }
+
+  private Gap unconfirmed(String stream, Opening opening, long end) {
+    Gap whole = Gap.since(opening, end, Cause.UNSEALED, Incarnation.gatewayOf(stream) + UNSEALED);
+    return loop.call(
+        () -> SealedStream.unconfirmed(vault, Control.rawFolder(folder), stream, whole));
   }
 
   private String lateness(String gateway) {

@@ -5,13 +5,16 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.capture.Gap;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Codec;
 import reprise.model.Failure;
 import reprise.postgres.base.Beginning;
@@ -103,31 +106,35 @@ final class Stop {
             () -> roster.stop(ending.misdated() != null));
     once(Sequences.KEY, Sequences.CODEC, () -> visit(reader -> reader.read(Sequences::of)));
     long end = ending.moment().snapshot().clock();
-    Consumer<String> gap =
-        cause ->
+    BiConsumer<Cause, String> gap =
+        (code, cause) ->
             gaps.add(
                 new Gap(
                     instant(opening.wallMicros()),
                     instant(Math.max(end, opening.wallMicros())),
+                    code,
                     cause));
     if (!ending.server().equals(opening.database())) {
-      gap.accept("PostgreSQL was restarted or replaced, so some commits may not be recorded");
+      gap.accept(
+          Cause.PRODUCTION_LOST,
+          "PostgreSQL was restarted or replaced, so some commits may not be recorded");
     } else if (Boolean.TRUE.equals(ending.crashed())) {
       gap.accept(
+          Cause.PRODUCTION_LOST,
           "PostgreSQL recovered from a crash, which empties unlogged tables and may lose commits");
     }
-    List<RawBlocks> streams = roster.sealedStreams(answers, gap, gaps::add);
+    List<RawBlocks> streams = roster.sealedStreams(answers, opening, end, gaps::add);
     if (gaps.isEmpty() && ending.misdated() != null) {
-      gap.accept(ending.misdated());
+      gap.accept(Cause.DISORDER, ending.misdated());
     }
     if (gaps.isEmpty()) {
       try {
-        return order(beginning, ending, streams, gap);
+        return order(beginning, ending, streams, it -> gap.accept(Cause.UNRECORDED_COMMIT, it));
       } catch (Failure failure) {
         if (failure.kind != Failure.Kind.REFUSED) {
           throw failure;
         }
-        gap.accept(Failure.describe(failure));
+        gap.accept(Cause.DISORDER, Failure.describe(failure));
       }
     }
     return new CaptureSource.Closing(List.of(), end, ending.digests(), gaps, List.of());
@@ -160,7 +167,13 @@ final class Stop {
     Bypass.Finding bypass =
         visit(
             reader ->
-                new Bypass(reader, summary.ledger(), ending, pass::statements, pass.decodedTables())
+                new Bypass(
+                        reader,
+                        summary.ledger(),
+                        summary.reach(),
+                        ending,
+                        pass::statements,
+                        pass.decodedTables())
                     .find(
                         new Trail(loop, vault, Control.rawFolder(folder)),
                         beginning.moment().catalog()));
@@ -184,7 +197,7 @@ final class Stop {
         gaps,
         summary.caveats(),
         null,
-        bypass.doubt());
+        Stream.concat(bypass.doubts().stream(), summary.taints().stream()).toList());
   }
 
   /** Reads production briefly, under a new snapshot. */

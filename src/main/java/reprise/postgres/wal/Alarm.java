@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import reprise.capture.Gap;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.postgres.proxy.Control;
@@ -106,6 +107,7 @@ public final class Alarm {
               return new Gap(
                   time,
                   time,
+                  Cause.UNRECORDED_COMMIT,
                   "transaction %d passed no gateway, and %s"
                       .formatted(first.widen(suspect.xid()), suspect.what()));
             })

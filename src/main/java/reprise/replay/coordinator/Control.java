@@ -23,6 +23,7 @@ import reprise.replay.TestDatabase;
 import reprise.replay.TestDatabase.FinalState;
 import reprise.run.Checkpoint;
 import reprise.run.Finding;
+import reprise.run.OpenDoubts;
 import reprise.run.RunInfo;
 import reprise.run.RunLog;
 import reprise.run.RunResult;
@@ -172,11 +173,16 @@ public final class Control {
     private CompletableFuture<RunResult> check(Checkpoint last) {
       return tested
           .finalState(capture, info.run(), last.standing().attempt())
-          .thenCompose(
-              onTest ->
-                  hasRegressions() || Verdicts.isSound(capture, info, result.counts(), onTest)
-                      ? replay().thenCompose(control -> revise(last, onTest, control))
-                      : completedFuture(result));
+          .thenCombine(
+              OpenDoubts.of(runs, capture),
+              (onTest, ofCapture) -> {
+                OpenDoubts doubts = ofCapture.withRun(onTest.doubts());
+                return hasRegressions()
+                        || Verdicts.isSound(capture, info, result.counts(), onTest, doubts)
+                    ? replay().thenCompose(control -> revise(last, onTest, doubts, control))
+                    : completedFuture(result);
+              })
+          .thenCompose(Function.identity());
     }
 
     private CompletableFuture<RunResult> replay() {
@@ -206,7 +212,7 @@ public final class Control {
     }
 
     private CompletableFuture<RunResult> revise(
-        Checkpoint last, FinalState onTest, RunResult control) {
+        Checkpoint last, FinalState onTest, OpenDoubts doubts, RunResult control) {
       return replays
           .finalState(capture, controlRun, "")
           .thenCompose(
@@ -221,7 +227,7 @@ public final class Control {
                           var revision = new Revision(last, mismatches, undecidable, accepted);
                           revision.judgeTables(capture, result, onTest, onControl, evidence);
                           return judgeRequests(revision, evidence)
-                              .thenApply(_ -> revision.result(result, onTest));
+                              .thenApply(_ -> revision.result(result, onTest, doubts));
                         })
                     .thenCompose(Function.identity());
               });

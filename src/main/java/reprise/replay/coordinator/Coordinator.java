@@ -245,7 +245,15 @@ final class Coordinator {
         .save()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
         .thenCompose(_ -> Futures.retry(env, Job.PATIENCE, () -> job.finish(standing.attempt())))
-        .thenApply(state -> Verdicts.ofFinished(job, standing, ledger.saved().undecidable(), state))
+        .thenCompose(
+            state ->
+                job.doubts()
+                    .withRun(state.doubts())
+                    .mismatches(runs, job.info().run())
+                    .thenApply(
+                        first ->
+                            Verdicts.ofFinished(
+                                job, standing, ledger.saved().undecidable(), state, first)))
         .exceptionally(
             error ->
                 Verdicts.ofStopped(
@@ -282,12 +290,9 @@ final class Coordinator {
     return stop(new Ending.Stopped(cut.why(), false))
         .thenCompose(
             stopped ->
-                stopped.counts().mismatches() == 0
-                        || job.info().unordered()
-                        || !job.doubt().isEmpty()
+                stopped.counts().mismatches() == 0 || job.info().unordered()
                     ? completedFuture(stopped)
-                    : job.database()
-                        .vouchesForMismatches(job.capture(), ledger.standing().attempt())
+                    : hasProofSoFar()
                         .exceptionally(_ -> false)
                         .thenApply(
                             real ->
@@ -295,6 +300,17 @@ final class Coordinator {
                                     ? Verdicts.ofRegressionsBefore(
                                         stopped, job.capture(), ledger.standing())
                                     : stopped));
+  }
+
+  private CompletableFuture<Boolean> hasProofSoFar() {
+    return job.database()
+        .doubtsSoFar(job.capture(), ledger.standing().attempt())
+        .thenApply(job.doubts()::withRun)
+        .thenCompose(
+            doubts ->
+                doubts
+                    .mismatches(runs, job.info().run())
+                    .thenApply(first -> doubts.leaveProof(first, List.of())));
   }
 
   private CompletableFuture<RunResult> save(RunResult result) {

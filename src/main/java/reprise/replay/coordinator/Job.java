@@ -15,6 +15,7 @@ import reprise.model.TableDigests;
 import reprise.plan.read.PlanRepair;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
+import reprise.run.OpenDoubts;
 import reprise.run.RunInfo;
 import reprise.run.RunLog;
 import reprise.run.Slice;
@@ -28,7 +29,7 @@ import reprise.runtime.Progress;
  *
  * @param database for a slice, one that starts at its cut
  * @param end null in a whole replay
- * @param doubt why a difference would prove no regression, or empty
+ * @param doubts the capture's, unless an earlier run has settled them
  * @param accepted the statements whose requests may be undecidable in a consistent run
  * @param until the last request to replay
  * @param onFinalState hears what the database holds at the end
@@ -42,7 +43,7 @@ record Job(
     @Nullable SliceEnd end,
     TestGateways gateways,
     Manifest capture,
-    String doubt,
+    OpenDoubts doubts,
     RunInfo info,
     Set<StatementName> accepted,
     RunLog log,

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,7 +20,7 @@ import reprise.plan.read.PlanRepair;
 import reprise.replay.Cut;
 import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
-import reprise.run.Baselines;
+import reprise.run.OpenDoubts;
 import reprise.run.Reservation;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
@@ -293,20 +292,6 @@ public final class Replays {
     }
   }
 
-  /**
-   * Once a run on the unchanged base has had no mismatch, no write that the capture may lack makes
-   * a difference.
-   */
-  private CompletableFuture<String> doubt(Manifest capture) {
-    String doubt = Objects.requireNonNull(capture.closing()).doubt();
-    if (doubt == null) {
-      return CompletableFuture.completedFuture("");
-    }
-    return new Baselines(runs, capture.folder())
-        .anyClean()
-        .thenApply(settled -> settled ? "" : doubt + ". " + Baselines.ADVICE);
-  }
-
   private CompletableFuture<Job> claim(Manifest capture, RunInfo info, long until) {
     return runs.accepted(info.run()).thenCompose(accepted -> claim(capture, info, accepted, until));
   }
@@ -322,8 +307,8 @@ public final class Replays {
             : new SliceEnd(cutAt(cutAt(slice.until() + 1).comparedAt()), atStart.slicer());
     return runs.claim(info.run())
         .thenCombine(
-            doubt(capture),
-            (log, doubt) ->
+            OpenDoubts.of(runs, capture),
+            (log, doubts) ->
                 new Job(
                     env,
                     cluster,
@@ -332,7 +317,7 @@ public final class Replays {
                     end,
                     gateways,
                     capture,
-                    doubt,
+                    doubts,
                     info,
                     accepted,
                     log,

@@ -16,6 +16,7 @@ import reprise.replay.TestDatabase.FinalState;
 import reprise.run.Checkpoint;
 import reprise.run.Counts;
 import reprise.run.Finding;
+import reprise.run.OpenDoubts;
 import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
 import reprise.run.StatementName;
@@ -34,7 +35,7 @@ final class Revision {
   private final UndecidableTally tally;
   private final List<String> excusedTables = new ArrayList<>();
   private final List<String> convictedTables = new ArrayList<>();
-  private boolean tablesStand;
+  private final List<String> standingTables = new ArrayList<>();
   private long convicted;
   private Counts counts;
   private boolean changed;
@@ -113,21 +114,22 @@ final class Revision {
       FinalState onTest,
       FinalState onControl,
       Evidence evidence) {
-    List<String> beyondDoubt = Verdicts.beyondDoubt(capture, onTest, first.differingTables());
+    List<String> untainted = Verdicts.untainted(capture, onTest, first.differingTables(), false);
     for (String table : first.differingTables()) {
-      if (!beyondDoubt.contains(table)) {
+      if (!untainted.contains(table)) {
         if (evidence.convicts(table)) {
           convictedTables.add(table);
+          standingTables.add(table);
         }
       } else if (areAlike(table, onTest.digests(), onControl.digests())) {
         excusedTables.add(table);
       } else {
-        tablesStand = true;
+        standingTables.add(table);
       }
     }
   }
 
-  RunResult result(RunResult first, FinalState onTest) {
+  RunResult result(RunResult first, FinalState onTest, OpenDoubts doubts) {
     // A command that was killed may have revised the findings already.
     long excused = Math.max(0, first.counts().mismatches() + convicted - counts.mismatches());
     var notes = new ArrayList<String>();
@@ -144,7 +146,7 @@ final class Revision {
               + ". That is a limit of Reprise and no regression, and --accept does not excuse"
               + " it.");
     }
-    boolean stands = counts.mismatches() > 0 || tablesStand || !convictedTables.isEmpty();
+    boolean stands = doubts.leaveProof(mismatches.values(), standingTables);
     boolean was = first.verdict() == Verdict.REGRESSIONS;
     if (notes.isEmpty()) {
       notes.add(

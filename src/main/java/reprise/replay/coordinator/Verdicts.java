@@ -5,13 +5,18 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
 import reprise.model.Touch;
 import reprise.replay.TestDatabase;
 import reprise.run.Checkpoint;
 import reprise.run.Counts;
+import reprise.run.Finding;
+import reprise.run.OpenDoubts;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.RunResult.FinalState;
@@ -47,11 +52,13 @@ public final class Verdicts {
         false);
   }
 
+  /** {@code mismatches} are the run's first, as {@link OpenDoubts#mismatches} reads them. */
   static RunResult ofFinished(
       Job job,
       Checkpoint.Standing standing,
       Undecidable undecidable,
-      TestDatabase.FinalState state) {
+      TestDatabase.FinalState state,
+      List<Finding> mismatches) {
     Manifest capture = job.capture();
     RunInfo info = job.info();
     List<String> differing =
@@ -63,14 +70,24 @@ public final class Verdicts {
     if (!spoiled.isEmpty()) {
       return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing, false);
     }
-    String doubt = job.doubt().isEmpty() ? state.doubt() : job.doubt();
-    boolean differs = counts.mismatches() > 0 || !beyondDoubt(capture, state, differing).isEmpty();
-    if (differs && !doubt.isEmpty()) {
-      return result(Verdict.INCONCLUSIVE, doubt, capture, standing, finalState, differing, false);
-    }
-    if (differs) {
+    List<String> untainted = untainted(capture, state, differing, info.slice() != null);
+    if (counts.mismatches() > 0 || !untainted.isEmpty()) {
+      OpenDoubts doubts = job.doubts().withRun(state.doubts());
+      Optional<String> doubt = doubts.describe(mismatches, untainted);
+      if (doubt.isPresent() && !doubts.leaveProof(mismatches, untainted)) {
+        return result(
+            Verdict.INCONCLUSIVE, doubt.get(), capture, standing, finalState, differing, false);
+      }
+      String note =
+          doubt.map("Some of the differences may have another cause: %s. "::formatted).orElse("");
       return result(
-          Verdict.REGRESSIONS, state.note(), capture, standing, finalState, differing, false);
+          Verdict.REGRESSIONS,
+          (note + state.note()).strip(),
+          capture,
+          standing,
+          finalState,
+          differing,
+          false);
     }
     String unsure =
         Stream.of(
@@ -92,24 +109,26 @@ public final class Verdicts {
 
   /** Whether a difference that a finished run has shown can prove a regression. */
   static boolean isSound(
-      Manifest capture, RunInfo info, Counts counts, TestDatabase.FinalState state) {
-    return spoiled(capture, info, counts, state).isEmpty()
-        && state.doubt().isEmpty()
-        && requireNonNull(capture.closing()).doubt() == null;
+      Manifest capture,
+      RunInfo info,
+      Counts counts,
+      TestDatabase.FinalState state,
+      OpenDoubts doubts) {
+    return spoiled(capture, info, counts, state).isEmpty() && !doubts.reachEverything();
   }
 
-  /** Those of the tables whose difference no doubt explains. */
-  static List<String> beyondDoubt(
-      Manifest capture, TestDatabase.FinalState state, List<String> tables) {
-    List<String> doubtful =
-        Stream.concat(
-                requireNonNull(capture.closing()).caveats().stream()
-                    .flatMap(caveat -> caveat.tables().stream()),
-                state.doubtful().stream())
-            .toList();
-    return doubtful.contains(Touch.EVERY_TABLE)
-        ? List.of()
-        : tables.stream().filter(table -> !doubtful.contains(table)).toList();
+  /**
+   * Those of the tables whose difference no taint explains. A slice's rows are compared at some
+   * request past its end, so any taint counts for it.
+   */
+  static List<String> untainted(
+      Manifest capture, TestDatabase.FinalState state, List<String> tables, boolean ofSlice) {
+    CaptureSource.Closing closing = requireNonNull(capture.closing());
+    return tables.stream()
+        .filter(
+            it -> !state.doubtful().contains(it) && !state.doubtful().contains(Touch.EVERY_TABLE))
+        .filter(it -> !closing.taints(it, ofSlice ? 1 : Uncertainty.END, Uncertainty.END))
+        .toList();
   }
 
   /** Why not even a mismatch of this run means anything, or empty. */

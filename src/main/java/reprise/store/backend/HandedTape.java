@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
 import reprise.model.Request;
 import reprise.runtime.Env;
@@ -50,9 +51,9 @@ final class HandedTape implements Tape {
   }
 
   @Override
-  public void markGap(Instant since, String cause) {
+  public void markGap(Instant since, Cause code, String cause) {
     handOver();
-    writer.execute(() -> tape.join().markGap(since, cause));
+    writer.execute(() -> tape.join().markGap(since, code, cause));
   }
 
   @Override
@@ -75,7 +76,7 @@ final class HandedTape implements Tape {
     }
     batch = new ArrayList<>(calls.size());
     if (waiting.get() > MOST_WAITING) {
-      markGap(Clock.of(env).instant().minus(GATHERING), OVERFLOW);
+      markGap(Clock.of(env).instant().minus(GATHERING), Cause.OVERFLOW, OVERFLOW);
       return;
     }
     waiting.addAndGet(calls.size());

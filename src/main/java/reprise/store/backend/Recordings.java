@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.Seat;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -181,7 +182,9 @@ public final class Recordings {
     var recording = new Recording(window, tapes.apply(window.folder()), clock, opened);
     if (window.seat() >= Seat.COUNT) {
       recording.tape.markGap(
-          clock.instant(), "gateways joined the capture more than " + Seat.COUNT + " times");
+          clock.instant(),
+          Cause.LATE_GATEWAY,
+          "gateways joined the capture more than " + Seat.COUNT + " times");
     }
     active.add(recording);
     unplaced.moveTo(recording);

@@ -18,6 +18,7 @@ import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Gap;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -169,7 +170,13 @@ public final class StoreSource implements CaptureSource {
                 (yes
                         ? Stream.of(UNDATED)
                         : lost.map(it -> it + " has stopped with its stream unsealed"))
-                    .map(cause -> Gap.since(capture.opening(), clock.wallMicros(), cause))
+                    .map(
+                        cause ->
+                            Gap.since(
+                                capture.opening(),
+                                clock.wallMicros(),
+                                yes ? Cause.PRODUCTION_LOST : Cause.UNSEALED,
+                                cause))
                     .toList());
   }
 
@@ -251,7 +258,7 @@ public final class StoreSource implements CaptureSource {
                         return failedFuture(error);
                       }
                       Instant end = Instant.EPOCH.plus(closed, ChronoUnit.MICROS);
-                      gaps.add(new Gap(end, end, END_LOST));
+                      gaps.add(new Gap(end, end, Cause.PRODUCTION_LOST, END_LOST));
                       return completedFuture(new TableDigests(new TreeMap<>()));
                     }),
             (streams, tables) ->

@@ -3,6 +3,7 @@ package reprise.store.backend;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.StreamWriter;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
 import reprise.model.Request;
 import reprise.store.kv.Codecs;
@@ -17,7 +18,7 @@ public interface Tape {
   /** Takes the rows of a commit that took effect. It never waits. */
   void changed(long timestamp, WriteSet writes);
 
-  void markGap(Instant since, String cause);
+  void markGap(Instant since, Cause code, String cause);
 
   /** Nothing is appended after this. */
   CompletableFuture<Done> seal();
@@ -43,8 +44,8 @@ public interface Tape {
       }
 
       @Override
-      public void markGap(Instant since, String cause) {
-        stream.markGap(since, cause);
+      public void markGap(Instant since, Cause code, String cause) {
+        stream.markGap(since, code, cause);
       }
 
       @Override

@@ -265,7 +265,7 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
                     .thenCombine(
                         admin.crowdedDuring(run),
                         (foreign, note) ->
-                            new FinalState(found, foreign, List.of(), note, "", "")));
+                            new FinalState(found, foreign, List.of(), note, List.of(), "")));
   }
 
   @Override

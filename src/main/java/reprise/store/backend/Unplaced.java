@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty.Cause;
 import reprise.model.Call;
 
 /**
@@ -48,7 +49,7 @@ final class Unplaced {
     entries.forEach(entry -> entry.record.accept(recording));
     if (overflowSince != null) {
       recording.tape.markGap(
-          overflowSince, "too many requests failed while the store did not answer");
+          overflowSince, Cause.OVERFLOW, "too many requests failed while the store did not answer");
     }
     dropUpTo(lastMicros);
   }

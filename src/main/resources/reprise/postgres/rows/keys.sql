@@ -5,7 +5,9 @@ SELECT json_build_object('tables', coalesce(json_object_agg(format('%I.%I', nspn
     WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
       AND CASE WHEN indrelid IS NULL THEN relreplident = 'f' AND attgenerated = ''
         ELSE attnum = ANY (indkey[0:indnkeyatts - 1]) END
-    ORDER BY attnum))), '{}'))
+    ORDER BY attnum))), '{}'),
+  'views', ARRAY(SELECT format('%I.%I', nspname, relname)
+    FROM pg_class v JOIN pg_namespace s ON s.oid = v.relnamespace WHERE v.relkind = 'm'))
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
   LEFT JOIN pg_index ON indrelid = c.oid AND indimmediate AND indisvalid
     AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END

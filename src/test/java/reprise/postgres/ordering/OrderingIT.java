@@ -68,6 +68,7 @@ class OrderingIT {
             new UnseenLockers(
                 new Snapshot(XID, new long[0], 0), XID, Stream::empty, LongStream::empty),
             new StoredTimes(schema, _ -> Set.of()),
+            List.of(),
             batch -> requests.addAll(batch.get()));
     new Intake(schema, Survivors.none(schema), new Snapshot(XID, new long[0], 0))
         .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen))

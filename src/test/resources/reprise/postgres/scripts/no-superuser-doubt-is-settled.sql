@@ -4,9 +4,9 @@
 CREATE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg * 2';
 CREATE TABLE orders (id int PRIMARY KEY, shipped timestamptz); INSERT INTO orders VALUES (1);
 \clients 1 1
+@direct ANALYZE orders
 SELECT price(10)
 UPDATE orders SET shipped = statement_timestamp() WHERE id = 1
-@direct ANALYZE orders
 \test
 CREATE OR REPLACE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg * 3'
 \expect inconclusive

@@ -1,0 +1,46 @@
+package reprise.postgres.ordering;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import reprise.postgres.objects.Residue;
+
+/**
+ * Who may hold other advisory locks in a replay than in production. While anyone does, every use of
+ * such a lock is in doubt.
+ */
+final class AdvisoryDoubts {
+  private final Set<Transaction> transactions = new HashSet<>();
+  private final Set<Client> sessions = new HashSet<>();
+
+  boolean reach(Action action) {
+    return !(transactions.isEmpty() && sessions.isEmpty())
+        && action.footprint.effects.usesAdvisoryLocks();
+  }
+
+  /** Takes a statement that is in doubt. */
+  void follow(Action action) {
+    if (action.footprint.effects.usesAdvisoryLocks()) {
+      var residue = new Residue(action.footprint);
+      if (residue.keepsLock() || residue.asksForLocks() || action.footprint.effects.isOpaque()) {
+        sessions.add(action.transaction.client);
+      } else {
+        transactions.add(action.transaction);
+      }
+    }
+  }
+
+  /** {@code later} waits for the statements that ran beside it. */
+  void closed(Transaction transaction, Executor later) {
+    if (!transactions.isEmpty() && transactions.contains(transaction)) {
+      later.execute(() -> transactions.remove(transaction));
+    }
+  }
+
+  /** Only the end of a session that took such locks is ordered before their later uses. */
+  void left(Client client, Executor later) {
+    if (client.advisoryLocks && sessions.contains(client)) {
+      later.execute(() -> sessions.remove(client));
+    }
+  }
+}
