@@ -3,6 +3,7 @@ package reprise.replay;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
@@ -114,6 +115,16 @@ public interface TestDatabase {
       String untested) {
     public FinalState(TableDigests digests, long foreignWrites) {
       this(digests, foreignWrites, List.of(), "", List.of(), "");
+    }
+
+    public FinalState doubting(List<String> tables, List<Uncertainty> more) {
+      return new FinalState(
+          digests,
+          foreignWrites,
+          Stream.concat(doubtful.stream(), tables.stream()).toList(),
+          note,
+          Stream.concat(doubts.stream(), more.stream()).toList(),
+          untested);
     }
   }
 }

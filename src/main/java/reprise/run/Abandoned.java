@@ -98,6 +98,7 @@ final class Abandoned {
         result.longestStallMs(),
         result.takeovers(),
         result.attempts(),
-        result.resumable());
+        result.resumable(),
+        result.checked());
   }
 }

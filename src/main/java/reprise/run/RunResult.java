@@ -14,6 +14,7 @@ import java.util.Objects;
  * @param takeovers times that an agent's lanes moved to others
  * @param attempts 1, plus the restarts after losing a gateway or the sequencer
  * @param resumable whether it stopped early and can go on
+ * @param checked whether the control's step is over, with or without a control server
  */
 public record RunResult(
     Verdict verdict,
@@ -26,10 +27,39 @@ public record RunResult(
     long longestStallMs,
     int takeovers,
     int attempts,
-    Boolean resumable) {
-  /** A result from an earlier release does not say if it is resumable. */
+    Boolean resumable,
+    Boolean checked) {
+  /** A result from an earlier release does not say if it is resumable, or checked. */
   public RunResult {
     resumable = Objects.requireNonNullElse(resumable, finalState == FinalState.UNKNOWN);
+    checked = Objects.requireNonNullElse(checked, false);
+  }
+
+  public RunResult(
+      Verdict verdict,
+      String reason,
+      long captured,
+      Counts counts,
+      FinalState finalState,
+      List<String> differingTables,
+      double seconds,
+      long longestStallMs,
+      int takeovers,
+      int attempts,
+      Boolean resumable) {
+    this(
+        verdict,
+        reason,
+        captured,
+        counts,
+        finalState,
+        differingTables,
+        seconds,
+        longestStallMs,
+        takeovers,
+        attempts,
+        resumable,
+        false);
   }
 
   /** False if the run stopped before its end. */
@@ -49,7 +79,8 @@ public record RunResult(
         longestStallMs,
         takeovers,
         attempts,
-        resumable);
+        resumable,
+        checked);
   }
 
   /** The answer, and its exit code. */

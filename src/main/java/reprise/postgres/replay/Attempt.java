@@ -69,7 +69,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       List<String> settings,
       Map<Integer, Integer> types,
       Map<String, Map<String, String>> defaults,
-      List<String> changes,
+      List<Deviation> changes,
       String captureFolder,
       Set<String> changedCode,
       Boolean earlierFormat,

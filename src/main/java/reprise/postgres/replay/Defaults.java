@@ -188,8 +188,8 @@ final class Defaults {
     return of(test, EVERYONE).getOrDefault(name, testServer.get(name));
   }
 
-  /** Each setting that the test database has otherwise than production, in words. */
-  List<String> differences(List<String> users) {
+  /** Each setting that the test database has otherwise than production. */
+  List<Deviation> differences(List<String> users) {
     var before = new TreeMap<>(beginning.shell().server());
     before.keySet().retainAll(ALTER_RESULTS);
     var after = new TreeMap<>(testServer);
@@ -203,15 +203,21 @@ final class Defaults {
                 before.containsKey(it.getKey())
                     && Reported.areAlike(
                         it.getKey(), before.getOrDefault(it.getKey(), ""), it.getValue()));
-    var differences = new ArrayList<String>();
-    after.forEach((name, value) -> differences.add(name + isNow(name, value)));
+    var differences = new ArrayList<Deviation>();
+    after.forEach((name, value) -> differences.add(Deviation.ofSetting(name, isNow(name, value))));
     for (String role : roles(users)) {
       own(role).keySet().stream()
           .filter(name -> restricted.contains(name) && ALTER_RESULTS.contains(name))
-          .forEach(name -> differences.add(name + " of " + role + " needs a superuser"));
-      reset(role).forEach(name -> differences.add(name + " of " + role + " was reset"));
+          .forEach(
+              name ->
+                  differences.add(Deviation.ofSetting(name, " of " + role + " needs a superuser")));
+      reset(role)
+          .forEach(
+              name -> differences.add(Deviation.ofSetting(name, " of " + role + " was reset")));
       changed(role)
-          .forEach((name, value) -> differences.add(name + " of " + role + isNow(name, value)));
+          .forEach(
+              (name, value) ->
+                  differences.add(Deviation.ofSetting(name, " of " + role + isNow(name, value))));
     }
     return differences;
   }

@@ -120,7 +120,8 @@ record Finish(
             });
     positions.accept();
     if (!ticket.changes().isEmpty()) {
-      notes.add("Unlike on production, " + String.join("; ", ticket.changes()) + ".");
+      notes.add(
+          "Unlike on production, " + String.join("; ", Deviation.inWords(ticket.changes())) + ".");
     }
     Integer version =
         format.needsMigration()
@@ -236,7 +237,7 @@ record Finish(
       boolean upgraded) {
     var untested = new ArrayList<>(positions.findings());
     var changed = new HashSet<>(ticket.changedCode());
-    if (ticket.changes().stream().anyMatch(it -> it.startsWith("session_replication_role"))) {
+    if (ticket.changes().stream().anyMatch(it -> it.isSetting("session_replication_role"))) {
       // It decides which triggers fire.
       test.relations().forEach(table -> changed.add(table.name()));
     }

@@ -3,7 +3,6 @@ package reprise.postgres.replay;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import reprise.postgres.base.ServerSettings;
 import reprise.postgres.base.Shell;
 
 /**
@@ -23,10 +22,10 @@ final class Inference {
    *
    * @param changes to settings and users, in words
    */
-  static boolean isProductions(Defaults defaults, AsRestored restored, List<String> changes) {
+  static boolean isProductions(Defaults defaults, AsRestored restored, List<Deviation> changes) {
     return Objects.equals(defaults.production.majorVersion(), defaults.test.majorVersion())
         && Shell.extensionsOf(restored.database).equals(defaults.beginning.shell().extensions())
-        && changes.stream().allMatch(it -> ServerSettings.onlyTunes(it.split(" ", 2)[0]))
+        && changes.stream().allMatch(Deviation::onlyTunes)
         && Stream.concat(restored.changed().all().stream(), restored.replaced().all().stream())
             .allMatch(it -> it.kind().matches(IRRELEVANT));
   }

@@ -35,12 +35,6 @@ final class Judge {
   /** Stands for notices or writes that differ. It is a warning's code, which no real error has. */
   static final String OTHER_EFFECT = "01000";
 
-  /** The changes to settings and users that can alter a cast, a view or what a policy shows. */
-  private static final Pattern ALTERS_SORT_KEYS =
-      Pattern.compile(
-          "(?i)(timezone|datestyle|search_path|role|\\S+\\.\\S+) .*|.*(RLS|SUPERUSER|INHERIT| no"
-              + " member ).*");
-
   private final Attempt attempt;
   private final Connection link;
   private final long position;
@@ -353,7 +347,7 @@ final class Judge {
     return attempt.ticket.unchanged()
         || !(usesChangedCode()
             || OrderBy.sortsOnCalls(sql)
-            || attempt.ticket.changes().stream().anyMatch(ALTERS_SORT_KEYS.asMatchPredicate()));
+            || attempt.ticket.changes().stream().anyMatch(Deviation::altersSortKeys));
   }
 
   /** For as many other rows under a LIMIT that may leave a choice. */

@@ -30,9 +30,8 @@ record Overrides(
     infersAlike = Objects.requireNonNullElse(infersAlike, false);
   }
 
-  /** {@code changes} are those to settings and users, in words. */
   static Overrides of(
-      Defaults defaults, Users users, Needs needs, AsRestored restored, List<String> changes) {
+      Defaults defaults, Users users, Needs needs, AsRestored restored, List<Deviation> changes) {
     List<String> mayLock = mayLock(defaults.production, defaults.test, restored.changed());
     var untested = new ArrayList<>(defaults.overridden(needs));
     untested.addAll(users.loginLimits(needs.connections()));
@@ -50,7 +49,8 @@ record Overrides(
         Authentication.changes(restored.database, defaults.beginning.shell(), users.names));
     boolean upgraded =
         !Objects.equals(defaults.production.majorVersion(), defaults.test.majorVersion());
-    untested.addAll(loginTriggers(restored, changes, upgraded && !users.names.isEmpty()));
+    untested.addAll(
+        loginTriggers(restored, Deviation.inWords(changes), upgraded && !users.names.isEmpty()));
     untested.addAll(Notifiers.changedRules(restored));
     untested.addAll(shadowedStandIns(defaults, needs, restored));
     var mayConflict = new ArrayList<>(mayLock);
@@ -99,7 +99,7 @@ record Overrides(
   private static List<String> shadowedStandIns(
       Defaults defaults, Needs needs, AsRestored restored) {
     boolean otherPath =
-        defaults.differences(needs.users()).stream().anyMatch(it -> it.startsWith("search_path"));
+        defaults.differences(needs.users()).stream().anyMatch(it -> it.isSetting("search_path"));
     return StandIns.namesakes(otherPath ? restored.definitions : restored.changed()).stream()
         .map(
             it ->

@@ -24,6 +24,9 @@ import reprise.run.Finding;
 final class RowErrors {
   private static final String MAYBE_SKIPPED = "on a row that production may have skipped: ";
 
+  /** The digest that marks such an error among a run's mismatches. */
+  private static final long MARK = -1;
+
   private RowErrors() {}
 
   /** Whether the two outcomes differ by such an error. */
@@ -48,7 +51,7 @@ final class RowErrors {
     if (!changed.isEmpty()) {
       // The changed code may have written the bad row, and its mismatches must get their verdict.
       String message = MAYBE_SKIPPED + new String(outcome.sample(), UTF_8);
-      return OutcomeBuilder.failed(outcome.sqlState(), message, outcome.micros());
+      return OutcomeBuilder.failed(outcome.sqlState(), message, outcome.micros()).withDigest(MARK);
     }
     throw Failure.failed(
         "request %d failed with %s on a row that production may have skipped, and its transaction with it"
@@ -70,7 +73,7 @@ final class RowErrors {
             ("the first mismatch, request %d, failed on a row that production may have skipped or"
                     + " that changed code wrote, and its transaction with it")
                 .formatted(first.request()))
-        .filter(_ -> new String(first.actual().sample(), UTF_8).startsWith(MAYBE_SKIPPED))
+        .filter(_ -> first.actual().failed() && first.actual().digest() == MARK)
         .map(it -> Uncertainty.whole(Cause.BAD_ROW, it));
   }
 }

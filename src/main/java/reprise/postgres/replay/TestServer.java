@@ -223,8 +223,7 @@ public final class TestServer implements TestDatabase {
     List<String> users = needs.users();
     var production = new Schema(captured);
     var test = new Schema(catalog);
-    List<String> settings =
-        defaults.differences(users).stream().map(it -> it.substring(0, it.indexOf(' '))).toList();
+    List<String> settings = defaults.differences(users).stream().map(Deviation::name).toList();
     var replaced = new ReplacedValues(asRestored, production, test, settings);
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, run);
@@ -245,10 +244,11 @@ public final class TestServer implements TestDatabase {
     Disturbances.begin(database);
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
-    List<String> changes =
+    List<Deviation> changes =
         Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList();
     if (isControl && !changes.isEmpty()) {
-      throw Failure.refused("unlike on production, " + String.join("; ", changes));
+      throw Failure.refused(
+          "unlike on production, " + String.join("; ", Deviation.inWords(changes)));
     }
     if (isControl) {
       ControlServer.requireLibrariesOf(this.production, database);

@@ -3,7 +3,6 @@ package reprise.postgres.replay;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.postgres.objects.ChangedCode;
@@ -30,24 +29,17 @@ record Untested(
   static final Untested NONE =
       new Untested(Reach.NONE, Reach.NONE, Set.of(), Set.of(), false, false);
 
-  /** The changes to settings and users that decide what a name means, or who may do what. */
-  private static final Pattern ALTERS_ACCESS =
-      Pattern.compile(
-          "(search_path|role|row_security|default_transaction_read_only|session_replication_role"
-              + "|\\S+\\.\\S+) .*|.*(RLS|SUPERUSER|INHERIT| no member ).*");
-
   /**
-   * @param changes to settings and users, in words
    * @param sessions the most that the capture has at once
    */
-  static Untested of(AsRestored restored, List<String> changes, Users users, int sessions) {
+  static Untested of(AsRestored restored, List<Deviation> changes, Users users, int sessions) {
     Set<String> computing = UnseenEffects.computing(restored);
     return new Untested(
-        Reach.ofWrites(restored, changes),
+        Reach.ofWrites(restored, Deviation.inWords(changes)),
         Reach.of(
             restored,
             _ -> true,
-            changes.stream().filter(ALTERS_ACCESS.asMatchPredicate()).toList()),
+            changes.stream().filter(Deviation::altersAccess).map(Deviation::detail).toList()),
         computing,
         computing.isEmpty() ? Set.of() : UnseenEffects.actors(restored, sessions > 1),
         sessions > 1,

@@ -22,6 +22,8 @@ import reprise.postgres.text.NamedRoles;
 
 /** Those whom a replay's sessions become, on production and on the test server. */
 final class Users {
+  private static final Set<String> LOGINS = Set.of("LOGIN", "NOLOGIN");
+
   /** The user of production's URL, if the test URL's cannot stand in for it. */
   final Optional<String> own;
 
@@ -121,17 +123,29 @@ final class Users {
     }
   }
 
-  /** What they are on the test server and were not on production, in words. */
-  List<String> differences() {
-    var differences = new ArrayList<String>();
+  /** What they are on the test server and were not on production. */
+  List<Deviation> differences() {
+    var differences = new ArrayList<Deviation>();
     for (Role now : Role.all(server)) {
       captured.stream()
           .filter(role -> role.name().equals(now.name()))
           .flatMap(role -> now.attributes().stream().filter(it -> !role.attributes().contains(it)))
-          .forEach(attribute -> differences.add(now.name() + " has " + attribute));
+          .forEach(
+              attribute ->
+                  differences.add(
+                      new Deviation(
+                          LOGINS.contains(attribute) ? Deviation.Kind.LOGIN : Deviation.Kind.RIGHTS,
+                          now.name(),
+                          now.name() + " has " + attribute)));
     }
     lostMemberships()
-        .forEach(lost -> differences.add(lost.get(0) + " is no member of " + lost.get(1)));
+        .forEach(
+            lost ->
+                differences.add(
+                    new Deviation(
+                        Deviation.Kind.RIGHTS,
+                        lost.get(0),
+                        lost.get(0) + " is no member of " + lost.get(1))));
     return differences;
   }
 

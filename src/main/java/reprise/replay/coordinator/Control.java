@@ -68,7 +68,7 @@ public final class Control {
       Manifest capture, String run, RunResult result, Replays tested) {
     boolean inDoubt = result.counts().undecidable() > 0 || !result.differingTables().isEmpty();
     if (result.verdict() != RunResult.Verdict.REGRESSIONS
-        && !(inDoubt && result.finished() && !Revision.isChecked(result))) {
+        && !(inDoubt && result.finished() && !result.checked())) {
       return completedFuture(result);
     }
     return revise(

@@ -174,10 +174,6 @@ final class Revision {
     return revised(first, first.verdict(), first.counts(), first.reason(), note);
   }
 
-  static boolean isChecked(RunResult result) {
-    return result.reason().contains(NOTE);
-  }
-
   private static String what(long requests, String kind, List<String> tables) {
     return Stream.of(
             requests == 0
@@ -210,6 +206,7 @@ final class Revision {
         first.longestStallMs(),
         first.takeovers(),
         first.attempts(),
-        first.resumable());
+        first.resumable(),
+        true);
   }
 }

@@ -263,7 +263,7 @@ public final class StoreSource implements CaptureSource {
                     }),
             (streams, tables) ->
                 new Closing(
-                    streams, closed, rowData(tables), gaps, List.of(), window.commits(), null))
+                    streams, closed, rowData(tables), gaps, List.of(), window.commits(), List.of()))
         .thenCompose(
             closing -> Agreement.decide(env, vault, folder, CLOSING_KEY, CLOSING.encode(closing)))
         .thenApply(CLOSING::decode);
