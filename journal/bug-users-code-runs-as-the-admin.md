@@ -18,7 +18,16 @@ Found by independent model-run tests of rights and of the guards. A plain user's
 Such a routine would also spare the refusal on production, but making even a temporary one writes to production's catalogs. So the start refuses, and only where a call
 is not known to be given a column. `lower_name(name)` passes, and so does a SQL function that hands its parameters on.
 
-Still open: an index that is made between the snapshot and the read of its table is planned unchecked. A table's own code finds bare names in all schemas.
+Code that is made behind the snapshot has [its own entry](code-made-behind-the-snapshot.md). A table's own code finds bare names in all schemas.
+
+## A cut's bulk write
+
+That write runs with all schemas on its path, and lends only the functions that can be in an index their owners' rights. So a user's `=` for `varchar`, or a cast from `text`
+to a user's enum, ran as the superuser if it was a volatile SQL function. The cast also gave wrong rows. `jsonb ->> 'name'` was a third way in: for a literal of unknown type
+the server first looks for an operator on two `jsonb`s.
+
+Now the command looks nothing up that a user can define. Keys use `reprise.equality`, literals have types, and `jsonb_to_record` reads a user's type with its input function.
+Running it through `reprise.as_owner` would have left the wrong rows, and falls back to the caller under forced row security. Test: `security/cut-runs-no-users-operator-or-cast`.
 
 ## Cost
 

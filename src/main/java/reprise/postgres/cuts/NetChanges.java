@@ -2,6 +2,7 @@ package reprise.postgres.cuts;
 
 import static java.util.stream.Collectors.joining;
 
+import reprise.postgres.base.SearchPaths;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +22,25 @@ import reprise.postgres.server.Database;
  * each that they leave. The table must have a unique key, or else get only inserts.
  */
 public final class NetChanges {
+  private static final String COLUMNS =
+      """
+      SELECT attname, type, type::regtype::oid, reprise.equality(type::regtype), attgenerated
+      FROM pg_attribute, reprise.base_type(attrelid, attname::text) AS type
+      WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
+      """;
+
+  /** {@code type} is the one under its domains. */
+  private record Column(String name, String type, boolean builtIn, String equality, boolean stored) {
+    static Column of(List<String> row) {
+      return new Column(
+          row.get(0), row.get(1), Long.parseLong(row.get(2)) < 16384, row.get(3), row.get(4).isEmpty());
+    }
+
+    String fill(String template) {
+      return template.formatted(
+          Database.quote(name), Database.literal(name), type, builtIn ? "text" : type, equality);
+    }
+  }
 
   /**
    * @param origin the number of the replaced row, from 1, or 0 for a new one. It has the large
@@ -80,36 +100,28 @@ public final class NetChanges {
    * rows.
    */
   public void applyTo(Database database) {
-    var types = new LinkedHashMap<String, String>();
-    var baseTypes = new HashMap<String, String>();
-    var stored = new ArrayList<String>();
-    for (List<String> column :
-        database.rows(
-            "SELECT attname, format_type(atttypid, atttypmod), attgenerated,"
-                + " reprise.base_type(attrelid, attname::text) FROM pg_attribute"
-                + " WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped",
-            table)) {
-      types.put(column.get(0), column.get(1));
-      baseTypes.put(column.get(0), column.get(3));
-      if (column.get(2).isEmpty()) {
-        stored.add(column.get(0));
-      }
-    }
+    List<Column> columns = database.rows(COLUMNS, table).stream().map(Column::of).toList();
+    List<Column> stored = columns.stream().filter(Column::stored).toList();
+    List<String> names = Objects.requireNonNull(keys.tables().get(table)).columns();
+    List<Column> key = columns.stream().filter(it -> names.contains(it.name)).toList();
     String match =
-        Objects.requireNonNull(keys.tables().get(table)).columns().stream()
-            .map(it -> fill("t.%1$s::%3$s = (reprise_key->>%2$s)::%3$s", it, baseTypes))
+        key.stream()
+            .map(it -> it.fill("t.%1$s::%3$s %5$s k.%1$s::%3$s"))
             .reduce((one, other) -> one + " AND " + other)
             .orElse("false");
     String cell =
-        "CASE WHEN jsonb_exists(reprise_row->'cells', %2$s) THEN"
-            + " (reprise_row->'cells'->>%2$s)::%3$s ELSE gone.%1$s END";
+        "CASE WHEN jsonb_exists(r.cells, %2$s::text) THEN given.%1$s::%3$s ELSE gone.%1$s END";
     // A published table with no replica identity refuses even a delete of no rows.
     String delete =
         gone.isEmpty()
             ? "SELECT t.*, reprise_number FROM ONLY %s AS t, reprise_keys WHERE false"
                 .formatted(table)
-            : "DELETE FROM ONLY %s AS t USING reprise_keys WHERE %s RETURNING t.*, reprise_number"
-                .formatted(table, match);
+            : "DELETE FROM ONLY %s AS t USING reprise_keys, %s WHERE %s RETURNING t.*, reprise_number"
+                .formatted(table, parsed("reprise_key", "k", key), match);
+    // The table's own code may use bare names. So the command gives every argument's exact type.
+    database.execute(
+        "SELECT set_config('search_path', concat_ws(', ', 'pg_catalog', %s), false)"
+            .formatted(SearchPaths.EVERY_SCHEMA));
     // The count in the WHERE clause makes all the deletes come before the first insert.
     long found =
         database.number(
@@ -119,24 +131,30 @@ public final class NetChanges {
             gone AS (%2$s),
             made AS (
               INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %4$s
-              FROM jsonb_array_elements(?::jsonb) AS r (reprise_row)
-                LEFT JOIN gone ON reprise_number = (reprise_row->>'origin')::bigint
+              FROM jsonb_to_recordset(?::jsonb) AS r (origin bigint, cells jsonb)
+                LEFT JOIN gone ON reprise_number = r.origin, %5$s
               WHERE (SELECT count(*) FROM gone) >= 0)
             SELECT count(*) FROM gone
             """
                 .formatted(
                     table,
                     delete,
-                    stored.stream().map(Database::quote).collect(joining(", ")),
-                    stored.stream().map(it -> fill(cell, it, types)).collect(joining(", "))),
+                    stored.stream().map(it -> Database.quote(it.name)).collect(joining(", ")),
+                    stored.stream().map(it -> it.fill(cell)).collect(joining(", ")),
+ parsed("r.cells", "given", stored)),
             Json.MAPPER.writeValueAsString(gone),
             Json.MAPPER.writeValueAsString(left.values()));
+    database.execute("SET search_path = pg_catalog");
     if (found != gone.size()) {
       throw Failure.failed("the capture's row changes are of rows that " + table + " lacks");
     }
   }
 
-  private static String fill(String template, String column, Map<String, String> types) {
-    return template.formatted(Database.quote(column), Database.literal(column), types.get(column));
+  /** A FROM item with an object's cells. A cast to a user's type may be that user's code. */
+  private static String parsed(String object, String alias, List<Column> columns) {
+    return columns.isEmpty()
+        ? "(SELECT) AS " + alias
+        : "jsonb_to_record(%s) AS %s (%s)"
+            .formatted(object, alias, columns.stream().map(it -> it.fill("%1$s %4$s")).collect(joining(", ")));
   }
 }

@@ -72,11 +72,8 @@ final class RollForward {
   }
 
   private void flush() {
-    database.execute(
-        "SELECT set_config('reprise.applying', 'on', false), set_config('search_path', concat_ws(', ', 'pg_catalog', %s), false)"
-            .formatted(SearchPaths.EVERY_SCHEMA));
+    database.execute("SET reprise.applying = 'on'");
     tables.values().forEach(it -> it.applyTo(database));
-    database.execute("SET search_path = pg_catalog");
     for (byte[] edits : keyless.isEmpty() ? List.<byte[]>of() : Edit.inSteps(keyless, rows.keys)) {
       if (database
           .rows("SELECT WHERE reprise.apply(?, 'CUT', ?::bytea)", folder, RowFunctions.bytea(edits))
