@@ -140,7 +140,8 @@ CREATE OR REPLACE FUNCTION reprise.note_old_row(edit jsonb) RETURNS tid LANGUAGE
 DECLARE
   relation regclass := edit->>'table';
   old record := reprise.find(relation, edit->'key', true, CASE edit->>'kind' WHEN 'delete'
-    THEN ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped)
+    THEN ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped
+      AND attgenerated <> 'v')
     ELSE reprise.columns_of(edit) END);
 BEGIN
   INSERT INTO reprise.overwritten
