@@ -57,6 +57,11 @@ final class Errors {
     return outcome.failed() && OF_MACHINE.matcher(outcome.sqlState()).matches();
   }
 
+  /** The server's own hint for a fault, which names a setting to raise. */
+  static String remedy(Outcome fault, Map<Character, String> fields) {
+    return fields.containsKey('H') && !Raised.isByCode(fault) ? " (" + fields.get('H') + ")" : "";
+  }
+
   static boolean isDenial(Outcome outcome) {
     return outcome.sqlState().equals(NOT_ALLOWED);
   }

@@ -42,11 +42,12 @@ record Waits(
     if (Errors.isFault(outcome)
         && !outcome.sqlState().equals(batch.owner.work().expected().sqlState())) {
       throw Failure.failed(
-          "%s met a fault of the test server, such as a full disk or too little memory (%s: %s)"
+          "%s met a fault of the test server, such as a full disk or too little memory (%s: %s)%s"
               .formatted(
                   batch.owner,
                   outcome.sqlState(),
-                  Sensitive.of(answer.errorFields().getOrDefault('M', ""))));
+                  Sensitive.of(answer.errorFields().getOrDefault('M', "")),
+                  Errors.remedy(outcome, answer.errorFields())));
     }
     CompletableFuture<Boolean> cancelled = batch.cancelled;
     return cancelled == null
