@@ -36,8 +36,10 @@ public record Archive(int count, IntFunction<byte[]> parts) {
   private static final Pattern VERSION =
       Pattern.compile("(?m)^;\\s+Dumped from database version: (\\d+)");
 
-  /** What a dump holds, and the name of the database that it is of. */
-  record Listing(String database, List<Entry> entries) {}
+  private static final Pattern DUMPER = Pattern.compile("(?m)^;\\s+Dumped by pg_dump version: (\\d+)");
+
+  /** What a dump holds, the name of the database that it is of, and its pg_dump's major version. */
+  record Listing(String database, int dumper, List<Entry> entries) {}
 
   /**
    * A dump lists constraints by name, and the server checks them by age. Which comes first can
@@ -62,7 +64,11 @@ public record Archive(int count, IntFunction<byte[]> parts) {
       }
     }
     return new Listing(
-        DATABASE.matcher(listed).results().findFirst().orElseThrow().group(1), entries);
+        header(DATABASE, listed), Integer.parseInt(header(DUMPER, listed)), entries);
+  }
+
+  private static String header(Pattern line, String listed) {
+    return line.matcher(listed).results().findFirst().orElseThrow().group(1);
   }
 
   /** A capture's whole base. */
@@ -76,7 +82,7 @@ public record Archive(int count, IntFunction<byte[]> parts) {
   /** That of the server which was dumped. */
   public int majorVersion(ServerUrl url) {
     String listed = print(url, List.of(), List.of("--list"));
-    return Integer.parseInt(VERSION.matcher(listed).results().findFirst().orElseThrow().group(1));
+    return Integer.parseInt(header(VERSION, listed));
   }
 
   /** Some parts of a whole base, by their numbers there. Its first is not in any archive. */

@@ -21,6 +21,7 @@ import reprise.postgres.server.Database;
  * @param omissions what no restore has as it was, in words
  * @param loginRules null if the capture did not record them
  * @param extensions their names and versions, or null before format 7
+ * @param publicSchema null if there is none, and before format 8.
  */
 public record Shell(
     String options,
@@ -32,7 +33,8 @@ public record Shell(
     List<Role> accounts,
     List<String> omissions,
     @Nullable List<LoginRule> loginRules,
-    @Nullable List<String> extensions) {
+    @Nullable List<String> extensions,
+ @Nullable PublicSchema publicSchema) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -82,7 +84,8 @@ public record Shell(
         Role.all(database),
         Omissions.of(database),
         LoginRule.all(database).orElse(null),
-        extensionsOf(database));
+        extensionsOf(database),
+ PublicSchema.of(database));
   }
 
   public static List<String> extensionsOf(Database database) {
