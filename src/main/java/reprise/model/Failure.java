@@ -1,6 +1,7 @@
 package reprise.model;
 
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** An error whose message is meant for the user. It crosses the network with its kind. */
 public final class Failure extends RuntimeException {
@@ -22,7 +23,12 @@ public final class Failure extends RuntimeException {
   public final Kind kind;
 
   public Failure(Kind kind, String message) {
-    super(message, null, false, false);
+    this(kind, message, null);
+  }
+
+  /** The cause stays in this process. */
+  public Failure(Kind kind, String message, @Nullable Throwable cause) {
+    super(message, cause, false, false);
     this.kind = kind;
   }
 

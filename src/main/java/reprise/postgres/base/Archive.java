@@ -36,7 +36,8 @@ public record Archive(int count, IntFunction<byte[]> parts) {
   private static final Pattern VERSION =
       Pattern.compile("(?m)^;\\s+Dumped from database version: (\\d+)");
 
-  private static final Pattern DUMPER = Pattern.compile("(?m)^;\\s+Dumped by pg_dump version: (\\d+)");
+  private static final Pattern DUMPER =
+      Pattern.compile("(?m)^;\\s+Dumped by pg_dump version: (\\d+)");
 
   /** What a dump holds, the name of the database that it is of, and its pg_dump's major version. */
   record Listing(String database, int dumper, List<Entry> entries) {}
@@ -63,8 +64,7 @@ public record Archive(int count, IntFunction<byte[]> parts) {
             .sort(kind.startsWith("FK") ? BY_TRIGGER_NAME : Comparator.comparingLong(Entry::oid));
       }
     }
-    return new Listing(
-        header(DATABASE, listed), Integer.parseInt(header(DUMPER, listed)), entries);
+    return new Listing(header(DATABASE, listed), Integer.parseInt(header(DUMPER, listed)), entries);
   }
 
   private static String header(Pattern line, String listed) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.model.Failure;
@@ -60,16 +59,6 @@ public final class Digests {
       "CASE nspname WHEN 'pg_catalog' THEN '' ELSE quote_ident(nspname) || '.' END"
           + " || quote_ident(relname)";
 
-  private static final String WIDEN =
-      """
-      SELECT set_config('search_path', %s, false) WHERE EXISTS (
-        SELECT FROM pg_statistic_ext s JOIN pg_depend ON classid = s.tableoid AND objid = s.oid,
-          LATERAL (SELECT stxrelid UNION SELECT relid FROM pg_partition_ancestors(stxrelid)) AS tree (member)
-        WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
-          AND strpos(translate(? || ' ', ')', ' '), translate(member::regclass || ' ', ')', ' ')) > 0)
-      """
-          .formatted(SearchPaths.EVERY_SCHEMA);
-
   /**
    * Something that has a digest of its rows.
    *
@@ -107,39 +96,8 @@ public final class Digests {
     return sources(database.rows(query));
   }
 
-  /**
-   * Locks a table, and has the session load its indexes and partition keys under a path that finds
-   * the bare names in their SQL functions. Any query of the table would fail on those otherwise.
-   * The planner is kept from its checks, whose constant calls it would run.
-   */
-  public static void open(Database database, String from) {
-    database.execute(
-        "SET constraint_exclusion = off; SELECT set_config('search_path', coalesce(%s, ''), false); SELECT FROM %s r LIMIT 0; SET search_path = pg_catalog"
-            .formatted(SearchPaths.EVERY_SCHEMA, from));
-  }
-
-  /**
-   * Runs work that plans one query of an open table. The server reads the SQL functions in
-   * statistics anew for each plan, so their table needs that path again. The query must qualify
-   * each function whose argument types it does not give exactly, since a user's overload could fit
-   * better.
-   *
-   * @param work takes the same rows in a form that puts the usual path back before any is printed
-   */
-  public static <T> T plan(Database database, String from, Function<String, T> work) {
-    if (database.rows(WIDEN, from).isEmpty()) {
-      return work.apply(from);
-    }
-    T result =
-        work.apply(
-            "(SELECT * FROM %s r WHERE (SELECT pg_catalog.set_config('search_path', 'pg_catalog', false)) IS NOT NULL)"
-                .formatted(from));
-    database.execute("SET search_path = pg_catalog");
-    return result;
-  }
-
-  public static Digest of(Database database, Piece piece) {
-    return digest(database, piece.from(), ROW);
+  public static Digest of(Scan scan, Piece piece) {
+    return digest(scan, piece.from(), ROW);
   }
 
   /** That of a source, from those of its pieces. */
@@ -150,10 +108,10 @@ public final class Digests {
   }
 
   /** Refused if a row has text that the server holds, and would not take in again. */
-  public static Digest ofRestorable(Database database, Piece piece) {
+  public static Digest ofRestorable(Scan scan, Piece piece) {
     Source source = piece.source();
     try {
-      return digest(database, piece.from(), source.name.startsWith(VIEW) ? ROW : VALID_ROW);
+      return digest(scan, piece.from(), source.name.startsWith(VIEW) ? ROW : VALID_ROW);
     } catch (Failure failure) {
       if (!BAD_BYTE.matcher(Failure.describe(failure)).find()) {
         throw failure;
@@ -168,9 +126,9 @@ public final class Digests {
 
   /** As if the table or view had just these columns, in this order. */
   public static Digest ofColumns(Database database, String source, List<String> columns) {
-    open(database, source);
+    Scan.of(database).open(source);
     String list = String.join(", ", columns.stream().map(Database::quote).toList());
-    return digest(database, "(SELECT %s FROM %s r)".formatted(list, source), ROW);
+    return digest(Scan.of(database), "(SELECT %s FROM %s r)".formatted(list, source), ROW);
   }
 
   /** Materialized views, sequences, large objects, and the users' rows in extensions' tables. */
@@ -180,15 +138,15 @@ public final class Digests {
       if (unreadable.contains(source.oid)) {
         digests.put(source.name, UNKNOWN);
       } else {
-        open(database, source.from);
-        digests.put(source.name, digest(database, source.from, ROW));
+        Scan.of(database).open(source.from);
+        digests.put(source.name, digest(Scan.of(database), source.from, ROW));
       }
     }
     return digests;
   }
 
   public static Digest ofLargeObjects(Database database) {
-    return digest(database, LARGE_OBJECTS, ROW);
+    return digest(Scan.of(database), LARGE_OBJECTS, ROW);
   }
 
   public static SortedMap<String, Digest> ofSequences(Database database) {
@@ -211,13 +169,12 @@ public final class Digests {
         .toList();
   }
 
-  private static Digest digest(Database database, String source, String text) {
+  private static Digest digest(Scan scan, String source, String text) {
     String sum = "coalesce(sum(pg_catalog.hashtextextended(" + text + " COLLATE \"C\", 0)), 0)";
     List<String> row =
-        plan(
-                database,
+        scan.plan(
                 source,
-                from -> database.rows("SELECT count(*), " + sum + " FROM " + from + " r"))
+                from -> scan.database().rows("SELECT count(*), " + sum + " FROM " + from + " r"))
             .getFirst();
     return new Digest(Long.parseLong(row.get(0)), new BigInteger(row.get(1)).longValue());
   }

@@ -1,6 +1,7 @@
 package reprise.postgres.base;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -10,19 +11,25 @@ import java.util.stream.IntStream;
  * @param others a dump of large objects and of the users' rows in extensions' tables, or none
  * @param sequences each a name, a value, and whether that has been drawn
  * @param indexes for each table, the largest first, the OIDs of its indexes and their constraints
+ * @param shipped see {@link ShippedRows}. There are none before format 8.
  */
 public record Parts(
     List<Integer> schema,
     List<Integer> others,
     List<Load> loads,
     List<List<String>> sequences,
-    List<List<Long>> indexes) {
+    List<List<Long>> indexes,
+    List<Load> shipped) {
+  public Parts {
+    shipped = Objects.requireNonNullElse(shipped, List.of());
+  }
+
   /** A {@link Piece}'s rows, as the compressed text of a COPY in the database's encoding. */
   public record Load(String target, List<Integer> parts) {}
 
   /** Before format 4, one dump had the definitions and the rows. */
   static Parts ofOneDump(int count) {
     List<Integer> all = IntStream.rangeClosed(1, count).boxed().toList();
-    return new Parts(all, List.of(), List.of(), List.of(), List.of());
+    return new Parts(all, List.of(), List.of(), List.of(), List.of(), List.of());
   }
 }

@@ -114,6 +114,8 @@ public final class Restore {
     try (var database = open()) {
       requireDecidingSettings();
       Archive.Listing listing = archive.list(url);
+      Objects.requireNonNullElse(shell.publicSchema(), PublicSchema.assumedBy(listing.dumper()))
+          .applyTo(database);
       List<Entry> entries =
           listing.entries().stream().filter(it -> withRows || !it.is(DATA)).toList();
       var remotes = new Remotes(database, trusted);
@@ -291,6 +293,12 @@ public final class Restore {
     if (!parts.others().isEmpty()) {
       Archive others = base.select(parts.others());
       restore(others, others.list(url).entries(), List.of(), _ -> false, BUILDING);
+    }
+    List<String> extensions = Objects.requireNonNullElse(shell.extensions(), List.of());
+    for (Parts.Load load : parts.shipped()) {
+      try (var loader = new Database(url)) {
+        ShippedRows.restore(loader, load, base, encoding, extensions).ifPresent(leftOut::add);
+      }
     }
   }
 

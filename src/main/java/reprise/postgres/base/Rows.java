@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import reprise.model.ByteWriter;
 import reprise.model.Failure;
@@ -27,16 +29,16 @@ public final class Rows {
   private Rows() {}
 
   /** Gives the rows in the order in which they are stored. */
-  public static void dump(Database database, Piece piece, String encoding, Consumer<byte[]> parts) {
+  public static void dump(Scan scan, Piece piece, String encoding, Consumer<byte[]> parts) {
     var out = new Packer(parts);
-    Digests.plan(
-        database,
+    scan.plan(
         piece.from(),
         from -> {
-          database.copyOut(
-              "COPY (SELECT %s FROM %s r) TO STDOUT (ENCODING %s)"
-                  .formatted(piece.columns(), from, Database.literal(encoding)),
-              out);
+          scan.database()
+              .copyOut(
+                  "COPY (SELECT %s FROM %s r) TO STDOUT (ENCODING %s)"
+                      .formatted(piece.columns(), from, Database.literal(encoding)),
+                  out);
           return out;
         });
     out.emit();
@@ -61,7 +63,7 @@ public final class Rows {
   }
 
   /** Production quoted only its own version's keywords. */
-  private static String quoted(String names) {
+  static String quoted(String names) {
     return Tokens.of(names).list().stream()
         .map(token -> token.isName() ? Database.quote(token.name()) : token.text())
         .collect(joining(" "));
@@ -71,20 +73,22 @@ public final class Rows {
     return database.text("SELECT getdatabaseencoding()");
   }
 
-  /** Queries that give {@link Parts#sequences}. Each locks only a few. */
-  public static List<String> sequenceQueries(Database database) {
+  /** Queries that give {@link Parts#sequences}, by the few sequences that each locks. */
+  public static Map<List<Long>, String> sequenceQueries(Database database) {
     return database
-        .column(
+        .rows(
             """
-            SELECT format('SELECT %%L, last_value, is_called FROM %%1$s', %s)
+            SELECT c.oid, format('SELECT %%L, last_value, is_called FROM %%1$s', %s)
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
             WHERE relkind = 'S' AND (%s OR c.oid IN (SELECT unnest(extconfig) FROM pg_extension))
             """
                 .formatted(Digests.NAME, Digests.USERS_OWN))
         .stream()
         .gather(Gatherers.windowFixed(SEQUENCES_AT_ONCE))
-        .map(some -> String.join(" UNION ALL ", some))
-        .toList();
+        .collect(
+            Collectors.toMap(
+                some -> some.stream().map(it -> Long.valueOf(it.getFirst())).toList(),
+                some -> some.stream().map(List::getLast).collect(joining(" UNION ALL "))));
   }
 
   static void setSequence(Database database, List<String> sequence) {

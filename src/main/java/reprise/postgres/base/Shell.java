@@ -34,7 +34,7 @@ public record Shell(
     List<String> omissions,
     @Nullable List<LoginRule> loginRules,
     @Nullable List<String> extensions,
- @Nullable PublicSchema publicSchema) {
+    @Nullable PublicSchema publicSchema) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -85,7 +85,7 @@ public record Shell(
         Omissions.of(database),
         LoginRule.all(database).orElse(null),
         extensionsOf(database),
- PublicSchema.of(database));
+        PublicSchema.of(database));
   }
 
   public static List<String> extensionsOf(Database database) {

@@ -2,7 +2,6 @@ package reprise.postgres.cuts;
 
 import static java.util.stream.Collectors.joining;
 
-import reprise.postgres.base.SearchPaths;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.Json;
+import reprise.postgres.base.SearchPaths;
 import reprise.postgres.rows.RowChange;
 import reprise.postgres.rows.RowIndex;
 import reprise.postgres.rows.RowKeys;
@@ -30,10 +30,15 @@ public final class NetChanges {
       """;
 
   /** {@code type} is the one under its domains. */
-  private record Column(String name, String type, boolean builtIn, String equality, boolean stored) {
+  private record Column(
+      String name, String type, boolean builtIn, String equality, boolean stored) {
     static Column of(List<String> row) {
       return new Column(
-          row.get(0), row.get(1), Long.parseLong(row.get(2)) < 16384, row.get(3), row.get(4).isEmpty());
+          row.get(0),
+          row.get(1),
+          Long.parseLong(row.get(2)) < 16384,
+          row.get(3),
+          row.get(4).isEmpty());
     }
 
     String fill(String template) {
@@ -141,7 +146,7 @@ public final class NetChanges {
                     delete,
                     stored.stream().map(it -> Database.quote(it.name)).collect(joining(", ")),
                     stored.stream().map(it -> it.fill(cell)).collect(joining(", ")),
- parsed("r.cells", "given", stored)),
+                    parsed("r.cells", "given", stored)),
             Json.MAPPER.writeValueAsString(gone),
             Json.MAPPER.writeValueAsString(left.values()));
     database.execute("SET search_path = pg_catalog");
@@ -155,6 +160,9 @@ public final class NetChanges {
     return columns.isEmpty()
         ? "(SELECT) AS " + alias
         : "jsonb_to_record(%s) AS %s (%s)"
-            .formatted(object, alias, columns.stream().map(it -> it.fill("%1$s %4$s")).collect(joining(", ")));
+            .formatted(
+                object,
+                alias,
+                columns.stream().map(it -> it.fill("%1$s %4$s")).collect(joining(", ")));
   }
 }

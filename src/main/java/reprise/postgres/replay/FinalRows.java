@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Json;
-import reprise.postgres.base.Digests;
+import reprise.postgres.base.Scan;
 import reprise.postgres.rows.Authors;
 import reprise.postgres.rows.RowChange;
 import reprise.postgres.rows.RowLog;
@@ -109,12 +109,13 @@ final class FinalRows {
     }
   }
 
+  /** Row changes have null for a virtual column. */
   private List<Difference> compare(String table) {
     List<String> columns =
         database.column(
             "SELECT attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relkind ="
-                + " 'r' AND attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY"
-                + " attnum",
+                + " 'r' AND attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped"
+                + " AND attgenerated <> 'v' ORDER BY attnum",
             table);
     if (columns.isEmpty()) {
       return List.of();
@@ -219,7 +220,7 @@ final class FinalRows {
                     .collect(joining(",")),
                 table,
                 MOST);
-    return Digests.plan(database, table, _ -> database.column(query)).stream()
+    return Scan.of(database).plan(table, _ -> database.column(query)).stream()
         .map(json -> Json.MAPPER.readValue(json, CELLS))
         .toList();
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import reprise.model.Failure;
 import reprise.postgres.base.OwnersRights;
-import reprise.postgres.base.SearchPaths;
 import reprise.postgres.cuts.CutIndex;
 import reprise.postgres.cuts.NetChanges;
 import reprise.postgres.rows.Edit;

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 import reprise.model.Failure;
 
 /** A blocking connection for control work, off the loop. The server's errors become failures. */
@@ -65,6 +67,8 @@ public final class Database implements AutoCloseable {
 
   private static final String IDLE_SESSION_TIMEOUT = "57P05";
   private static final String DEADLOCK = "40P01";
+  private static final String LOCK_TIMEOUT = "55P03";
+  private static final String SHORTAGE = "53";
   private static final int LOGIN_TRIES = 3;
   private static final int LOGIN_SECONDS = 5;
 
@@ -282,6 +286,10 @@ public final class Database implements AutoCloseable {
     return words.contains(DEADLOCK) || words.contains("AccessShareLock");
   }
 
+  public static boolean isLockTimeout(Failure failure) {
+    return failure.getCause() instanceof SQLException it && LOCK_TIMEOUT.equals(it.getSQLState());
+  }
+
   /** Fails if its link was found to be lost, by whichever thread. */
   public void requireLink() {
     if (watch != null) {
@@ -338,7 +346,20 @@ public final class Database implements AutoCloseable {
   private Failure failure(Exception error) {
     requireLink();
     boolean deadlock = error instanceof SQLException it && DEADLOCK.equals(it.getSQLState());
-    return Failure.failed(
-        url + ": " + ServerUrl.explain(error) + (deadlock ? " (" + DEADLOCK + ")" : ""));
+    return new Failure(
+        Failure.Kind.FAILED,
+        url + ": " + ServerUrl.explain(error) + (deadlock ? " (" + DEADLOCK + ")" : remedy(error)),
+        error);
+  }
+
+  /** The hint for a shortage names a setting. Any other may quote a row. */
+  private static String remedy(Exception error) {
+    ServerErrorMessage report =
+        error instanceof PSQLException it ? it.getServerErrorMessage() : null;
+    return report != null
+            && report.getHint() != null
+            && String.valueOf(report.getSQLState()).startsWith(SHORTAGE)
+        ? " (" + report.getHint() + ")"
+        : "";
   }
 }

@@ -13,6 +13,8 @@ import reprise.postgres.base.Dump;
 import reprise.postgres.base.Parts;
 import reprise.postgres.base.Piece;
 import reprise.postgres.base.Rows;
+import reprise.postgres.base.Scan;
+import reprise.postgres.base.ShippedRows;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.vault.Vault;
@@ -42,6 +44,7 @@ final class BaseCopy {
 
   private List<Integer> schema = List.of();
   private List<Integer> others = List.of();
+  private List<Parts.Load> shipped = List.of();
   private List<List<String>> sequences = List.of();
 
   BaseCopy(OffLoop loop, Vault vault, String folder, String encoding) {
@@ -62,8 +65,8 @@ final class BaseCopy {
 
   void copySequences(SnapshotReader reader) {
     sequences =
-        reader.read(Rows::sequenceQueries).stream()
-            .flatMap(query -> reader.read(database -> database.rows(query)).stream())
+        reader.read(Rows::sequenceQueries).entrySet().stream()
+            .flatMap(it -> reader.scan(it.getKey(), scan -> scan.rows(it.getValue())).stream())
             .toList();
   }
 
@@ -73,13 +76,16 @@ final class BaseCopy {
         reader.read(
             database ->
                 Dump.others(database).map(dump -> run(dump, reader, database)).orElse(List.of()));
+    shipped =
+        reader.read(ShippedRows::pieces).stream()
+            .map(piece -> reader.readTables(piece.relations(), scan -> load(scan, piece)))
+            .toList();
   }
 
-  Digest copyRows(Database database, Piece piece) {
-    Digest digest = Digests.ofRestorable(database, piece);
+  Digest copyRows(Scan scan, Piece piece) {
+    Digest digest = Digests.ofRestorable(scan, piece);
     if (!piece.target().isEmpty() && digest.rows() > 0) {
-      List<Integer> parts = store(out -> Rows.dump(database, piece, encoding, out));
-      loads.put(piece, new Parts.Load(piece.target(), parts));
+      loads.put(piece, load(scan, piece));
     }
     return digest;
   }
@@ -95,11 +101,16 @@ final class BaseCopy {
         others,
         pieces.stream().filter(loads::containsKey).map(loads::get).toList(),
         sequences,
-        indexes);
+        indexes,
+        shipped);
   }
 
   int count() {
     return count.get();
+  }
+
+  private Parts.Load load(Scan scan, Piece piece) {
+    return new Parts.Load(piece.target(), store(out -> Rows.dump(scan, piece, encoding, out)));
   }
 
   private List<Integer> run(Dump dump, SnapshotReader reader, Database database) {

@@ -372,10 +372,11 @@ final class Bypass {
 
   private List<String> writerOfARow(Digests.Source table, String query, BitSet writers) {
     try {
-      return reader.read(
+      return reader.scan(
+          List.of(table.oid()),
           it -> {
-            Digests.open(it, table.from());
-            return Digests.plan(it, table.from(), _ -> it.column(query, writers.toByteArray()));
+            it.open(table.from());
+            return it.plan(table.from(), _ -> it.database().column(query, writers.toByteArray()));
           });
     } catch (Overtaken _) {
       reader.requireSnapshot();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.base.Moment;
+import reprise.postgres.base.Scan;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Crew;
 import reprise.postgres.server.Database;
@@ -198,15 +199,27 @@ final class SnapshotReader implements AutoCloseable {
     return run(database, AWAIT_STUCK_LOCKERS);
   }
 
-  /** As {@link #read}, of tables that must still be as the snapshot knew them. */
-  <T> T readTables(List<Long> tables, Function<Database, T> work) {
-    if (tables.equals(WHOLE_DATABASE)) {
-      return read(work);
-    }
+  /**
+   * As {@link #read}, for queries of these relations. They run no code that is newer than the
+   * snapshot.
+   */
+  <T> T scan(List<Long> relations, Function<Scan, T> work) {
     return read(
-        database -> {
-          T result = work.apply(database);
-          requireNone(changes(database, tables));
+        database ->
+            relations.equals(WHOLE_DATABASE)
+                ? work.apply(Scan.of(database))
+                : new CheckedScan(database, guard.database, relations, this::overtaken).run(work));
+  }
+
+  /** As {@link #scan}, of tables that must still be as the snapshot knew them. */
+  <T> T readTables(List<Long> tables, Function<Scan, T> work) {
+    return scan(
+        tables,
+        scan -> {
+          T result = work.apply(scan);
+          if (!tables.equals(WHOLE_DATABASE)) {
+            requireNone(changes(scan.database(), tables));
+          }
           return result;
         });
   }
@@ -301,8 +314,13 @@ final class SnapshotReader implements AutoCloseable {
   private void requireNone(List<Change> changes) {
     if (!changes.isEmpty()) {
       contended.addAll(changes.stream().map(Change::relation).collect(Collectors.toSet()));
-      throw new Overtaken(name(changes.getFirst().relation) + " was truncated, altered or dropped");
+      throw overtaken(changes.getFirst().relation);
     }
+  }
+
+  private Overtaken overtaken(long relation) {
+    contended.add(relation);
+    return new Overtaken(name(relation) + " was truncated, altered or dropped");
   }
 
   private String name(long relation) {

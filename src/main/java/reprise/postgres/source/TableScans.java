@@ -16,6 +16,7 @@ import reprise.model.TableDigests.Digest;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Piece;
 import reprise.postgres.base.PlannedCode;
+import reprise.postgres.base.Scan;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Survivors;
@@ -44,12 +45,12 @@ final class TableScans {
 
   private final WrittenRows rows;
   private final Writers writers;
-  private final BiFunction<Database, Piece, Digest> digester;
+  private final BiFunction<Scan, Piece, Digest> digester;
   private final Map<Digests.Source, Digest> digests = new ConcurrentHashMap<>();
   private final Map<String, WrittenRows.Saved> saved = new ConcurrentSkipListMap<>();
   private final List<Piece> pieces = new ArrayList<>();
 
-  TableScans(WrittenRows rows, Writers writers, BiFunction<Database, Piece, Digest> digester) {
+  TableScans(WrittenRows rows, Writers writers, BiFunction<Scan, Piece, Digest> digester) {
     this.rows = rows;
     this.writers = writers;
     this.digester = digester;
@@ -140,7 +141,7 @@ final class TableScans {
                           hand.readTables(
                               piece.relations(),
                               it -> {
-                                Digests.open(it, piece.from());
+                                it.open(piece.from());
                                 return digester.apply(it, piece);
                               });
                       digests.merge(piece.source(), digest, Digests::sum);

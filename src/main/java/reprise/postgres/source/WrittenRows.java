@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
-import reprise.postgres.base.Digests;
 import reprise.postgres.base.Piece;
+import reprise.postgres.base.Scan;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
@@ -33,8 +33,11 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
   private static final int FETCH_ROWS = 10_000;
   private static final int PART_BYTES = 2 << 20;
 
-  /** By the type's own output function. A cast to text may be a user's code. */
-  private static final String PRINTED = "pg_catalog.concat(r.%s)";
+  /**
+   * By the type's own output function. A cast to text may be a user's code, and so may {@code
+   * r.name}.
+   */
+  private static final String PRINTED = "pg_catalog.concat(%s)";
 
   /** One table's rows. {@code whole} is false if there were too many to keep. */
   record Saved(List<String> columns, String key, int parts, boolean whole) {}
@@ -45,7 +48,8 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
   }
 
   /** It holds the locks of only a few partitions at a time. */
-  Saved save(Database database, Survivors.Wanted table, long oid, long fromXid, long xids) {
+  Saved save(Scan scan, Survivors.Wanted table, long oid, long fromXid, long xids) {
+    Database database = scan.database();
     String key = "rows/" + UUID.randomUUID() + "/";
     // The driver remembers the columns of a text that recurs, so no two tables share a FETCH.
     String cursor = Database.quote(key);
@@ -61,9 +65,8 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
           """
               .formatted(
                   cursor, list(table.columns(), PRINTED), from, fromXid, xids, MAX_ROWS - count);
-      Digests.open(database, from);
-      Digests.plan(
-          database,
+      scan.open(from);
+      scan.plan(
           from,
           _ -> {
             database.execute(declare);
@@ -95,7 +98,7 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
     return parts.stream()
         .map(
             name ->
-                "SELECT xmin, cmin%s FROM ONLY %s r".formatted(list(table.columns(), "r.%s"), name))
+                "SELECT xmin, cmin%s FROM ONLY %s r".formatted(list(table.columns(), "%s"), name))
         .gather(Gatherers.windowFixed(Piece.MOST_RELATIONS))
         .map(some -> "(" + String.join(" UNION ALL ", some) + ")")
         .toList();
