@@ -11,6 +11,7 @@ import reprise.model.Request;
 import reprise.model.Touch;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.UniqueKeys;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.replay.UnnamedPortals;
@@ -305,9 +306,12 @@ final class Action {
     return !snapshotDecides && (waited || raced || footprint.effects.isExclusive());
   }
 
-  /** Once a row's newer version is committed, a write under the old snapshot always fails. */
+  /**
+   * Once a newer version is committed of a row that a snapshot sees, a write of it always fails. An
+   * insert conflicts with a row that its snapshot does not see, and only while that row lasts.
+   */
   boolean lostOneRow() {
-    return metConflict() && needsOneRow();
+    return metConflict() && needsOneRow() && !UniqueKeys.mayMeetUnseenRow(footprint);
   }
 
   /** Whether the server gave it a serialization failure. */

@@ -236,7 +236,7 @@ public final class Ordering {
             departures.before(write);
             failures.then(client, false, () -> stamper.runAndCommit(write));
           };
-      timeline.atCommit(client.line, transaction.xid, transaction.closing, run);
+      timeline.atCommit(client.line, transaction.xid, transaction.closing, false, run);
       return;
     }
     Action previous = null;
@@ -248,7 +248,12 @@ public final class Ordering {
     boolean holdsNothing = transaction.doomed && !transaction.committed;
     Runnable close = () -> failures.then(client, holdsNothing, () -> stamper.close(transaction));
     if (transaction.committed && transaction.xid != 0) {
-      timeline.atCommit(client.line, transaction.xid, transaction.closing, close);
+      timeline.atCommit(
+          client.line,
+          transaction.xid,
+          transaction.closing,
+          !transaction.deferred.isEmpty(),
+          close);
     } else {
       timeline.at(client.line, transaction.closing, close);
     }
@@ -266,7 +271,7 @@ public final class Ordering {
             }
             stamper.apply(stray);
           };
-      timeline.atCommit(new Timeline.Line(), xid, time, apply);
+      timeline.atCommit(new Timeline.Line(), xid, time, false, apply);
     }
   }
 
@@ -307,14 +312,15 @@ public final class Ordering {
             failures.add(action);
           };
       timeline.at(client.line, call.end, fail);
-      timeline.at(new Timeline.Line(), action.latestEnd, () -> failures.expire(action));
+      timeline.by(
+          new Timeline.Line(), action.latestEnd, Long.MAX_VALUE, () -> failures.expire(action));
     } else if (!instant) {
       Runnable end =
           () -> {
             departures.before(action);
             failures.then(client, mayWait, () -> stamper.end(action));
           };
-      timeline.at(client.line, call.end, end);
+      timeline.by(client.line, call.end, call.after == null ? 0 : call.after.finished(), end);
     }
   }
 

@@ -27,7 +27,17 @@ final class Timeline {
     private long latest;
   }
 
-  private record Event(Line line, long time, long serial, boolean chained, Runnable fire)
+  private enum Kind {
+    TIMED,
+    CHAINED,
+    /** Chained, and may have waited for locks after its time. */
+    WAITING_COMMIT
+  }
+
+  /**
+   * @param finished if its time is an upper bound, the most transactions that had ended by then
+   */
+  private record Event(Line line, long time, long serial, Kind kind, long finished, Runnable fire)
       implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -78,15 +88,24 @@ final class Timeline {
     atSnapshot(new Line(), unbounded, last.clock(), () -> {});
   }
 
+  /** For an event that came no earlier than {@code time}. */
   void at(Line line, long time, Runnable fire) {
-    Event event = add(line, time, false, fire);
+    by(line, time, 0, fire);
+  }
+
+  /**
+   * For one that had come by {@code time}, when at most {@code finished} transactions had ended.
+   */
+  void by(Line line, long time, long finished, Runnable fire) {
+    Event event = add(line, time, Kind.TIMED, finished, fire);
     if (line.events.size() == 1) {
       timed.add(event);
     }
   }
 
   void atSnapshot(Line line, Snapshot snapshot, long time, Runnable fire) {
-    snapshots.add(new Sighting(snapshot.finished(), snapshot, add(line, time, true, fire)));
+    snapshots.add(
+        new Sighting(snapshot.finished(), snapshot, add(line, time, Kind.CHAINED, 0, fire)));
   }
 
   /** A snapshot that nothing runs under still tells which commits came first. */
@@ -94,11 +113,11 @@ final class Timeline {
     atSnapshot(new Line(), snapshot, 0, () -> {});
   }
 
-  void atCommit(Line line, long xid, long time, Runnable fire) {
+  void atCommit(Line line, long xid, long time, boolean mayWait, Runnable fire) {
     if (current.sees(xid)) {
       throw disorder();
     }
-    commits.put(xid, add(line, time, true, fire));
+    commits.put(xid, add(line, time, mayWait ? Kind.WAITING_COMMIT : Kind.CHAINED, 0, fire));
   }
 
   /** Fires what is settled, given that every transaction begun before the horizon was added. */
@@ -109,7 +128,11 @@ final class Timeline {
         throw disorder();
       }
       if (next.snapshot.finished() > current.finished()) {
-        commitsSeenBy(next.snapshot).forEach(this::fireChained);
+        List<Event> seen = commitsSeenBy(next.snapshot);
+        seen.forEach(this::fireChained);
+        if (seen.stream().anyMatch(it -> it.kind == Kind.WAITING_COMMIT)) {
+          fireAllThatMayPrecede(next.snapshot);
+        }
       }
       current = next.snapshot;
       fireTimedBefore(next.event);
@@ -142,9 +165,9 @@ final class Timeline {
     return seen;
   }
 
-  private Event add(Line line, long time, boolean chained, Runnable fire) {
+  private Event add(Line line, long time, Kind kind, long finished, Runnable fire) {
     line.latest = Math.max(line.latest, time);
-    var event = new Event(line, line.latest, ++serial, chained, fire);
+    var event = new Event(line, line.latest, ++serial, kind, finished, fire);
     line.events.addLast(event);
     return event;
   }
@@ -153,6 +176,24 @@ final class Timeline {
     while (!timed.isEmpty() && timed.element().compareTo(event) < 0) {
       fire(timed.remove());
     }
+  }
+
+  /**
+   * A commit that may wait takes its place at the first snapshot that sees it. That snapshot's
+   * event has its statement's start for a time, which may lie before the rollback that let the
+   * commit go.
+   */
+  private void fireAllThatMayPrecede(Snapshot snapshot) {
+    var later = new ArrayList<Event>();
+    while (!timed.isEmpty() && timed.element().time < Math.min(snapshot.clock(), end)) {
+      Event next = timed.remove();
+      if (next.finished < snapshot.finished()) {
+        fire(next);
+      } else {
+        later.add(next);
+      }
+    }
+    timed.addAll(later);
   }
 
   private void fireChained(Event event) {
@@ -166,7 +207,7 @@ final class Timeline {
   private void fire(Event event) {
     event.line.events.removeFirst();
     Event next = event.line.events.peekFirst();
-    if (next != null && !next.chained) {
+    if (next != null && next.kind == Kind.TIMED) {
       timed.add(next);
     }
     firing.execute(event.fire);
