@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.host.Host;
@@ -41,12 +43,22 @@ import reprise.vault.Vaults;
 final class HostileReplay {
   private static final int STEPS_PER_RANKING = 200;
 
+  /**
+   * @param early how many of the steps ran ahead of an earlier one
+   * @param undecided the IDs of the requests that were undecidable
+   */
+  record Result(int steps, int early, SortedSet<Integer> undecided) {
+    int undecidable() {
+      return undecided.size();
+    }
+  }
+
   private final List<Request> requests = new ArrayList<>();
 
   /** The indexes of each session's requests that have not run. */
   private final Map<Long, ArrayDeque<Integer>> left = new TreeMap<>();
 
-  private int undecided;
+  private final SortedSet<Integer> undecided = new TreeSet<>();
   private int early;
 
   private HostileReplay() {}
@@ -55,9 +67,8 @@ final class HostileReplay {
    * Fails at the first mismatch.
    *
    * @param run an earlier run of the capture, whose record the test database asks for
-   * @return how many requests were undecidable
    */
-  static int check(Rig rig, String name, String run, SplittableRandom random) {
+  static Result check(Rig rig, String name, String run, SplittableRandom random) {
     var credentials = new ClusterFolder(rig.cluster.folder()).load().credentials(null);
     try (var host = new Host(rig.cluster.folder().resolve("hostile"), credentials, Duration.ZERO)) {
       Env env = host.startLoop("hostile");
@@ -86,10 +97,7 @@ final class HostileReplay {
       } finally {
         TestHosts.on(env, () -> Futures.done().thenRun(sessions::close));
       }
-      assertThat(replay.early)
-          .as("requests out of order")
-          .isGreaterThan(replay.requests.size() / 4);
-      return replay.undecided;
+      return new Result(replay.requests.size(), replay.early, replay.undecided);
     }
   }
 
@@ -153,6 +161,6 @@ final class HostileReplay {
             "request %d, %s, gave %s and not %s",
             index + 1, request.call().statement().text(), actual, request.outcome())
         .isTrue();
-    undecided++;
+    undecided.add(index + 1);
   }
 }

@@ -1,6 +1,7 @@
 package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static reprise.postgres.GeneratedSession.attempt;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -158,8 +159,10 @@ class RandomWorkloadIT {
       assertThat(replay.json().get("mismatches").asLong())
           .as(() -> rig.mismatches(replay))
           .isZero();
-      int undecided =
+      HostileReplay.Result hostile =
           HostileReplay.check(rig, capture, replay.json().get("run").asString(), random);
+      assertThat(hostile.early()).as("requests out of order").isGreaterThan(hostile.steps() / 4);
+      int undecided = hostile.undecidable();
       System.out.println("round " + round + ": " + undecided + " undecidable in a hostile order");
       if (inTurns) {
         assertThat(undecided).isZero();
@@ -223,18 +226,5 @@ class RandomWorkloadIT {
     return Pattern.compile("[#~]")
         .matcher(statements.get(random.nextInt(statements.size())))
         .replaceAll(it -> Integer.toString(random.nextInt(1, it.group().equals("#") ? 13 : 6)));
-  }
-
-  private static boolean attempt(Connection connection, String sql) throws SQLException {
-    try {
-      Rig.execute(connection, sql);
-      return true;
-    } catch (SQLException error) {
-      // PostgreSQL 15 itself raises XX000 now and then when many sessions lock one row.
-      if (!error.getSQLState().matches("40...|23...|21000|55P03|XX000")) {
-        throw error;
-      }
-      return false;
-    }
   }
 }

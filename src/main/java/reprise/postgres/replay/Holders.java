@@ -42,7 +42,7 @@ public final class Holders {
       return CompletableFuture.completedFuture(waits);
     }
     List<Integer> holders = waits.values().stream().map(LockWait::holder).distinct().toList();
-    var requests = new HashMap<Integer, Long>();
+    Map<Integer, Long> requests = ownRequests();
     List<CompletableFuture<Boolean>> answered =
         gateways.stream().map(gateway -> ask(gateway, holders, requests)).toList();
     return Futures.all(answered)
@@ -75,8 +75,13 @@ public final class Holders {
   }
 
   private List<Long> requestsHere(List<Integer> processes) {
+    Map<Integer, Long> requests = ownRequests();
+    return processes.stream().map(process -> requests.getOrDefault(process, 0L)).toList();
+  }
+
+  private Map<Integer, Long> ownRequests() {
     var requests = new HashMap<Integer, Long>();
     connections.get().forEach(link -> requests.put(link.process, link.owner.position()));
-    return processes.stream().map(process -> requests.getOrDefault(process, 0L)).toList();
+    return requests;
   }
 }

@@ -150,7 +150,7 @@ class OrderingTest {
             atSavepoints.get(it.session() + text.replace("ROLLBACK TO", "SAVEPOINT")));
       }
       Boolean left = it.closes() ? leavesRow.remove(it.session()) : null;
-      exists = left != null && commits(it) ? left : exists;
+      exists = (left != null && commits(it)) ? left : exists;
     }
     assertThat(conflicts).hasSizeGreaterThan(50).containsOnly(true);
   }

@@ -39,7 +39,8 @@ public final class OrderingInput {
   private static final Codec<Opening> OPENING_CODEC = Codec.json(Opening.class);
 
   /** {@code blobs} is the capture's folder after the pass. */
-  public record Ordered(List<Request> requests, Ordering.Summary summary, SortedMap<String, byte[]> blobs) {}
+  public record Ordered(
+      List<Request> requests, Ordering.Summary summary, SortedMap<String, byte[]> blobs) {}
 
   /** By {@code folder@key}. */
   private final SortedMap<String, byte[]> blobs = new TreeMap<>();
@@ -93,7 +94,8 @@ public final class OrderingInput {
         pass.run(batch -> batches.add(CompletableFuture.supplyAsync(batch)), Progress.NONE);
     pass.saveIndexes();
     var after = new TreeMap<String, byte[]>();
-    loop.call(() -> vault.keys(FOLDER, "")).forEach(key -> after.put(key, loop.require(vault, FOLDER, key)));
+    loop.call(() -> vault.keys(FOLDER, ""))
+        .forEach(key -> after.put(key, loop.require(vault, FOLDER, key)));
     return new Ordered(
         batches.stream()
             .flatMap(batch -> batch.join().stream())

@@ -1,0 +1,134 @@
+package reprise.postgres;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import java.util.SplittableRandom;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import reprise.host.PostgresServer;
+
+/** One client of a {@link GeneratedWorkload}. */
+final class GeneratedSession implements AutoCloseable {
+  private static final Pattern ARGUMENT = Pattern.compile("\\?[knsv]");
+
+  /** PostgreSQL 15 itself raises XX000 now and then when many sessions lock one row. */
+  private static final Pattern EXPECTED = Pattern.compile("40...|23...|21000|55P03|XX000");
+
+  private enum Protocol {
+    SIMPLE,
+    EXTENDED_WITH_LITERALS,
+    UNNAMED,
+    PREPARED
+  }
+
+  private final GeneratedWorkload workload;
+  private final SplittableRandom random;
+  private final Protocol protocol;
+  private final Connection connection;
+  private boolean inBlock;
+  private boolean failed;
+  private int savepoints;
+  private int statementsLeft;
+
+  GeneratedSession(GeneratedWorkload workload, Rig rig, int number, SplittableRandom random)
+      throws SQLException {
+    this.workload = workload;
+    this.random = random;
+    protocol = Grammar.any(List.of(Protocol.values()), random);
+    var options = new Properties();
+    options.put("user", PostgresServer.USER);
+    options.put("password", rig.production.password());
+    options.put("socketTimeout", "180");
+    options.put("preferQueryMode", protocol == Protocol.SIMPLE ? "simple" : "extended");
+    options.put("prepareThreshold", protocol == Protocol.PREPARED ? "1" : "0");
+    String url = rig.cluster.url(number % 2 == 0 ? Rig.GATEWAY : Rig.OTHER_GATEWAY);
+    connection = DriverManager.getConnection("jdbc:" + url.replaceFirst("//.*@", "//"), options);
+    Rig.execute(connection, "SET default_transaction_isolation = '" + isolation() + "'");
+    if (workload.inTurns()) {
+      Rig.execute(connection, "SET lock_timeout = '1ms'");
+    }
+  }
+
+  /** False if it failed as contended statements do. */
+  static boolean attempt(Connection connection, String sql, Object... arguments)
+      throws SQLException {
+    try {
+      Rig.run(connection, sql, arguments);
+      return true;
+    } catch (SQLException error) {
+      if (!EXPECTED.matcher(error.getSQLState()).matches()) {
+        throw new SQLException(sql + ": " + error.getMessage(), error);
+      }
+      return false;
+    }
+  }
+
+  /** Sends its next request. */
+  void step() throws SQLException {
+    if (!inBlock) {
+      if (random.nextBoolean()) {
+        runStatement();
+      } else {
+        inBlock = true;
+        statementsLeft = random.nextInt(1, 5);
+        send(random.nextBoolean() ? "BEGIN" : "BEGIN ISOLATION LEVEL " + isolation());
+      }
+    } else if (savepoints > 0 && random.nextInt(6) < (failed ? 5 : 1)) {
+      savepoints = 1 + random.nextInt(savepoints);
+      send("ROLLBACK TO s" + savepoints);
+    } else if (failed || statementsLeft == 0) {
+      inBlock = false;
+      savepoints = 0;
+      send(random.nextInt(failed ? 2 : 8) == 0 ? "ROLLBACK" : "COMMIT");
+    } else if (random.nextInt(7) == 0) {
+      send(
+          savepoints > 0 && random.nextBoolean()
+              ? "RELEASE s" + savepoints--
+              : "SAVEPOINT s" + ++savepoints);
+    } else {
+      statementsLeft--;
+      runStatement();
+    }
+  }
+
+  private String isolation() {
+    return Grammar.any(workload.isolations(), random);
+  }
+
+  private void runStatement() throws SQLException {
+    String sql = Grammar.any(workload.statements(), random);
+    if (protocol == Protocol.UNNAMED || protocol == Protocol.PREPARED) {
+      send(
+          ARGUMENT.matcher(sql).replaceAll("?"),
+          ARGUMENT.matcher(sql).results().map(this::argument).toArray());
+    } else {
+      send(ARGUMENT.matcher(sql).replaceAll(kind -> literal(argument(kind))));
+    }
+  }
+
+  private Object argument(MatchResult kind) {
+    int key = 1 + random.nextInt(workload.keys());
+    return switch (kind.group()) {
+      case "?k" -> key;
+      case "?n" -> random.nextInt(4) == 0 ? null : key;
+      case "?s" -> "s" + key % 4;
+      default -> random.nextInt(100);
+    };
+  }
+
+  private static String literal(Object value) {
+    return value instanceof String text ? "'" + text + "'" : String.valueOf(value);
+  }
+
+  private void send(String sql, Object... arguments) throws SQLException {
+    failed = !attempt(connection, sql, arguments);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

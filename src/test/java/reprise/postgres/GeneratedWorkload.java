@@ -1,0 +1,148 @@
+package reprise.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import reprise.postgres.server.Database;
+
+/**
+ * What a seed makes of {@code workload-grammar.txt}. It has only a few statements, since each
+ * further one adds edges that may stand in for a missing one.
+ *
+ * @param statements with arguments: {@code ?k} is a hot key, {@code ?n} one or NULL, {@code ?s} one
+ *     as text, and {@code ?v} any number
+ * @param keys how many keys are hot
+ * @param inTurns whether one statement runs at a time, and gives up if it meets a lock. Nothing
+ *     races then, so all is compared. Otherwise the sessions run side by side.
+ */
+record GeneratedWorkload(
+    long seed,
+    String schema,
+    List<String> statements,
+    List<String> isolations,
+    int keys,
+    int sessions,
+    boolean inTurns,
+    boolean rowChanges) {
+  /** Alters a column that no condition reads, so that it adds no lock wait. */
+  static final String PLANTED_CHANGE =
+      """
+      CREATE FUNCTION planted() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        NEW.note := (NEW.v % 4 = 0)::int;
+        RETURN NEW;
+      END $$;
+      CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON a FOR EACH ROW EXECUTE FUNCTION planted();
+      CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON b FOR EACH ROW EXECUTE FUNCTION planted();
+      CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON c FOR EACH ROW EXECUTE FUNCTION planted();
+      CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON d FOR EACH ROW EXECUTE FUNCTION planted();
+      """;
+
+  private static final int STEPS = 1600;
+  private static final List<List<String>> ISOLATIONS =
+      List.of(
+          List.of("READ COMMITTED"),
+          List.of("READ COMMITTED"),
+          List.of("REPEATABLE READ"),
+          List.of("REPEATABLE READ", "SERIALIZABLE"),
+          List.of("READ UNCOMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"));
+
+  /** Any four seeds in a row have both schedules, with and without row changes. */
+  static GeneratedWorkload of(long seed) {
+    var random = new SplittableRandom(seed);
+    var grammar = new Grammar(Database.script(GeneratedWorkload.class, "workload-grammar.txt"));
+    String schema =
+        grammar.alternatives("schema").stream()
+            .map(line -> grammar.expand(line, random) + ";\n")
+            .filter(line -> !line.startsWith("--"))
+            .collect(joining());
+    boolean inTurns = (seed & 1) == 0;
+    if (inTurns) {
+      grammar.redefine("catching", List.of("<upsert>"));
+    }
+    var tables = new ArrayList<>(grammar.alternatives("table"));
+    Collections.shuffle(tables, random);
+    List<String> inPlay = tables.subList(0, random.nextInt(1, 4));
+    var statements = new ArrayList<String>();
+    for (String table : inPlay) {
+      grammar.redefine("table", List.of(table));
+      grammar.alternatives("staple").forEach(it -> statements.add(grammar.expand(it, random)));
+    }
+    grammar.redefine("table", inPlay);
+    for (int left = inPlay.size() * random.nextInt(4, 9); left > 0; left--) {
+      statements.add(grammar.expand("<statement>", random));
+    }
+    statements.removeIf(it -> it.startsWith("--"));
+    return new GeneratedWorkload(
+        seed,
+        schema,
+        statements,
+        Grammar.any(ISOLATIONS, random),
+        random.nextInt(3, 12),
+        random.nextInt(4, 11),
+        inTurns,
+        (seed & 2) == 0);
+  }
+
+  /** Sends it through the gateways. */
+  void run(Rig rig) throws Exception {
+    var random = new SplittableRandom(seed);
+    var all = new ArrayList<GeneratedSession>();
+    try {
+      for (int i = 0; i < sessions; i++) {
+        all.add(new GeneratedSession(this, rig, i, random.split()));
+      }
+      if (inTurns) {
+        for (int i = 0; i < STEPS; i++) {
+          Grammar.any(all, random).step();
+        }
+      } else {
+        runSideBySide(all);
+      }
+    } finally {
+      for (GeneratedSession session : all) {
+        session.close();
+      }
+    }
+  }
+
+  private void runSideBySide(List<GeneratedSession> all) throws Exception {
+    try (var threads = Executors.newCachedThreadPool()) {
+      var running = new ArrayList<Future<?>>();
+      for (GeneratedSession session : all) {
+        running.add(
+            threads.submit(
+                () -> {
+                  try (session) {
+                    for (int i = 0; i < STEPS / sessions; i++) {
+                      session.step();
+                    }
+                  }
+                  return session;
+                }));
+      }
+      for (Future<?> each : running) {
+        each.get();
+      }
+    }
+  }
+
+  String summary() {
+    return "%d sessions %s on %d keys, %s row changes, %s"
+        .formatted(
+            sessions,
+            inTurns ? "in turns" : "side by side",
+            keys,
+            rowChanges ? "with" : "no",
+            String.join("/", isolations));
+  }
+
+  @Override
+  public String toString() {
+    return "-- %s%n%s%n%s%n".formatted(summary(), schema, String.join("\n", statements));
+  }
+}

@@ -1,0 +1,178 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.assertj.core.util.Throwables;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.harness.Ran;
+import reprise.host.Host;
+import reprise.host.PostgresServer;
+import reprise.host.deploy.ClusterFolder;
+import reprise.postgres.ordering.Listing;
+import reprise.postgres.rows.RowLog;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.source.OrderingInput;
+import reprise.postgres.source.Production;
+import reprise.runtime.Progress;
+import reprise.vault.TappedVault;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Checks one {@link GeneratedWorkload} after another. Each is replayed on an unchanged server, then
+ * there in a hostile order, and then with a planted change. The first two must have no mismatch,
+ * and the third must not pass. With no race and no taint, nothing may be undecidable either, and
+ * the planted change must be a regression.
+ */
+final class WorkloadRig implements AutoCloseable {
+  /** Gets a folder for each seed that fails, or has undecidable requests. */
+  static final Path KEPT = Path.of("target/workloads");
+
+  /**
+   * What the replays of a seed that passed came to.
+   *
+   * @param tainted whether its capture has a write that no replay can repeat exactly
+   * @param planted the verdict on the planted change
+   */
+  record Result(
+      long requests,
+      long undecidable,
+      boolean tainted,
+      HostileReplay.Result hostile,
+      String planted) {
+    @Override
+    public String toString() {
+      return "%d requests, 0 mismatches, %d undecidable%s; hostile: %d moved, %d undecidable; planted: %s"
+          .formatted(
+              requests,
+              undecidable,
+              tainted ? ", tainted" : "",
+              hostile.early(),
+              hostile.undecidable(),
+              planted);
+    }
+  }
+
+  private final Rig rig =
+      new Rig(
+          Rig.olderBin(),
+          Rig.olderBin(),
+          PostgresServer::url,
+          "wal_level = logical",
+          "max_slot_wal_keep_size = 1GB");
+  private final Host host =
+      new Host(
+          rig.cluster.folder().resolve("stops"),
+          new ClusterFolder(rig.cluster.folder()).load().credentials(null),
+          Duration.ZERO);
+  private final OffLoop loop = new OffLoop(host.startLoop("stops"));
+  private final Vault vault = Vaults.connect(loop.env(), rig.cluster.cluster());
+
+  /** Its stops leave the raw streams, which a failure needs. */
+  private final Production source =
+      new Production(loop.env(), rig.cluster.cluster(), new TappedVault(vault, (_, _, _) -> {}));
+
+  Result check(GeneratedWorkload workload) throws Exception {
+    Manifest capture = capture(workload);
+    try {
+      assertThat(capture.gaps()).isEmpty();
+      Result result = replay(workload, capture);
+      if (result.undecidable + result.hostile.undecidable() > 0) {
+        keep(workload, capture, result + "\n" + result.hostile + "\n");
+      }
+      return result;
+    } catch (RuntimeException | AssertionError failure) {
+      keep(workload, capture, Throwables.getStackTrace(failure));
+      throw failure;
+    } finally {
+      rig.cluster.run("capture", "delete", capture.name());
+    }
+  }
+
+  private Manifest capture(GeneratedWorkload workload) throws Exception {
+    rig.reset(workload.schema());
+    String name = rig.newName();
+    rig.cluster
+        .run("capture", "start", name, "--no-row-changes=" + !workload.rowChanges())
+        .expect(0);
+    Manifest capture;
+    try {
+      workload.run(rig);
+    } finally {
+      capture = loop.call(() -> new Captures(loop.env(), vault).stop(name, source, Progress.NONE));
+    }
+    assertThat(RowLog.open(loop, vault, capture.folder()).isPresent())
+        .as("has row changes")
+        .isEqualTo(workload.rowChanges());
+    return capture;
+  }
+
+  private Result replay(GeneratedWorkload workload, Manifest manifest) {
+    String capture = manifest.name();
+    Ran replay = rig.replay(capture);
+    JsonNode unchanged = replay.json();
+    assertThat(unchanged.path("mismatches").asLong(-1))
+        .as(() -> account("unchanged", replay))
+        .isZero();
+    assertThat(unchanged.get("verdict").asString())
+        .as(() -> account("unchanged", replay))
+        .isIn("consistent", "inconclusive");
+    assertThat(unchanged.get("final_state").asString())
+        .as(() -> account("unfinished", replay))
+        .isIn("equal", "different");
+    long requests = unchanged.get("requests").asLong();
+    long undecidable = unchanged.get("undecidable").asLong();
+    HostileReplay.Result hostile =
+        HostileReplay.check(
+            rig, capture, unchanged.get("run").asString(), new SplittableRandom(workload.seed()));
+    Ran planted = rig.replayAfter(capture, GeneratedWorkload.PLANTED_CHANGE);
+    String verdict = planted.json().get("verdict").asString();
+    assertThat(verdict).as(() -> account("planted", planted)).isIn("regressions", "inconclusive");
+    boolean tainted = manifest.closing().caveats().stream().anyMatch(it -> !it.tables().isEmpty());
+    if (workload.inTurns() && !tainted) {
+      assertThat(replay.exitCode()).as(() -> account("in turns", replay)).isZero();
+      assertThat(hostile.undecided()).as("undecidable in a hostile order").isEmpty();
+      assertThat(verdict).as(() -> account("planted", planted)).isEqualTo("regressions");
+    }
+    return new Result(requests, undecidable, tainted, hostile, verdict);
+  }
+
+  private String account(String what, Ran replay) {
+    JsonNode result = replay.json();
+    return "%s: %s requests, %s mismatches, %s undecidable, %s%n%s%s"
+        .formatted(
+            what,
+            result.get("requests"),
+            result.get("mismatches"),
+            result.get("undecidable"),
+            result.get("reason"),
+            replay,
+            result.hasNonNull("run") ? rig.mismatches(replay) : "");
+  }
+
+  private void keep(GeneratedWorkload workload, Manifest capture, String outcome)
+      throws IOException {
+    Path folder = Files.createDirectories(KEPT.resolve("" + workload.seed()));
+    Files.writeString(folder.resolve("outcome.txt"), outcome);
+    Files.writeString(folder.resolve("workload.sql"), workload.toString());
+    if (capture.gaps().isEmpty()) {
+      OrderingInput input = OrderingInput.of(loop, vault, capture);
+      input.write(folder.resolve("input.zip"));
+      Files.write(folder.resolve("raw.txt"), Listing.ofRecords(input.records(loop)));
+      Files.write(folder.resolve("ordered.txt"), Listing.ofRequests(input.order(loop).requests()));
+    }
+  }
+
+  @Override
+  public void close() {
+    host.close();
+    rig.close();
+  }
+}
