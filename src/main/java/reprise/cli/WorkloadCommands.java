@@ -1,5 +1,12 @@
 package reprise.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+import reprise.workload.OrmTraffic;
+import reprise.workload.ReferenceTraffic;
+import reprise.workload.Traffic;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -37,17 +44,20 @@ final class WorkloadCommands {
         required = true,
         description =
             "hot-row, hot-write or hot-table; or scan-heavy, long-transactions, session-churn,"
-                + " commit-storm or big-rows.")
+                + " commit-storm or big-rows. `load` also has shop and depot, on PostgreSQL.")
     String name;
 
     @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
     long seed = 1;
 
-    @Option(names = "--sessions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-    int sessions = Workload.SESSIONS;
+    @Option(
+        names = "--sessions",
+        paramLabel = "N",
+        description = "Default: 6000, or 64 for shop and depot.")
+    @Nullable Integer sessions;
 
-    @Option(names = "--tables", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-    int tables = Workload.TABLES;
+    @Option(names = "--tables", paramLabel = "N", description = "Default: 400.")
+    @Nullable Integer tables;
 
     @Option(
         names = "--rows",
@@ -58,13 +68,49 @@ final class WorkloadCommands {
     @Option(
         names = "--rate",
         paramLabel = "R",
-        description = "Requests a second. Default: ${DEFAULT-VALUE}.")
+        converter = Rate.class,
+        description = "Requests a second, or max. Default: 25000.")
     double rate = Workload.RATE;
 
     Workload workload() {
+      if (OrmTraffic.names().contains(name)) {
+        throw Failure.badInput(
+            name + " needs PostgreSQL: capture `reprise load --workload " + name + "` there");
+      }
       Mix mix = Mix.named(name);
       return new Workload(
-          mix, sessions, tables, rows == null ? mix.defaultRows() : rows, rate, seed);
+          mix,
+          requireNonNullElse(sessions, Workload.SESSIONS),
+          requireNonNullElse(tables, Workload.TABLES),
+          requireNonNullElse(rows, mix.defaultRows()),
+          rate,
+          seed);
+    }
+
+    Traffic traffic() {
+      if (!OrmTraffic.names().contains(name)) {
+        return new ReferenceTraffic(workload());
+      }
+      if (tables != null) {
+        throw Failure.badInput(name + " has its own tables, so leave out --tables");
+      }
+      return new OrmTraffic(
+          name,
+          requireNonNullElse(sessions, OrmTraffic.SESSIONS),
+          requireNonNullElse(rows, Workload.ROWS),
+          rate,
+          seed);
+    }
+  }
+
+  static final class Rate implements ITypeConverter<Double> {
+    @Override
+    public Double convert(String text) {
+      try {
+        return text.equals("max") ? Workload.MAX_RATE : Double.parseDouble(text);
+      } catch (NumberFormatException _) {
+        throw new TypeConversionException("'" + text + "' is neither a number nor max");
+      }
     }
   }
 
@@ -108,6 +154,14 @@ final class WorkloadCommands {
         description = "A gateway or a PostgreSQL server. Repeat it for several gateways.")
     List<String> urls;
 
+    // Makes the capture meet writes that bypass the gateways. Off, since a gateway's URL does not
+    // give the server's. Set it to measure depot. See journal/application-workloads.md.
+    @Option(
+        names = "--direct-url",
+        paramLabel = "URL",
+        description = "The server itself, for a job that bypasses the gateways. Default: --url.")
+    @Nullable String directUrl;
+
     @Option(names = "--seconds", paramLabel = "N", required = true, description = "How long.")
     int seconds;
 
@@ -134,9 +188,11 @@ final class WorkloadCommands {
       }
       List<PostgresUrl> servers =
           urls.stream().map(url -> PostgresUrl.parse(url, "--url")).toList();
+      PostgresUrl direct =
+          directUrl == null ? servers.getFirst() : PostgresUrl.parse(directUrl, "--direct-url");
       try (var progress = ProgressMeter.onStandardError();
           var log = openLatencies()) {
-        var load = new LiveLoad(options.workload(), servers, log, progress);
+        var load = new LiveLoad(options.traffic(), servers, direct, log, progress);
         if (init) {
           load.initialise();
         }

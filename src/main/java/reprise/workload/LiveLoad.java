@@ -54,57 +54,61 @@ public final class LiveLoad {
       Latency latency,
       Latency behindSchedule) {}
 
-  private final Application application;
+  private final Traffic traffic;
   private final List<PostgresUrl> servers;
+  private final PostgresUrl direct;
   private final Progress progress;
   private final Semaphore connecting = new Semaphore(CONNECTING_AT_ONCE);
-  private final Map<String, String> jdbcSql = new ConcurrentHashMap<>();
   private final LatencyLog latency;
   private final Histogram behindSchedule = new AtomicHistogram(LONGEST_MICROS, 3);
   private final LongAdder conflicts = new LongAdder();
   private volatile boolean failed;
 
-  /** Sessions take the URLs in turn. They must all lead to one database. */
+  /**
+   * @param urls sessions take them in turn. They must all lead to one database.
+   * @param direct for the sessions that bypass the gateways
+   */
   public LiveLoad(
-      Workload workload, List<PostgresUrl> urls, PrintWriter latencies, Progress progress) {
+      Traffic traffic, List<PostgresUrl> urls, PostgresUrl direct, PrintWriter latencies, Progress progress) {
     this.latency = new LatencyLog(latencies);
-    this.application = new Application(workload);
+    this.traffic = traffic;
     this.servers = urls;
+    this.direct = direct;
     this.progress = progress;
   }
 
   /** Creates and fills the tables. It fails if one exists, and drops nothing. */
   public void initialise() {
-    List<Table> tables = application.tables;
+    List<Traffic.Loader> loaders = traffic.loaders();
     var loaded = new LongAdder();
     inParallel(
-        LOADERS,
-        loader ->
+        Math.min(LOADERS, loaders.size()),
+        first ->
             () -> {
-              try (Connection connection = connect(loader)) {
-                for (int n = loader; n < tables.size() && !failed; n += LOADERS) {
-                  fill(connection, tables.get(n));
+              try (Connection connection = new SessionDriver(first).connect(Map.of())) {
+                for (int n = first; n < loaders.size() && !failed; n += LOADERS) {
+                  loaders.get(n).load(connection);
                   loaded.increment();
                 }
                 return true;
               }
             },
-        () -> progress.update("loading tables", loaded.sum(), tables.size(), ""));
+        () -> progress.update("loading tables", loaded.sum(), loaders.size(), ""));
   }
 
   /** Connects every session, and then runs for that long. */
   public Measured run(Duration duration) {
-    int count = duration.isZero() ? 0 : application.workload.sessions();
-    var connections = new ConcurrentHashMap<Integer, Connection>();
+    int count = duration.isZero() ? 0 : traffic.sessions();
+    var sessions = new ConcurrentHashMap<Integer, Traffic.Session>();
     try {
       inParallel(
           count,
-          n -> () -> connections.put(n, connect(n)),
-          () -> progress.update("connecting", connections.size(), count, ""));
+          n -> () -> sessions.put(n, traffic.open(n, new SessionDriver(n))),
+          () -> progress.update("connecting", sessions.size(), count, ""));
       long start = System.nanoTime();
       inParallel(
           count,
-          n -> () -> session(n, connections, start, start + duration.toNanos()),
+          n -> () -> drive(Objects.requireNonNull(sessions.get(n)), start, start + duration.toNanos()),
           () -> {
             latency.endInterval();
             progress.update(
@@ -124,103 +128,69 @@ public final class LiveLoad {
           Latency.of(latency.total),
           Latency.of(behindSchedule));
     } finally {
-      inParallel(count, n -> () -> close(connections, n), () -> {});
+      inParallel(count, n -> () -> close(sessions, n), () -> {});
     }
   }
 
-  private static boolean close(Map<Integer, Connection> connections, int number)
+  private static boolean close(Map<Integer, Traffic.Session> sessions, int number)
       throws SQLException {
-    try (Connection connection = connections.remove(number)) {
-      return connection != null;
+    try (Traffic.Session session = sessions.remove(number)) {
+      return session != null;
     }
   }
 
-  private void fill(Connection connection, Table table) throws SQLException {
-    for (Query query : table.loading().toList()) {
-      execute(connection, query);
-    }
-  }
-
-  private boolean session(int number, Map<Integer, Connection> connections, long start, long end)
+  private boolean drive(Traffic.Session session, long start, long end)
       throws SQLException, InterruptedException {
-    var client = new Client(application, number);
-    Connection connection = Objects.requireNonNull(connections.get(number));
-    long due = start + 1000 * client.thinkMicros();
+    long due = start + session.thinkNanos();
     while (due < end && System.nanoTime() < end && sleepUntil(due)) {
       behindSchedule.recordValue(microsSince(due));
-      due = transaction(client, connection, due) + 1000 * client.thinkMicros();
-      if (client.reconnects()) {
-        connection.close();
-        connection = connect(number);
-        connections.put(number, connection);
-      }
+      due = session.transact(due) + session.thinkNanos();
     }
     return true;
   }
 
-  /** Returns when its last request was due. */
-  private long transaction(Client client, Connection connection, long due) throws SQLException {
-    client.begin(Long.MAX_VALUE);
-    connection.setAutoCommit(client.autocommit());
-    long sent = 0;
-    try {
-      while (client.hasNext()) {
-        Query query = client.next();
-        sent = System.nanoTime();
-        Answer answer = execute(connection, query);
-        latency.record(microsSince(sent));
-        client.answered(answer.rowCount, answer.digest);
-        due += client.autocommit() ? 0 : 1000 * client.stepMicros();
-        sleepUntil(due);
-      }
-      if (!client.autocommit()) {
-        sent = System.nanoTime();
-        connection.commit();
-        latency.record(microsSince(sent));
-      }
-      client.ended(true);
-    } catch (SQLException error) {
+  private final class SessionDriver implements Traffic.Driver {
+    private final int number;
+
+    SessionDriver(int number) {
+      this.number = number;
+    }
+
+    @Override
+    public Connection connect(Map<String, String> properties)
+        throws SQLException, InterruptedException {
+      return connectTo(servers.get(number % servers.size()), properties);
+    }
+
+    @Override
+    public Connection connectDirectly(Map<String, String> properties)
+        throws SQLException, InterruptedException {
+      return connectTo(direct, properties);
+    }
+
+    @Override
+    public void answered(long sent) {
+      latency.record(microsSince(sent));
+    }
+
+    @Override
+    public void lostConflict(SQLException error) throws SQLException {
       if (!CONFLICTS.contains(String.valueOf(error.getSQLState()))) {
         throw error;
       }
-      latency.record(microsSince(sent));
       conflicts.increment();
-      if (!connection.getAutoCommit()) {
-        connection.rollback();
-      }
-      client.ended(false);
     }
-    return due;
-  }
 
-  private record Answer(long rowCount, long digest) {}
-
-  private Answer execute(Connection connection, Query query) throws SQLException {
-    String sql =
-        jdbcSql.computeIfAbsent(query.statement().text(), it -> it.replaceAll("\\$\\d+", "?"));
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int i = 0; i < query.arguments().size(); i++) {
-        statement.setObject(i + 1, query.arguments().get(i));
-      }
-      if (!statement.execute()) {
-        return new Answer(statement.getUpdateCount(), 0);
-      }
-      ResultSet rows = statement.getResultSet();
-      int columns = rows.getMetaData().getColumnCount();
-      long count = 0;
-      long digest = 0;
-      for (; rows.next(); count++) {
-        for (int column = 1; column <= columns; column++) {
-          digest = Hashes.of(digest, Hashes.of(String.valueOf(rows.getString(column))));
-        }
-      }
-      return new Answer(count, digest);
+    @Override
+    public boolean sleepUntil(long due) {
+      return LiveLoad.this.sleepUntil(due);
     }
   }
 
   /** The password stays out of the URL, which the driver's errors may quote. */
-  private static Connection open(PostgresUrl url) throws SQLException {
+  private static Connection open(PostgresUrl url, Map<String, String> properties) throws SQLException {
     var login = new Properties();
+    login.putAll(properties);
     if (!url.user().isEmpty()) {
       login.setProperty("user", url.user());
     }
@@ -231,15 +201,14 @@ public final class LiveLoad {
     return DriverManager.getConnection("jdbc:" + anonymous.reveal(), login);
   }
 
-  private Connection connect(int session) throws SQLException, InterruptedException {
+  private Connection connectTo(PostgresUrl url, Map<String, String> properties)
+      throws SQLException, InterruptedException {
     connecting.acquire();
     try {
       if (failed) {
         throw new InterruptedException();
       }
-      Connection connection = open(servers.get(session % servers.size()));
-      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-      return connection;
+      return open(url, properties);
     } finally {
       connecting.release();
     }

@@ -45,7 +45,7 @@ public enum Mix {
         .filter(mix -> mix.toString().equals(name))
         .findFirst()
         .orElseThrow(
-            () -> Failure.badInput("there is no workload " + name + "; try " + List.of(values())));
+            () -> Failure.badInput("there is no workload " + name + "; try " + List.of(values()) + ", or with `load` " + OrmTraffic.names()));
   }
 
   @Override
@@ -54,7 +54,7 @@ public enum Mix {
   }
 
   public int defaultRows() {
-    return this == BIG_ROWS ? 250 : 25_000;
+    return this == BIG_ROWS ? 250 : Workload.ROWS;
   }
 
   /** Of transactions: those that are one autocommit read. */
