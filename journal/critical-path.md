@@ -27,3 +27,23 @@ The pass cannot be split, so whatever it does for each request bounds planning o
 | **Six sets of arrays that are used again, with sessions already numbered** | 17 ns, after 45 ns in parallel | 2.7 GiB |
 
 The oracle's tests run it with segments of two requests, so that most edges come from forgotten ones. For hot-row at full size the exact value is 1,712,740, which the old bound had also given.
+
+## What the path is made of
+
+On an ORM's SQL the path held 8 to 27% of all requests, and the number alone did not say which rule of the analysis to mend. The pass knows the longest chain only at its end, and forgets most of it on the way.
+
+| Option | Cost at 180 million | Why, or why not |
+|---|---|---|
+| Keep each request's deepest predecessor, and walk back | 720 MB | Not flat. Only argued. |
+| A second, backward pass | The serial pass again | It needs every depth too. Only argued. |
+| Carry counts by statement along each chain | A map for each remembered request | Far too large. Only argued. |
+| **Sample by depth, and link each sample to the last one on its chain** | At most 2 million links, and 128 MB of depths in place of 64 | Built. |
+
+The link rides in the low bits of the depth, so taking the deeper of two chains also takes its link. Whether a request is sampled depends only on its depth, so every chain is sampled alike, and the
+result is the same for any chunks. The rate falls as 2,048 over the depth, and the winner is thinned to the last rate at the end. Ranks come from multiples of the golden ratio, since every n-th step would follow a workload's own period.
+
+- **Runs of 32.** An edge does not say which object made it, so both requests' touches are read from the capture. 2,000 lone steps would be spread over 2,000 stretches of blocks. 64 runs lie in about 64.
+- **A tie goes to the session.** Otherwise an edge is blamed that lengthens nothing.
+- **The narrowest conflict is named.** If a row and a whole table both order two requests, narrowing the table gains nothing.
+- **Wrong first try:** the build looked the texts and objects up, and stored them. `DraftTest` refused that, since storing a plan must not read the capture again while a replay runs. It was also a second copy of
+  statements' values. The plan now stores only IDs, and `plan` and the report look them up.

@@ -78,4 +78,7 @@
   @template.more(report.caveats().size())
 @endif
 @template.speed(report.speed())
+@if(report.path().sampled() > 0)
+  @template.path(report.path())
+@endif
 `)

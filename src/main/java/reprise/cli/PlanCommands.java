@@ -1,5 +1,7 @@
 package reprise.cli;
 
+import reprise.capture.Manifest;
+import reprise.report.PathMakeup;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.PrintWriter;
@@ -69,7 +71,8 @@ final class PlanCommands {
         long criticalPath,
         double seconds,
         int chunks,
-        Plan.Granularity objects) {}
+        Plan.Granularity objects,
+ PathMakeup path) {}
 
     @Override
     CompletableFuture<Reply> run(Context context) {
@@ -83,10 +86,14 @@ final class PlanCommands {
           .thenCompose(
               capture ->
                   Planning.build(
-                      env, context.cluster(), vault, capture, options, context.progress()))
+                      env, context.cluster(), vault, capture, options, context.progress())
           .thenCompose(plan -> deleteUnused(env, vault, plan).thenApply(_ -> plan))
-          .thenApply(plan -> summarize(plan, Math.round((env.nanoTime() - start) / 1e6) / 1e3));
+          .thenCompose(plan -> describe(env, vault, capture, plan, start)));
     }
+
+    private CompletableFuture<Reply> describe(Env env, Vault vault, Manifest capture, Plan plan, long start) {
+ return new Plans(env, vault).describePath(plan, capture).thenCompose(path -> env.offload(() -> PathMakeup.of(path))).thenApply(path -> summarize(plan, path, Math.round((env.nanoTime() - start) / 1e6) / 1e3));
+}
 
     /** An earlier plan stays while a run needs it, to be resumed or explained. */
     private static CompletableFuture<Done> deleteUnused(Env env, Vault vault, Plan plan) {
@@ -96,7 +103,7 @@ final class PlanCommands {
           .thenCompose(used -> new Plans(env, vault).deleteEarlier(plan, used));
     }
 
-    private Reply summarize(Plan plan, double seconds) {
+    private Reply summarize(Plan plan, PathMakeup path, double seconds) {
       return new Reply(
           0,
           new Summary(
@@ -107,7 +114,7 @@ final class PlanCommands {
               plan.criticalPath(),
               seconds,
               plan.chunks(),
-              plan.objects()),
+              plan.objects(), path),
           String.format(
               Locale.ROOT,
               """
@@ -124,7 +131,7 @@ final class PlanCommands {
               plan.edges(),
               plan.criticalPath(),
               plan.chunks(),
-              plan.digest()));
+              plan.digest()) + path.text());
     }
 
     private static int count(String option, @Nullable Integer given) {

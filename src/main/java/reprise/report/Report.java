@@ -24,6 +24,7 @@ import reprise.run.Slice;
  * @param values false if parameters, literals, rows and error messages are left out
  * @param undecidableStatements in the order of their first requests
  * @param undecidableList the path of the file that lists those for {@code --accept}, if any
+ * @param path the critical path of the whole capture
  */
 public record Report(
     int version,
@@ -60,7 +61,8 @@ public record Report(
     List<UndecidableStatement> undecidableStatements,
     @Nullable String undecidableList,
     List<Caveat> caveats,
-    Speed speed) {
+    Speed speed,
+ PathMakeup path) {
   static final int VERSION = 1;
 
   /** The mismatches of one statement shape. */

@@ -1,5 +1,6 @@
 package reprise.report;
 
+import reprise.plan.read.PathDescription;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -55,7 +56,7 @@ class OutputsTest {
     UndecidableList list = list(decoder);
     list.add(new Undecidable.Group(1, 1, 30), trace(30, call, row()), row(HOSTILE));
     Report report =
-        run(1, call.statement().text(), HOSTILE).report(List.of(), tally, list, decoder);
+        run(1, call.statement().text(), HOSTILE).report(List.of(), tally, list, new PathDescription(1, List.of(new PathDescription.Hop(1, call.statement().text(), new PathDescription.Conflict(HOSTILE, PathDescription.Extent.ROW)))), decoder);
     assertThat(UndecidableList.text(report).lines().filter(line -> line.matches("[^#].*")))
         .hasSize(1);
 
@@ -105,7 +106,7 @@ class OutputsTest {
     tally.add(trace(30, prepared(constants, "secret"), row("secret")), error, 20);
     UndecidableList list = list(decoder);
     list.add(new Undecidable.Group(1, 1, 40), trace(40, first, row("secret")), error);
-    return run(2, constants, "t").report(List.of(), tally, list, decoder);
+    return run(2, constants, "t").report(List.of(), tally, list, PathDescription.NONE, decoder);
   }
 
   @Test
@@ -136,7 +137,7 @@ class OutputsTest {
             false);
     Report report =
         new EndedRun(run.info(), result, run.timings(), 0)
-            .report(List.of(), new Tally(decoder), list, decoder);
+            .report(List.of(), new Tally(decoder), list, PathDescription.NONE, decoder);
     assertThat(report.undecidableStatements())
         .extracting(
             UndecidableStatement::statement,
@@ -203,7 +204,7 @@ class OutputsTest {
       Call call = prepared("SELECT a FROM t" + id % 15_001, "1");
       tally.add(trace(id, call, expected), expected, id % 2 == 0 ? id : 20);
     }
-    Report report = run(mismatches, "SELECT", "t").report(List.of(), tally, list(decoder), decoder);
+    Report report = run(mismatches, "SELECT", "t").report(List.of(), tally, list(decoder), PathDescription.NONE, decoder);
     assertThat(Report.Group.total(report.firstCauses()) + Report.Group.total(report.knockOns()))
         .isEqualTo(mismatches);
     assertThat(HtmlPage.render("report.jte", report).length()).isLessThan(700_000);
@@ -219,7 +220,7 @@ class OutputsTest {
     var starved = new Timings(List.of(), List.of(), 10, 10, 50, micros(5), Timings.histogram());
     Report report =
         new EndedRun(run.info(), run.result(), starved, 0)
-            .report(List.of(), new Tally(decoder), list(decoder), decoder);
+            .report(List.of(), new Tally(decoder), list(decoder), PathDescription.NONE, decoder);
     assertThat(TerminalText.of(report, true)).contains("The replayer was the limit");
     assertThat(HtmlPage.render("report.jte", report)).contains("The replayer was the limit");
   }
@@ -253,7 +254,7 @@ class OutputsTest {
     var decoder = new Decoder(true);
     Report report =
         new EndedRun(run.info(), run.result(), timings, path)
-            .report(List.of(), new Tally(decoder), list(decoder), decoder);
+            .report(List.of(), new Tally(decoder), list(decoder), PathDescription.NONE, decoder);
     assertThat(report.speed().limit()).isEqualTo(limit);
     assertThat(HtmlPage.render("report.jte", report)).contains(limit.sentence.substring(0, 30));
   }

@@ -1,5 +1,7 @@
 package reprise.plan.build;
 
+import reprise.plan.format.PathSample;
+import reprise.plan.input.RequestLookup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -70,7 +72,7 @@ final class Build {
                         PlanFolders.INDEX_KEY,
                         PlanIndex.encode(chunks, job.earlierLayout()))
                     .thenRun(
-                        () -> drafted.accept(describe(chunks, new CriticalPath.Measure(0, 0)))))
+                        () -> drafted.accept(describe(chunks, CriticalPath.Measure.UNKNOWN))))
         .thenCompose(_ -> publish(storeDrafts()))
         .exceptionallyCompose(this::afterFailure);
   }
@@ -81,7 +83,7 @@ final class Build {
         .thenCompose(_ -> Futures.all(start(Stage.LAYOUT)))
         .thenCompose(
             results -> {
-              Plan plan = describe(chunksOf(results), new CriticalPath.Measure(0, 0));
+              Plan plan = describe(chunksOf(results), CriticalPath.Measure.UNKNOWN);
               return plan.digest().equals(lost.digest())
                   ? publish(results.stream().map(CompletableFuture::completedFuture).toList())
                   : folders.abandon(job.folder()).thenApply(_ -> plan);
@@ -144,7 +146,9 @@ final class Build {
                   chunksOf(results.stream().map(CompletableFuture::join).toList());
               Plan plan = describe(chunks, measure);
               byte[] index = PlanIndex.encode(chunks, job.earlierLayout());
-              return replaceLost(PlanIndex.decode(index), 0)
+byte[] path = PathSample.CODEC.encode(new PathSample(measure.length(), measure.sample()));
+ return vault.put(job.folder(), PlanFolders.PATH_KEY, path)
+                  .thenCompose(_ -> replaceLost(PlanIndex.decode(index), 0))
                   .thenCompose(_ -> folders.publish(plan, index))
                   .thenApply(_ -> plan);
             });

@@ -1,5 +1,6 @@
 package reprise.plan.build;
 
+import reprise.plan.format.PathSample;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -17,41 +18,50 @@ import reprise.runtime.Env;
  *
  * <p>A request's <em>depth</em> is the length of the longest chain that ends at it. To keep memory
  * flat, only the latest segments of IDs keep their depths, and an older request counts as the
- * deepest of its segment. So every depth is an upper bound, and its low bit says whether a real
- * chain has that length. If the longest lacks the bit, a second pass keeps every segment.
+ * deepest of its segment. So every depth is an upper bound, and a bit below it says whether a real
+ * chain has that length. If the longest lacks the bit, a second pass keeps every segment. The lowest
+ * bits hold the chain's last {@linkplain PathLinks link}.
  */
 final class CriticalPath {
   static final int SEGMENT_BITS = 18;
   private static final int KEPT_SEGMENTS = 64;
   private static final int CHUNKS_AHEAD = 6;
-  private static final long REAL = 1;
-  private static final long ONE_REQUEST = 2;
-  private static final int[] FORGOTTEN = {};
+  private static final long REAL = 1L << PathLinks.BITS;
+  private static final long LINK = REAL - 1;
+  private static final long ONE_REQUEST = 2 * REAL;
+  private static final long[] FORGOTTEN = {};
 
   /**
    * @param sessionEdges how many snapshot nodes follow a request of their own session. Only a pass
    *     over all chunks can tell.
    */
-  record Measure(long length, long sessionEdges) {}
+  record Measure(long length, long sessionEdges, List<PathSample.Link> sample) {
+ static final Measure UNKNOWN = new Measure(0, 0, List.of());
+}
 
   private final int segmentBits;
   private final int keptSegments;
 
-  /** Unsigned, by segment and by ID within it. */
-  private final int[][] depths;
+  /** By segment and by ID within it. */
+  private final long[][] depths;
 
   private final long[] deepestOfSegment;
 
   /** The depth of each live session's latest request, and of each chain's latest join. */
   private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
 
+  /** The deepest request behind each chain's latest join. */
+  private final Long2LongOpenHashMap behindJoin = new Long2LongOpenHashMap();
+
+  private final PathLinks links;
   private long longest = REAL;
   private long sessionEdges;
 
   private CriticalPath(long requests, int segmentBits, int keptSegments) {
     this.segmentBits = segmentBits;
     this.keptSegments = keptSegments;
-    depths = new int[Math.toIntExact((requests >> segmentBits) + 1)][];
+    links = new PathLinks(requests);
+    depths = new long[Math.toIntExact((requests >> segmentBits) + 1)][];
     deepestOfSegment = new long[depths.length];
     latest.defaultReturnValue(REAL);
   }
@@ -67,7 +77,12 @@ final class CriticalPath {
                     ? completedFuture(first)
                     : new CriticalPath(chunks.requests(), segmentBits, Integer.MAX_VALUE)
                         .pass(env, chunks, graphs))
-        .thenApply(last -> new Measure(last.longest / ONE_REQUEST, last.sessionEdges));
+        .thenApply(CriticalPath::result);
+  }
+
+  private Measure result() {
+    long length = longest / ONE_REQUEST;
+    return new Measure(length, sessionEdges, links.chain((int) (longest & LINK), length));
   }
 
   private CompletableFuture<CriticalPath> pass(
@@ -99,10 +114,17 @@ final class CriticalPath {
         snapshots++;
         sessionEdges += depth >= ONE_REQUEST ? 1 : 0;
       }
+      long source = 0;
       for (; graph.targets[edge] == i; edge++) {
-        depth = deeper(depth, graph.sources[edge]);
+        long deeper = deeper(depth, graph.sources[edge]);
+        source = deeper == depth ? source : graph.sources[edge];
+        depth = deeper;
       }
       depth += ONE_REQUEST;
+      if (links.wants(depth / ONE_REQUEST)) {
+        int link = links.add((int) (depth & LINK), depth / ONE_REQUEST, id, requestOf(source));
+        depth = (depth & ~LINK) | link;
+      }
       ofSession[graph.sessionNumbers[i]] = depth;
       keep(id, depth);
     }
@@ -115,39 +137,53 @@ final class CriticalPath {
   private void add(ChunkGraph.Join join) {
     long[] pairs = join.predecessors();
     long depth = REAL;
+    long source = 0;
     for (int i = 0; i < pairs.length; i += 2) {
-      depth = deeper(depth, GraphOutline.source(pairs[i], pairs[i + 1]));
+      long predecessor = GraphOutline.source(pairs[i], pairs[i + 1]);
+      long deeper = deeper(depth, predecessor);
+      source = deeper == depth ? source : predecessor;
+      depth = deeper;
     }
     latest.put(join.chain(), depth);
+    behindJoin.put(join.chain(), requestOf(source));
+  }
+
+  private long requestOf(long source) {
+    return source < 0 ? behindJoin.get(source) : source & ~GraphOutline.SNAPSHOT;
   }
 
   private void keep(long id, long depth) {
     int segment = (int) (id >> segmentBits);
     if (depths[segment] == null && segment < keptSegments) {
-      depths[segment] = new int[1 << segmentBits];
+      depths[segment] = new long[1 << segmentBits];
     } else if (depths[segment] == null) {
       depths[segment] = depths[segment - keptSegments];
       depths[segment - keptSegments] = FORGOTTEN;
     }
-    depths[segment][offset(id)] = (int) depth;
+    depths[segment][offset(id)] = depth;
     deepestOfSegment[segment] = Math.max(deepestOfSegment[segment], depth);
     longest = Math.max(longest, depth);
   }
 
   private long deeper(long depth, long source) {
     if (source < 0) {
-      return Math.max(depth, latest.get(source));
+      return longer(depth, latest.get(source));
     }
     long id = source & ~GraphOutline.SNAPSHOT;
     int segment = (int) (id >> segmentBits);
-    if (deepestOfSegment[segment] <= depth) {
+    if (longer(depth, deepestOfSegment[segment]) == depth) {
       return depth;
     }
     long ofRequest =
         depths[segment].length == 0
             ? deepestOfSegment[segment] & ~REAL
-            : Integer.toUnsignedLong(depths[segment][offset(id)]);
-    return Math.max(depth, id == source ? ofRequest : ofRequest - ONE_REQUEST);
+            : depths[segment][offset(id)];
+    return longer(depth, id == source ? ofRequest : ofRequest - ONE_REQUEST);
+  }
+
+  /** A tie goes to the first, so that an edge is blamed only where it lengthens the chain. */
+  private static long longer(long first, long second) {
+    return second > (first | LINK) ? second : first;
   }
 
   private int offset(long id) {

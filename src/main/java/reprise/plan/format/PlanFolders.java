@@ -22,6 +22,7 @@ import reprise.vault.Vault;
  */
 public final class PlanFolders {
   public static final String INDEX_KEY = "index";
+  public static final String PATH_KEY = "path";
   private static final String BEGUN_KEY = "begun";
   private static final String DESCRIPTION_KEY = "plan";
 
@@ -94,7 +95,7 @@ public final class PlanFolders {
    */
   public CompletableFuture<Chosen> choose(
       Plan.Granularity objects, int chunks, boolean earlierLayout, RandomGenerator random) {
-    String options = options(objects, chunks) + "layout" + PlanIndex.version(earlierLayout) + "-";
+    String options = options(objects, chunks) + "layout" + PlanIndex.layout(earlierLayout) + "-";
     return builds()
         .thenCompose(
             folders -> {

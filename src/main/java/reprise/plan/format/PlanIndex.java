@@ -15,7 +15,10 @@ import reprise.model.Failure;
  * in the low.
  */
 public final class PlanIndex {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+
+  /** The version that last changed the pages. */
+  private static final int LAYOUT = 3;
 
   /** The last version whose pages have no limit on their steps' bytes. */
   private static final int EARLIER_LAYOUT = 2;
@@ -37,11 +40,11 @@ public final class PlanIndex {
       Arrays.stream(chunk.pages()).forEach(counts::varint);
     }
     chunks.forEach(chunk -> counts.varint(chunk.snapshots()));
-    return new ByteWriter().int8(version(earlierLayout)).raw(Packing.of(counts)).toArray();
+    return new ByteWriter().int8(earlierLayout ? EARLIER_LAYOUT : VERSION).raw(Packing.of(counts)).toArray();
   }
 
-  static int version(boolean earlierLayout) {
-    return earlierLayout ? EARLIER_LAYOUT : VERSION;
+  static int layout(boolean earlierLayout) {
+    return earlierLayout ? EARLIER_LAYOUT : LAYOUT;
   }
 
   public static PlanIndex decode(byte[] blob) {

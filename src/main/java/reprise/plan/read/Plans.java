@@ -1,5 +1,7 @@
 package reprise.plan.read;
 
+import reprise.plan.input.RequestLookup;
+import reprise.plan.format.PathSample;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
@@ -61,6 +63,16 @@ public final class Plans {
         : new PlanFolders(vault, plan.capture())
             .finished(plan.folder())
             .thenApply(finished -> finished.map(Plan::criticalPath).orElse(0L));
+  }
+
+  /** It may come from a later build with the same bytes, which has replaced this plan. */
+  public CompletableFuture<PathDescription> describePath(Plan plan, Manifest capture) {
+ var captures = new Captures(env, vault);
+    return new PlanFolders(vault, plan.capture())
+        .latest(twin -> twin.digest().equals(plan.digest()))
+        .thenCompose(twin -> vault.get(twin.orElse(plan).folder(), PlanFolders.PATH_KEY))
+        .thenApply(blob -> blob.map(PathSample.CODEC::decode).orElse(PathSample.NONE))
+ .thenCompose(sample -> RequestLookup.of(env, captures, capture).thenCompose(requests -> PathDescription.of(sample, requests)));
   }
 
   public CompletableFuture<PlanIndex> index(Plan plan) {

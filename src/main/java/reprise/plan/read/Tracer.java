@@ -1,5 +1,7 @@
 package reprise.plan.read;
 
+import reprise.plan.input.RequestLookup;
+import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toSet;
 
@@ -37,11 +39,6 @@ final class Tracer {
   /** A search may hold a link for every session, so only this many run side by side. */
   private static final int SEARCHES_AT_ONCE = 256;
 
-  /** IDs closer than this are read from the capture together, up to a longest stretch. */
-  private static final int NEAR = 16_384;
-
-  private static final int LONGEST_STRETCH = 131_072;
-
   /** One ID on its way to a trace. */
   private static final class Case {
     final long id;
@@ -58,18 +55,16 @@ final class Tracer {
   }
 
   private final Env env;
-  private final Captures captures;
   private final PlanBlobs blobs;
   private final PlanIndex index;
-  private final Ranks ranks;
+  private final RequestLookup requests;
   private final GraphSweep sweep;
 
-  private Tracer(Env env, Captures captures, PlanBlobs blobs, PlanIndex index, Ranks ranks) {
+  private Tracer(Env env, RequestLookup requests, PlanBlobs blobs, PlanIndex index) {
     this.env = env;
-    this.captures = captures;
     this.blobs = blobs;
     this.index = index;
-    this.ranks = ranks;
+    this.requests = requests;
     sweep = new GraphSweep(env, blobs);
   }
 
@@ -89,11 +84,9 @@ final class Tracer {
           Failure.badInput(
               "there is no request " + outside + ": IDs run from 1 to " + blobs.plan.requests()));
     }
-    return captures
-        .blocks(capture)
-        .thenCompose(blocks -> env.offload(() -> new Ranks(blocks)))
+    return RequestLookup.of(env, captures, capture)
         .thenCombine(
-            blobs.index(), (ranks, index) -> new Tracer(env, captures, blobs, index, ranks))
+            blobs.index(), (requests, index) -> new Tracer(env, requests, blobs, index))
         .thenCompose(
             tracer ->
                 Futures.forEach(
@@ -118,42 +111,9 @@ final class Tracer {
   }
 
   private CompletableFuture<List<Case>> read(List<Long> ids) {
-    var stretches = new ArrayList<List<Long>>();
-    for (int from = 0, to = 1; from < ids.size(); to++) {
-      if (to == ids.size()
-          || ids.get(to) - ids.get(to - 1) > NEAR
-          || ids.get(to) - ids.get(from) > LONGEST_STRETCH) {
-        stretches.add(ids.subList(from, to));
-        from = to;
-      }
-    }
-    return Prefetch.list(stretches.size(), 4, i -> readStretch(stretches.get(i)))
-        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
-  }
-
-  private CompletableFuture<List<Case>> readStretch(List<Long> ids) {
-    Ranks.Slice slice = ranks.slice(ids.getFirst(), ids.getLast());
-    return BlockFetch.of(captures, blobs.plan.capture(), slice, BlockReader.Need.EVERYTHING)
-        .thenCompose(blocks -> env.offload(() -> pick(ids, slice, blocks)));
-  }
-
-  private List<Case> pick(List<Long> ids, Ranks.Slice slice, List<BlockReader> blocks) {
-    var cases = new ArrayList<Case>();
-    MergedBlocks.visit(
-        slice,
-        blocks,
-        (block, _, _) -> {
-          var requests = new ArrayList<Request>();
-          return (id, at) -> {
-            while (cases.size() < ids.size() && ids.get(cases.size()) == id) {
-              if (requests.isEmpty()) {
-                requests.addAll(block.requests());
-              }
-              cases.add(new Case(id, requests.get(at), blobs.chunks));
-            }
-          };
-        });
-    return cases;
+    return requests
+        .read(ids, BlockReader.Need.EVERYTHING, BlockReader::requests)
+        .thenApply(found -> IntStream.range(0, ids.size()).mapToObj(i -> new Case(ids.get(i), found.get(i), blobs.chunks)).toList());
   }
 
   private CompletableFuture<Done> findSources(List<Case> cases) {

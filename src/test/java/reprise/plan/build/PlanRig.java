@@ -1,5 +1,8 @@
 package reprise.plan.build;
 
+import static org.assertj.core.api.Assertions.withinPercentage;
+import reprise.plan.read.PathDescription;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -149,6 +152,30 @@ public final class PlanRig {
                         .get(plan.folder(), PlanFolders.graphKey(chunk))
                         .thenApply(Optional::orElseThrow)))
         .length();
+  }
+
+  List<PathDescription.Hop> path(Plan plan) {
+ Manifest capture = sim.await(new Captures(env, vault).requireComplete("c"));
+    return sim.await(new Plans(env, vault).describePath(plan, capture)).hops();
+  }
+
+  /** A short critical path is sampled whole, and each hop is a session's order or an edge. */
+  void checkPath(Plan plan, List<Request> history) {
+    List<PathDescription.Hop> hops = path(plan);
+    if (plan.criticalPath() > PathLinks.WANTED) {
+      assertThat(hops.size()).isCloseTo(PathLinks.WANTED, withinPercentage(5));
+      return;
+    }
+    assertThat(hops).hasSize((int) plan.criticalPath());
+    for (int i = 1; i < hops.size(); i++) {
+      PathDescription.Hop hop = hops.get(i);
+      long before = hops.get(i - 1).request();
+      assertThat(hop.request()).isGreaterThan(before);
+      if (hop.conflict() == null) {
+        assertThat(history.get((int) hop.request() - 1).session())
+            .isEqualTo(history.get((int) before - 1).session());
+      }
+    }
   }
 
   /** Each lane's steps. */

@@ -78,6 +78,31 @@ class PlanningTest {
   }
 
   @Test
+  void theCriticalPathNamesTheNarrowestConflictOfEachEdge() {
+    add(1, Touch.row(WRITE, "t", 5), Touch.row(WRITE, "u", 1));
+    add(2, Touch.wholeTable(READ, "u"), Touch.row(READ, "t", 5));
+    add(2, new Touch(READ, "v", 1, 10));
+    add(3, Touch.row(WRITE, "v", 7));
+    add(4, Touch.wholeTable(READ, "v"));
+    add(5, Touch.row(READ, "t", 5));
+    assertThat(rig.path(rig.plan(rig.capture("c", history), 2)))
+        .extracting(hop -> hop.request() + (hop.conflict() == null ? "" : " " + hop.conflict().extent() + " " + hop.conflict().table()))
+        .containsExactly("1", "2 ROW t", "3", "4 RANGE v", "5 TABLE v");
+  }
+
+  @Test
+  void aLongCriticalPathIsSampledEvenly() {
+    for (int i = 0; i < 40_000; i++) {
+      add(i % 3, Touch.row(WRITE, i < 10_000 ? "early" : "late", 1));
+      add(3 + i % 50, Touch.row(WRITE, "beside", i));
+    }
+    var hops = rig.path(rig.plan(rig.capture("c", history), 3));
+    assertThat(hops).hasSizeBetween(1900, 2200).allMatch(hop -> hop.request() % 2 == 1);
+    assertThat(hops.stream().skip(1).filter(hop -> hop.conflict().table().equals("early")))
+        .hasSizeBetween(hops.size() * 22 / 100, hops.size() * 28 / 100);
+  }
+
+  @Test
   void pagesAreBoundedInStepsAndBytes() {
     for (int i = 0; i < 3000; i++) {
       add(1, Touch.row(READ, "t", 1));
@@ -155,9 +180,9 @@ class PlanningTest {
         .hasMessageContaining(message);
   }
 
-  private void add(long session, Touch touch) {
+  private void add(long session, Touch... touches) {
     history.add(
-        Histories.request(history.size() + 1, session, true, true, List.of(touch), List.of()));
+        Histories.request(history.size() + 1, session, true, true, List.of(touches), List.of()));
   }
 
   private String edges(Manifest capture, Plan.Granularity objects) {

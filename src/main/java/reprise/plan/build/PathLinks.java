@@ -1,0 +1,69 @@
+package reprise.plan.build;
+
+import reprise.plan.format.PathSample.Link;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Samples every chain at once, since the longest is known only at the end. A request whose depth is
+ * sampled gets a link, which leads back to the last one on its chain. Greater depths are sampled
+ * ever more thinly, and the longest chain's links are then thinned to its last rate.
+ *
+ * <p>Depths are sampled in runs, whose requests lie in few blocks of the capture.
+ */
+final class PathLinks {
+  static final int BITS = 21;
+  static final int NONE = 0;
+  static final int WANTED = 2048;
+
+  private static final int RUN = 32;
+  private static final int MOST = 1 << BITS;
+
+  /** Its multiples spread evenly, and follow no period of the workload's. */
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  /** Keeps the links of a wide graph within bounds. */
+  private final double leastSpacing;
+
+  private final LongArrayList requests = LongArrayList.of(0);
+  private final LongArrayList sources = LongArrayList.of(0);
+  private final LongArrayList depths = LongArrayList.of(0);
+  private final IntArrayList earlier = IntArrayList.of(NONE);
+
+  PathLinks(long allRequests) {
+    leastSpacing = 2.0 * (double) allRequests / MOST;
+  }
+
+  boolean wants(long depth) {
+    return isSampled(depth, depth) && requests.size() < MOST;
+  }
+
+  int add(int before, long depth, long request, long source) {
+    requests.add(request);
+    sources.add(source);
+    depths.add(depth);
+    earlier.add(before);
+    return requests.size() - 1;
+  }
+
+  List<Link> chain(int last, long length) {
+    var chain = new ArrayList<Link>();
+    long later = Long.MAX_VALUE;
+    for (int link = last; link != NONE; link = earlier.getInt(link)) {
+      long depth = depths.getLong(link);
+      // A chain through a snapshot node leads to its read, which is as deep and no part of it.
+      if (depth < later && isSampled(depth, length)) {
+        chain.add(new Link(requests.getLong(link), sources.getLong(link)));
+      }
+      later = depth;
+    }
+    return chain.reversed();
+  }
+
+  private boolean isSampled(long depth, long length) {
+    double rank = (double) (((depth - 1) / RUN * GOLDEN_RATIO) >>> 11) * 0x1p-53;
+    return rank * Math.max((double) length / WANTED, leastSpacing) < 1;
+  }
+}
