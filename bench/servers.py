@@ -39,9 +39,9 @@ WORKLOADS = {
 }
 
 
-def run(*command, **options):
+def run(*command, exits=(0,), **options):
     done = subprocess.run([str(part) for part in command], capture_output=True, text=True, **options)
-    if done.returncode != 0:
+    if done.returncode not in exits:
         raise SystemExit(f"{command} exited {done.returncode}: {done.stdout}{done.stderr}")
     return done.stdout
 
@@ -111,8 +111,8 @@ class Rig:
         self.reprise("up", "--production", self.production.url(), "--test", self.test.url(), "--base-port",
                      options.base_port + 10, *(["--gateways", options.gateways] if options.gateways else []))
 
-    def reprise(self, *arguments):
-        return json.loads(run(LAUNCHER, "--cluster", self.folder / "cluster", "--json", *arguments))
+    def reprise(self, *arguments, exits=(0,)):
+        return json.loads(run(LAUNCHER, "--cluster", self.folder / "cluster", "--json", *arguments, exits=exits))
 
     def gateways(self):
         """The URLs of production's gateways."""

@@ -1,7 +1,5 @@
 package reprise.cli;
 
-import reprise.capture.Manifest;
-import reprise.report.PathMakeup;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.PrintWriter;
@@ -13,12 +11,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.Captures;
+import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
+import reprise.report.PathMakeup;
 import reprise.run.Runs;
 import reprise.runtime.Env;
 import reprise.vault.Vault;
@@ -72,7 +72,7 @@ final class PlanCommands {
         double seconds,
         int chunks,
         Plan.Granularity objects,
- PathMakeup path) {}
+        PathMakeup path) {}
 
     @Override
     CompletableFuture<Reply> run(Context context) {
@@ -86,14 +86,19 @@ final class PlanCommands {
           .thenCompose(
               capture ->
                   Planning.build(
-                      env, context.cluster(), vault, capture, options, context.progress())
-          .thenCompose(plan -> deleteUnused(env, vault, plan).thenApply(_ -> plan))
-          .thenCompose(plan -> describe(env, vault, capture, plan, start)));
+                          env, context.cluster(), vault, capture, options, context.progress())
+                      .thenCompose(plan -> deleteUnused(env, vault, plan).thenApply(_ -> plan))
+                      .thenCompose(plan -> describe(env, vault, capture, plan, start)));
     }
 
-    private CompletableFuture<Reply> describe(Env env, Vault vault, Manifest capture, Plan plan, long start) {
- return new Plans(env, vault).describePath(plan, capture).thenCompose(path -> env.offload(() -> PathMakeup.of(path))).thenApply(path -> summarize(plan, path, Math.round((env.nanoTime() - start) / 1e6) / 1e3));
-}
+    private CompletableFuture<Reply> describe(
+        Env env, Vault vault, Manifest capture, Plan plan, long start) {
+      return new Plans(env, vault)
+          .describePath(plan, capture)
+          .thenCompose(path -> env.offload(() -> PathMakeup.of(path)))
+          .thenApply(
+              path -> summarize(plan, path, Math.round((env.nanoTime() - start) / 1e6) / 1e3));
+    }
 
     /** An earlier plan stays while a run needs it, to be resumed or explained. */
     private static CompletableFuture<Done> deleteUnused(Env env, Vault vault, Plan plan) {
@@ -114,24 +119,26 @@ final class PlanCommands {
               plan.criticalPath(),
               seconds,
               plan.chunks(),
-              plan.objects(), path),
+              plan.objects(),
+              path),
           String.format(
-              Locale.ROOT,
-              """
-              Planned %s in %.1f s.
-                requests       %,d
-                edges          %,d
-                critical path  %,d
-                chunks         %,d
-                digest         %s
-              """,
-              name,
-              seconds,
-              plan.requests(),
-              plan.edges(),
-              plan.criticalPath(),
-              plan.chunks(),
-              plan.digest()) + path.text());
+                  Locale.ROOT,
+                  """
+                  Planned %s in %.1f s.
+                    requests       %,d
+                    edges          %,d
+                    critical path  %,d
+                    chunks         %,d
+                    digest         %s
+                  """,
+                  name,
+                  seconds,
+                  plan.requests(),
+                  plan.edges(),
+                  plan.criticalPath(),
+                  plan.chunks(),
+                  plan.digest())
+              + path.text());
     }
 
     private static int count(String option, @Nullable Integer given) {

@@ -2,11 +2,6 @@ package reprise.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.TypeConversionException;
-import reprise.workload.OrmTraffic;
-import reprise.workload.ReferenceTraffic;
-import reprise.workload.Traffic;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -18,9 +13,11 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
 import reprise.report.Speed.Latency;
@@ -29,6 +26,9 @@ import reprise.vault.Vaults;
 import reprise.workload.Generator;
 import reprise.workload.LiveLoad;
 import reprise.workload.Mix;
+import reprise.workload.OrmTraffic;
+import reprise.workload.ReferenceTraffic;
+import reprise.workload.Traffic;
 import reprise.workload.Workload;
 
 /** The commands that run a built-in workload. */

@@ -1,11 +1,11 @@
 package reprise.report;
 
-import reprise.plan.read.PathDescription;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 import reprise.capture.CaptureSource.Caveat;
 import reprise.model.Sensitive;
+import reprise.plan.read.PathDescription;
 import reprise.report.Comparison.Measure;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
@@ -19,7 +19,12 @@ import reprise.run.Timings;
  *     and engine share their loops, so that a wait for one may be a wait for the other.
  */
 record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPath) {
-  Report report(List<Caveat> caveats, Tally tally, UndecidableList undecidable, PathDescription path, Decoder decoder) {
+  Report report(
+      List<Caveat> caveats,
+      Tally tally,
+      UndecidableList undecidable,
+      PathDescription path,
+      Decoder decoder) {
     Counts counts = result.counts();
     return new Report(
         Report.VERSION,
@@ -58,7 +63,8 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
         caveats.stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),
-        Speed.of(timings, limit(), !decoder.onStore(), decoder::label), PathMakeup.of(path));
+        Speed.of(timings, limit(), !decoder.onStore(), decoder::label),
+        PathMakeup.of(path));
   }
 
   /** The first run of each side stands for it, except in the latencies. */

@@ -62,7 +62,7 @@ public record Report(
     @Nullable String undecidableList,
     List<Caveat> caveats,
     Speed speed,
- PathMakeup path) {
+    PathMakeup path) {
   static final int VERSION = 1;
 
   /** The mismatches of one statement shape. */

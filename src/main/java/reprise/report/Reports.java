@@ -84,10 +84,15 @@ public final class Reports {
 
   private CompletableFuture<Report> report(
       EndedRun run, Manifest capture, Decoder decoder, Progress progress) {
-    return plans.describePath(run.info().plan(), capture).thenCompose(path -> tally(run, capture, decoder, progress)
-        .thenCombine(
-            undecidable(run, capture, decoder),
-            (tally, undecidable) -> run.report(caveats(capture), tally, undecidable, path, decoder)));
+    return plans
+        .describePath(run.info().plan(), capture)
+        .thenCompose(
+            path ->
+                tally(run, capture, decoder, progress)
+                    .thenCombine(
+                        undecidable(run, capture, decoder),
+                        (tally, undecidable) ->
+                            run.report(caveats(capture), tally, undecidable, path, decoder)));
   }
 
   /**

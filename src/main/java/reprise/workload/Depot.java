@@ -35,7 +35,7 @@ final class Depot implements OrmApplication {
         new Route("stock.receive", 8, this::receive),
         new Route("stock.count", 4, this::recount),
         new Route("stock.scrap", 25, this::scrap),
-new Route("stock.show", 38, this::showStock),
+        new Route("stock.show", 38, this::showStock),
         new Route("movements.list", 22, this::listMovements),
         new Route("shipments.show", 26, this::showShipment));
   }
@@ -196,7 +196,11 @@ new Route("stock.show", 38, this::showStock),
   }
 
   private void scrap(OrmSession db) throws SQLException {
-    db.run("UPDATE stock SET on_hand = on_hand - 1 WHERE warehouse_id = ? AND item_id = ? AND on_hand > reserved", warehouses.draw(db.random), items.draw(db.random));
+    db.run(
+        "UPDATE stock SET on_hand = on_hand - 1 WHERE warehouse_id = ? AND item_id = ? AND on_hand"
+            + " > reserved",
+        warehouses.draw(db.random),
+        items.draw(db.random));
   }
 
   private static void move(OrmSession db, int warehouse, long item, int quantity, String reason)

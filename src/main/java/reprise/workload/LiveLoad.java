@@ -3,8 +3,6 @@ package reprise.workload;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +23,6 @@ import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
-import reprise.model.Hashes;
 import reprise.report.Speed.Latency;
 import reprise.runtime.Progress;
 
@@ -69,7 +66,11 @@ public final class LiveLoad {
    * @param direct for the sessions that bypass the gateways
    */
   public LiveLoad(
-      Traffic traffic, List<PostgresUrl> urls, PostgresUrl direct, PrintWriter latencies, Progress progress) {
+      Traffic traffic,
+      List<PostgresUrl> urls,
+      PostgresUrl direct,
+      PrintWriter latencies,
+      Progress progress) {
     this.latency = new LatencyLog(latencies);
     this.traffic = traffic;
     this.servers = urls;
@@ -108,7 +109,9 @@ public final class LiveLoad {
       long start = System.nanoTime();
       inParallel(
           count,
-          n -> () -> drive(Objects.requireNonNull(sessions.get(n)), start, start + duration.toNanos()),
+          n ->
+              () ->
+                  drive(Objects.requireNonNull(sessions.get(n)), start, start + duration.toNanos()),
           () -> {
             latency.endInterval();
             progress.update(
@@ -188,7 +191,8 @@ public final class LiveLoad {
   }
 
   /** The password stays out of the URL, which the driver's errors may quote. */
-  private static Connection open(PostgresUrl url, Map<String, String> properties) throws SQLException {
+  private static Connection open(PostgresUrl url, Map<String, String> properties)
+      throws SQLException {
     var login = new Properties();
     login.putAll(properties);
     if (!url.user().isEmpty()) {

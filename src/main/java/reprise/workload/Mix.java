@@ -45,7 +45,14 @@ public enum Mix {
         .filter(mix -> mix.toString().equals(name))
         .findFirst()
         .orElseThrow(
-            () -> Failure.badInput("there is no workload " + name + "; try " + List.of(values()) + ", or with `load` " + OrmTraffic.names()));
+            () ->
+                Failure.badInput(
+                    "there is no workload "
+                        + name
+                        + "; try "
+                        + List.of(values())
+                        + ", or with `load` "
+                        + OrmTraffic.names()));
   }
 
   @Override

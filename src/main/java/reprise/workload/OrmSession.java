@@ -19,7 +19,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Sends an application's statements as an ORM does. Each {@code ?} in one is an argument. It counts requests as a capture does: BEGIN is none, and an autocommit write is a write and a commit. */
+/**
+ * Sends an application's statements as an ORM does. Each {@code ?} in one is an argument. It counts
+ * requests as a capture does: BEGIN is none, and an autocommit write is a write and a commit.
+ */
 final class OrmSession {
   enum Style {
     /** Named statements with parameters. The driver sends BEGIN with a block's first statement. */
@@ -117,7 +120,9 @@ final class OrmSession {
           ? sendPrepared(sql, arguments)
           : sendAsText(withLiterals(sql, arguments));
     } finally {
-      for (int left = !inBlock && WRITES.stream().anyMatch(sql::startsWith) ? 2 : 1; left > 0; left--) {
+      for (int left = !inBlock && WRITES.stream().anyMatch(sql::startsWith) ? 2 : 1;
+          left > 0;
+          left--) {
         requests++;
         driver.answered(sent);
       }
@@ -161,7 +166,8 @@ final class OrmSession {
   private static String literal(Object value) {
     return switch (value) {
       case Number number -> number.toString();
-      case long[] array -> Arrays.stream(array).mapToObj(Long::toString).collect(joining(",", "'{", "}'"));
+      case long[] array ->
+          Arrays.stream(array).mapToObj(Long::toString).collect(joining(",", "'{", "}'"));
       default -> "'" + value.toString().replace("'", "''") + "'";
     };
   }

@@ -62,7 +62,8 @@ final class Shop implements OrmApplication {
         name,
         weight,
         db -> {
-          db.run("SELECT \"stores\".* FROM \"stores\" WHERE \"stores\".\"id\" = ? LIMIT ?", STORE, 1);
+          db.run(
+              "SELECT \"stores\".* FROM \"stores\" WHERE \"stores\".\"id\" = ? LIMIT ?", STORE, 1);
           work.run(db);
         });
   }
@@ -79,7 +80,8 @@ final class Shop implements OrmApplication {
             PAGE * (pages.draw(db.random) - 1),
             PAGE);
     db.run(
-        "SELECT product_id, available FROM inventory WHERE product_id = ANY (?) ORDER BY product_id",
+        "SELECT product_id, available FROM inventory WHERE product_id = ANY (?) ORDER BY"
+            + " product_id",
         column(found, 0));
   }
 
@@ -159,7 +161,8 @@ final class Shop implements OrmApplication {
 
   private void removeFromCart(OrmSession db) throws SQLException {
     for (Row item :
-        db.run("SELECT id FROM cart_items WHERE customer_id = ? ORDER BY id LIMIT 1", customer(db))) {
+        db.run(
+            "SELECT id FROM cart_items WHERE customer_id = ? ORDER BY id LIMIT 1", customer(db))) {
       db.transaction(() -> db.run("DELETE FROM cart_items WHERE id = ?", item.number(0)));
     }
   }

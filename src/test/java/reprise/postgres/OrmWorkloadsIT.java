@@ -46,6 +46,8 @@ class OrmWorkloadsIT {
     assertThat(result.get("final_state").asString()).isEqualTo("equal");
     JsonNode report = RIG.cluster.json("report", result.get("run").asString());
     assertThat(report.get("path")).isEqualTo(path);
-    assertThat(report.at("/speed/statements").toString()).contains("INSERT INTO").doesNotContain("INSERT INTO scans");
+    assertThat(report.at("/speed/statements").toString())
+        .contains("INSERT INTO")
+        .doesNotContain("INSERT INTO scans");
   }
 }

@@ -1,6 +1,5 @@
 package reprise.report;
 
-import reprise.plan.read.PathDescription;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -33,6 +32,7 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.pgwire.Fields;
 import reprise.plan.format.Plan;
+import reprise.plan.read.PathDescription;
 import reprise.plan.read.Trace;
 import reprise.report.Report.ErrorChange;
 import reprise.run.Counts;
@@ -56,7 +56,19 @@ class OutputsTest {
     UndecidableList list = list(decoder);
     list.add(new Undecidable.Group(1, 1, 30), trace(30, call, row()), row(HOSTILE));
     Report report =
-        run(1, call.statement().text(), HOSTILE).report(List.of(), tally, list, new PathDescription(1, List.of(new PathDescription.Hop(1, call.statement().text(), new PathDescription.Conflict(HOSTILE, PathDescription.Extent.ROW)))), decoder);
+        run(1, call.statement().text(), HOSTILE)
+            .report(
+                List.of(),
+                tally,
+                list,
+                new PathDescription(
+                    1,
+                    List.of(
+                        new PathDescription.Hop(
+                            1,
+                            call.statement().text(),
+                            new PathDescription.Conflict(HOSTILE, PathDescription.Extent.ROW)))),
+                decoder);
     assertThat(UndecidableList.text(report).lines().filter(line -> line.matches("[^#].*")))
         .hasSize(1);
 
@@ -204,7 +216,9 @@ class OutputsTest {
       Call call = prepared("SELECT a FROM t" + id % 15_001, "1");
       tally.add(trace(id, call, expected), expected, id % 2 == 0 ? id : 20);
     }
-    Report report = run(mismatches, "SELECT", "t").report(List.of(), tally, list(decoder), PathDescription.NONE, decoder);
+    Report report =
+        run(mismatches, "SELECT", "t")
+            .report(List.of(), tally, list(decoder), PathDescription.NONE, decoder);
     assertThat(Report.Group.total(report.firstCauses()) + Report.Group.total(report.knockOns()))
         .isEqualTo(mismatches);
     assertThat(HtmlPage.render("report.jte", report).length()).isLessThan(700_000);

@@ -42,7 +42,13 @@ class LiveLoadIT {
       var url = PostgresUrl.parse(postgres.url(), "the URL").withPassword(postgres.password());
       var workload = new Workload(Mix.SESSION_CHURN, 10, 3, 260, 500, 1);
       var intervals = new StringWriter();
-      var load = new LiveLoad(new ReferenceTraffic(workload), List.of(url), url, new PrintWriter(intervals), Progress.NONE);
+      var load =
+          new LiveLoad(
+              new ReferenceTraffic(workload),
+              List.of(url),
+              url,
+              new PrintWriter(intervals),
+              Progress.NONE);
       load.initialise();
       var count = connection.createStatement().executeQuery("SELECT count(*) FROM t002");
       assertThat(count.next()).isTrue();
@@ -70,7 +76,10 @@ class LiveLoadIT {
       var url = PostgresUrl.parse(postgres.url(), "the URL").withPassword(postgres.password());
       var workload = new Workload(Mix.COMMIT_STORM, 1, 2, 10, 500, 1);
       var unread = new PrintWriter(new StringWriter());
-      Supplier<LiveLoad> load = () -> new LiveLoad(new ReferenceTraffic(workload), List.of(url), url, unread, Progress.NONE);
+      Supplier<LiveLoad> load =
+          () ->
+              new LiveLoad(
+                  new ReferenceTraffic(workload), List.of(url), url, unread, Progress.NONE);
       load.get().initialise();
       var sql = connection.createStatement();
       sql.execute(

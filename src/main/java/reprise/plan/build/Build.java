@@ -1,7 +1,5 @@
 package reprise.plan.build;
 
-import reprise.plan.format.PathSample;
-import reprise.plan.input.RequestLookup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.format.LaidOut;
+import reprise.plan.format.PathSample;
 import reprise.plan.format.Plan;
 import reprise.plan.format.PlanFolders;
 import reprise.plan.format.PlanIndex;
@@ -71,8 +70,7 @@ final class Build {
                         job.folder(),
                         PlanFolders.INDEX_KEY,
                         PlanIndex.encode(chunks, job.earlierLayout()))
-                    .thenRun(
-                        () -> drafted.accept(describe(chunks, CriticalPath.Measure.UNKNOWN))))
+                    .thenRun(() -> drafted.accept(describe(chunks, CriticalPath.Measure.UNKNOWN))))
         .thenCompose(_ -> publish(storeDrafts()))
         .exceptionallyCompose(this::afterFailure);
   }
@@ -146,8 +144,10 @@ final class Build {
                   chunksOf(results.stream().map(CompletableFuture::join).toList());
               Plan plan = describe(chunks, measure);
               byte[] index = PlanIndex.encode(chunks, job.earlierLayout());
-byte[] path = PathSample.CODEC.encode(new PathSample(measure.length(), measure.sample()));
- return vault.put(job.folder(), PlanFolders.PATH_KEY, path)
+              byte[] path =
+                  PathSample.CODEC.encode(new PathSample(measure.length(), measure.sample()));
+              return vault
+                  .put(job.folder(), PlanFolders.PATH_KEY, path)
                   .thenCompose(_ -> replaceLost(PlanIndex.decode(index), 0))
                   .thenCompose(_ -> folders.publish(plan, index))
                   .thenApply(_ -> plan);

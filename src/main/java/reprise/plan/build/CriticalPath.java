@@ -1,6 +1,5 @@
 package reprise.plan.build;
 
-import reprise.plan.format.PathSample;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -10,6 +9,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import reprise.plan.format.ChunkGraph;
 import reprise.plan.format.Chunks;
+import reprise.plan.format.PathSample;
 import reprise.plan.input.Prefetch;
 import reprise.runtime.Env;
 
@@ -19,8 +19,8 @@ import reprise.runtime.Env;
  * <p>A request's <em>depth</em> is the length of the longest chain that ends at it. To keep memory
  * flat, only the latest segments of IDs keep their depths, and an older request counts as the
  * deepest of its segment. So every depth is an upper bound, and a bit below it says whether a real
- * chain has that length. If the longest lacks the bit, a second pass keeps every segment. The lowest
- * bits hold the chain's last {@linkplain PathLinks link}.
+ * chain has that length. If the longest lacks the bit, a second pass keeps every segment. The
+ * lowest bits hold the chain's last {@linkplain PathLinks link}.
  */
 final class CriticalPath {
   static final int SEGMENT_BITS = 18;
@@ -36,8 +36,8 @@ final class CriticalPath {
    *     over all chunks can tell.
    */
   record Measure(long length, long sessionEdges, List<PathSample.Link> sample) {
- static final Measure UNKNOWN = new Measure(0, 0, List.of());
-}
+    static final Measure UNKNOWN = new Measure(0, 0, List.of());
+  }
 
   private final int segmentBits;
   private final int keptSegments;

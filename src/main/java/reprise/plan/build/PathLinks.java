@@ -1,10 +1,10 @@
 package reprise.plan.build;
 
-import reprise.plan.format.PathSample.Link;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import reprise.plan.format.PathSample.Link;
 
 /**
  * Samples every chain at once, since the longest is known only at the end. A request whose depth is

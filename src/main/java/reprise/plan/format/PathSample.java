@@ -1,10 +1,6 @@
 package reprise.plan.format;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import reprise.capture.block.Packing;
-import reprise.model.ByteReader;
-import reprise.model.ByteWriter;
 import reprise.model.Codec;
 
 /**

@@ -40,7 +40,10 @@ public final class PlanIndex {
       Arrays.stream(chunk.pages()).forEach(counts::varint);
     }
     chunks.forEach(chunk -> counts.varint(chunk.snapshots()));
-    return new ByteWriter().int8(earlierLayout ? EARLIER_LAYOUT : VERSION).raw(Packing.of(counts)).toArray();
+    return new ByteWriter()
+        .int8(earlierLayout ? EARLIER_LAYOUT : VERSION)
+        .raw(Packing.of(counts))
+        .toArray();
   }
 
   static int layout(boolean earlierLayout) {

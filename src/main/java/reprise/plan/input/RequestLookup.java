@@ -1,11 +1,11 @@
 package reprise.plan.input;
 
-import reprise.capture.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import reprise.capture.Captures;
+import reprise.capture.Manifest;
 import reprise.capture.block.BlockReader;
 import reprise.runtime.Env;
 
@@ -21,7 +21,10 @@ public record RequestLookup(Env env, Captures captures, String folder, Ranks ran
   private static final int LONGEST_STRETCH = 131_072;
 
   public static CompletableFuture<RequestLookup> of(Env env, Captures captures, Manifest capture) {
-    return captures.blocks(capture).thenCompose(blocks -> env.offload(() -> new Ranks(blocks))).thenApply(ranks -> new RequestLookup(env, captures, capture.folder(), ranks));
+    return captures
+        .blocks(capture)
+        .thenCompose(blocks -> env.offload(() -> new Ranks(blocks)))
+        .thenApply(ranks -> new RequestLookup(env, captures, capture.folder(), ranks));
   }
 
   /**

@@ -1,6 +1,5 @@
 package reprise.plan.read;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.block.BlockReader;
 import reprise.capture.block.Touches;
 import reprise.model.ByteReader;
@@ -55,7 +55,10 @@ public record PathDescription(long length, List<Hop> hops) {
         .read(ids, BlockReader.Need.CALLS, PathDescription::decode)
         .thenCompose(
             found ->
-                lookup.env().offload(() -> describe(path, id -> found.get(Collections.binarySearch(ids, id)))));
+                lookup
+                    .env()
+                    .offload(
+                        () -> describe(path, id -> found.get(Collections.binarySearch(ids, id)))));
   }
 
   private static List<Stamped> decode(BlockReader block) {
@@ -85,14 +88,17 @@ public record PathDescription(long length, List<Hop> hops) {
           new Hop(
               link.request(),
               request.statement,
-              link.source() == 0 ? null : conflict(byId.apply(link.source()).touches, request.touches)));
+              link.source() == 0
+                  ? null
+                  : conflict(byId.apply(link.source()).touches, request.touches)));
     }
     return new PathDescription(path.length(), hops);
   }
 
   /**
-   * The narrowest, since the edge would stay if the wider ones went. With no true conflict, the edge
-   * is from an object that is wider than the touches: a cell of keys, or one of {@code --objects}.
+   * The narrowest, since the edge would stay if the wider ones went. With no true conflict, the
+   * edge is from an object that is wider than the touches: a cell of keys, or one of {@code
+   * --objects}.
    */
   private static Conflict conflict(List<Touch> earlier, List<Touch> later) {
     record Candidate(boolean apart, Extent extent, String table) {}
@@ -105,7 +111,8 @@ public record PathDescription(long length, List<Hop> hops) {
           return new Conflict(one.table(), Extent.ROW);
         }
         if (conflicts || (best == null && one.table().equals(other.table()))) {
-          boolean range = !one.isWholeTable() && !other.isWholeTable() && !(one.isRow() && other.isRow());
+          boolean range =
+              !one.isWholeTable() && !other.isWholeTable() && !(one.isRow() && other.isRow());
           String table = one.table().equals(other.table()) ? one.table() : Touch.EVERY_TABLE;
           var found = new Candidate(!conflicts, range ? Extent.RANGE : Extent.TABLE, table);
           best = best == null || order.compare(found, best) < 0 ? found : best;

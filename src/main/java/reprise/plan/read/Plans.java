@@ -1,7 +1,5 @@
 package reprise.plan.read;
 
-import reprise.plan.input.RequestLookup;
-import reprise.plan.format.PathSample;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
@@ -15,9 +13,11 @@ import reprise.model.Done;
 import reprise.plan.build.DraftPages;
 import reprise.plan.format.Page;
 import reprise.plan.format.PageBuilder;
+import reprise.plan.format.PathSample;
 import reprise.plan.format.Plan;
 import reprise.plan.format.PlanFolders;
 import reprise.plan.format.PlanIndex;
+import reprise.plan.input.RequestLookup;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.vault.Vault;
@@ -67,12 +67,15 @@ public final class Plans {
 
   /** It may come from a later build with the same bytes, which has replaced this plan. */
   public CompletableFuture<PathDescription> describePath(Plan plan, Manifest capture) {
- var captures = new Captures(env, vault);
+    var captures = new Captures(env, vault);
     return new PlanFolders(vault, plan.capture())
         .latest(twin -> twin.digest().equals(plan.digest()))
         .thenCompose(twin -> vault.get(twin.orElse(plan).folder(), PlanFolders.PATH_KEY))
         .thenApply(blob -> blob.map(PathSample.CODEC::decode).orElse(PathSample.NONE))
- .thenCompose(sample -> RequestLookup.of(env, captures, capture).thenCompose(requests -> PathDescription.of(sample, requests)));
+        .thenCompose(
+            sample ->
+                RequestLookup.of(env, captures, capture)
+                    .thenCompose(requests -> PathDescription.of(sample, requests)));
   }
 
   public CompletableFuture<PlanIndex> index(Plan plan) {

@@ -1,7 +1,5 @@
 package reprise.plan.read;
 
-import reprise.plan.input.RequestLookup;
-import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toSet;
 
@@ -25,10 +23,7 @@ import reprise.model.Touch;
 import reprise.plan.format.Chunks;
 import reprise.plan.format.PlanIndex;
 import reprise.plan.format.Step;
-import reprise.plan.input.BlockFetch;
-import reprise.plan.input.MergedBlocks;
-import reprise.plan.input.Prefetch;
-import reprise.plan.input.Ranks;
+import reprise.plan.input.RequestLookup;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -85,8 +80,7 @@ final class Tracer {
               "there is no request " + outside + ": IDs run from 1 to " + blobs.plan.requests()));
     }
     return RequestLookup.of(env, captures, capture)
-        .thenCombine(
-            blobs.index(), (requests, index) -> new Tracer(env, requests, blobs, index))
+        .thenCombine(blobs.index(), (requests, index) -> new Tracer(env, requests, blobs, index))
         .thenCompose(
             tracer ->
                 Futures.forEach(
@@ -113,7 +107,11 @@ final class Tracer {
   private CompletableFuture<List<Case>> read(List<Long> ids) {
     return requests
         .read(ids, BlockReader.Need.EVERYTHING, BlockReader::requests)
-        .thenApply(found -> IntStream.range(0, ids.size()).mapToObj(i -> new Case(ids.get(i), found.get(i), blobs.chunks)).toList());
+        .thenApply(
+            found ->
+                IntStream.range(0, ids.size())
+                    .mapToObj(i -> new Case(ids.get(i), found.get(i), blobs.chunks))
+                    .toList());
   }
 
   private CompletableFuture<Done> findSources(List<Case> cases) {

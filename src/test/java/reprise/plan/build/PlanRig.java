@@ -1,9 +1,7 @@
 package reprise.plan.build;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
-import reprise.plan.read.PathDescription;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +26,7 @@ import reprise.plan.format.PlanFolders;
 import reprise.plan.format.StatementCache;
 import reprise.plan.format.Step;
 import reprise.plan.format.StepCursor;
+import reprise.plan.read.PathDescription;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
 import reprise.plan.stages.Stage;
@@ -155,7 +154,7 @@ public final class PlanRig {
   }
 
   List<PathDescription.Hop> path(Plan plan) {
- Manifest capture = sim.await(new Captures(env, vault).requireComplete("c"));
+    Manifest capture = sim.await(new Captures(env, vault).requireComplete("c"));
     return sim.await(new Plans(env, vault).describePath(plan, capture)).hops();
   }
 

@@ -61,7 +61,7 @@ class PlannerPropertyTest {
       assertThat(plan.edges()).isEqualTo(edges.size());
       assertThat(plan.criticalPath()).isEqualTo(oracle.criticalPath());
       assertThat(rig.criticalPathWithShortMemory(plan)).isEqualTo(plan.criticalPath());
-rig.checkPath(plan, history);
+      rig.checkPath(plan, history);
       checkLanes(rig.lanes(plan), history, edges);
     }
     return edges.stream().anyMatch(edge -> edge.to() > history.size());

@@ -86,7 +86,12 @@ class PlanningTest {
     add(4, Touch.wholeTable(READ, "v"));
     add(5, Touch.row(READ, "t", 5));
     assertThat(rig.path(rig.plan(rig.capture("c", history), 2)))
-        .extracting(hop -> hop.request() + (hop.conflict() == null ? "" : " " + hop.conflict().extent() + " " + hop.conflict().table()))
+        .extracting(
+            hop ->
+                hop.request()
+                    + (hop.conflict() == null
+                        ? ""
+                        : " " + hop.conflict().extent() + " " + hop.conflict().table()))
         .containsExactly("1", "2 ROW t", "3", "4 RANGE v", "5 TABLE v");
   }
 

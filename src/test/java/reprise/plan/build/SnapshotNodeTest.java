@@ -86,7 +86,7 @@ class SnapshotNodeTest {
         assertThat(plan.edges()).isEqualTo(edges.size());
         assertThat(plan.criticalPath()).isEqualTo(graph.criticalPath());
         assertThat(rig.criticalPathWithShortMemory(plan)).isEqualTo(plan.criticalPath());
-rig.checkPath(plan, history);
+        rig.checkPath(plan, history);
         for (Trace trace : rig.traces(plan, capture, LongStream.rangeClosed(1, SIZE).toArray())) {
           graph.check(trace, seed);
           snapshotsOnPaths +=
