@@ -19,7 +19,7 @@ import reprise.sqltext.Skeleton;
 
 /**
  * The statements and objects that make up a critical path, the commonest first. It has no values.
- * Each share is of the path's requests, and each {@code request} is an example.
+ * Each share is of the path's requests, and comes with the ID of one.
  *
  * @param requests on the path, or 0 if the plan does not say
  * @param sampled how many of those the shares rest on
