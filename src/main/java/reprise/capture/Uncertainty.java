@@ -69,6 +69,8 @@ public record Uncertainty(Cause cause, String detail, List<Range> requests, List
     /** Production's rows stood in for a write that would have filled added tables or columns. */
     UNFILLED_ADDITIONS(Effect.DOUBT),
     INEXACT_RESTORE(Effect.DOUBT),
+    /** An obstacle lies between a stretch's first rows and the digests that would check them. */
+    UNVERIFIED_CUT(Effect.DOUBT),
     /** An earlier release ordered the requests by other rules. */
     EARLIER_ORDER(Effect.DOUBT),
 

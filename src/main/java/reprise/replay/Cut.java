@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import java.util.List;
 import java.util.SortedMap;
 import reprise.model.TableDigests;
 
@@ -12,17 +13,20 @@ import reprise.model.TableDigests;
  * @param emptied for each table that was emptied or dropped before the cut, the number of the last
  *     commit that did so
  * @param comparedAt the position at which a slice that ends here has its rows compared
+ * @param unverified the tables whose rows at the cuts could not be checked against production's
+ *     last
  */
 public record Cut(
     long position,
     long lastCommit,
     TableDigests digests,
     SortedMap<String, Long> emptied,
-    long comparedAt) {
+    long comparedAt,
+    List<String> unverified) {
   public static final String SCHEMA = "(the schema)";
 
   public Cut(
       long position, long lastCommit, TableDigests digests, SortedMap<String, Long> emptied) {
-    this(position, lastCommit, digests, emptied, position);
+    this(position, lastCommit, digests, emptied, position, List.of());
   }
 }

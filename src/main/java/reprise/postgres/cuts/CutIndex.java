@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty;
 import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
 import reprise.model.Json;
@@ -36,13 +38,18 @@ public final class CutIndex {
     }
   }
 
-  /** {@code obstacle} says why the capture cannot be cut at all, or is empty. */
+  /**
+   * @param firstObstacle by places
+   */
   record Head(
-      String obstacle,
+      @Nullable Uncertainty firstObstacle,
       List<Range> spanParts,
       int changeParts,
       List<Pin> pins,
       List<Long> emptyPlaces) {}
+
+  /** Before version 8 an obstacle was a sentence, and no cuts were noted beside it. */
+  private record EarlierHead(@Nullable String obstacle) {}
 
   private final OffLoop loop;
   private final Vault vault;
@@ -59,7 +66,14 @@ public final class CutIndex {
   /** Empty if the capture has no row changes, or is from an earlier release. */
   public static Optional<CutIndex> open(OffLoop loop, Vault vault, String folder) {
     return loop.call(() -> vault.get(folder, HEAD))
-        .map(blob -> new CutIndex(loop, vault, folder, json(blob, Head.class)));
+        .map(
+            blob -> {
+              String earlier = json(blob, EarlierHead.class).obstacle;
+              if (earlier != null && !earlier.isEmpty()) {
+                throw NetChanges.noCut(earlier);
+              }
+              return new CutIndex(loop, vault, folder, json(blob, Head.class));
+            });
   }
 
   static String spansKey(int part) {
@@ -70,8 +84,23 @@ public final class CutIndex {
     return "postgres/cuts/sessions/%08d".formatted(part);
   }
 
-  public String obstacle() {
-    return head.obstacle;
+  /**
+   * The first change that row changes do not repeat. It reaches back to the transactions that are
+   * open then, since a slice runs until its own have ended. The last cut lies just before it.
+   */
+  public Optional<Uncertainty> obstacle() {
+    return Optional.ofNullable(head.firstObstacle)
+        .map(
+            it -> {
+              long own = idOf(it.first());
+              long first = across(own).stream().mapToLong(Span::first).reduce(own, Math::min);
+              return Uncertainty.since(first, it.cause(), it.detail(), it.tables());
+            });
+  }
+
+  /** Whether any transaction begins before this request. */
+  public boolean hasWorkBefore(long request) {
+    return head.spanParts.stream().anyMatch(it -> idOf(it.first) < request);
   }
 
   /** The one that forbids a cut before this request. */

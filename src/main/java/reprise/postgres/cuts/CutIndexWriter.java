@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty;
 import reprise.capture.block.Packing;
 import reprise.model.ByteWriter;
 import reprise.model.Json;
@@ -28,7 +31,7 @@ public final class CutIndexWriter {
   private LongSummaryStatistics places = new LongSummaryStatistics();
   private Span previous = Span.ORIGIN;
   private int changeParts;
-  private String obstacle = "";
+  private @Nullable Uncertainty obstacle;
 
   public CutIndexWriter(OffLoop loop, Vault vault, String folder) {
     this.loop = loop;
@@ -67,13 +70,13 @@ public final class CutIndexWriter {
     }
   }
 
-  /** Keeps cuts from the whole capture. */
-  public void refuse(String why) {
-    obstacle = why;
-  }
-
-  public boolean isRefused() {
-    return !obstacle.isEmpty();
+  /** Keeps cuts from after this step. */
+  public void obstruct(long first, Supplier<String> why) {
+    if (obstacle == null || first < obstacle.first()) {
+      obstacle =
+          Uncertainty.since(
+              first, Uncertainty.Cause.UNDECODED_CHANGE, why.get(), Uncertainty.EVERY_TABLE);
+    }
   }
 
   public void noteEmpty(long place) {

@@ -78,6 +78,11 @@ public record Residue(Footprint footprint) {
         : Optional.empty();
   }
 
+  /** Whether it is a definition whose outcome may depend on where a sequence stands. */
+  public boolean definesSequence() {
+    return footprint.effects.verb == Verb.SCHEMA && footprint.effects.peeksAtSequences;
+  }
+
   /** Whether it defines or drops a routine that only its session sees. */
   public boolean changesTemporaryRoutine() {
     Tokens sql = footprint.effects.command;

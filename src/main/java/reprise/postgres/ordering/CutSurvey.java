@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
@@ -21,6 +22,7 @@ import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Residue;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.rows.RowIndex;
 import reprise.postgres.text.Tokens;
@@ -28,7 +30,7 @@ import reprise.postgres.text.Verb;
 
 /**
  * Follows each session's steps, and notes what slices need to know. A cut is kept away from what a
- * session has and cannot take along. What row changes do not show rules out all cuts.
+ * session has and cannot take along. What row changes do not show rules out all later cuts.
  */
 final class CutSurvey {
   private static final String SEQUENCE_EXHAUSTED = "2200H";
@@ -37,6 +39,7 @@ final class CutSurvey {
   private static final String ROW_LOCK = "a row lock that made another transaction fail";
   private static final String UNREPEATABLE =
       "a setting or a sequence's value that cannot be set again";
+  private static final Set<String> ONLY_ROWS = Tokens.words("truncate refresh");
   private static final long NEVER = Long.MAX_VALUE;
   private static final int MAX_LOCKERS = 200_000;
 
@@ -44,6 +47,13 @@ final class CutSurvey {
   private final RowIndex rows;
   private final CutIndexWriter index;
   private final Set<String> undecoded;
+
+  /** The decoded tables whose updates and deletes do not say which row they are of. */
+  private final Set<String> keyless;
+
+  /** For each connected session that has cached a plan, where it first did. */
+  private final TreeSet<Long> cachedPlans = new TreeSet<>();
+
   private final Map<Client, Session> sessions = new HashMap<>();
 
   /**
@@ -61,13 +71,19 @@ final class CutSurvey {
             .map(Catalog.Relation::qualified)
             .filter(it -> !rows.keys.tables().containsKey(it))
             .collect(Collectors.toSet());
+    keyless =
+        schema.catalog().relations().stream()
+            .filter(
+                it ->
+                    rows.keys.tables().containsKey(it.qualified())
+                        && rows.keys.of(it.qualified(), Map.of()).isEmpty())
+            .map(it -> schema.table(it.name()).name())
+            .collect(Collectors.toSet());
   }
 
   /** A session's steps must come in their order. */
   void take(Step step, long place) {
-    if (!index.isRefused()) {
-      sessions.computeIfAbsent(step.client, Session::new).take(step, place);
-    }
+    sessions.computeIfAbsent(step.client, Session::new).take(step, place);
   }
 
   void noteEmpty(long place) {
@@ -112,6 +128,12 @@ final class CutSurvey {
     /** The same for one that may have left a time in its cached code. */
     private long cachedTime = NEVER;
 
+    /** The same for one that may have left it a plan. */
+    private long cachedPlan = NEVER;
+
+    /** The oldest such place of any session, if its transaction may have changed the schema. */
+    private long outdatedPlan = NEVER;
+
     Session(Client client) {
       this.client = client;
     }
@@ -130,6 +152,7 @@ final class CutSurvey {
       last = place;
       rolledBack = step.directions.action == Directions.Action.ROLL_BACK;
       opening = opening == 0 && step.kind != Request.Kind.AUXILIARY ? place : opening;
+      followPlans(step);
       switch (step.directions.action) {
         // A statement outside a block commits by itself.
         case RUN, COMMIT -> commit = place;
@@ -138,8 +161,31 @@ final class CutSurvey {
           note(step, SessionChange.Kind.DISCONNECT);
           held.forEach((what, since) -> index.pin(since, place, what));
           sessions.remove(client);
+          cachedPlans.remove(cachedPlan);
         }
         default -> {}
+      }
+    }
+
+    /** A slice's sessions prepare anew, which after a schema change may give other types. */
+    private void followPlans(Step step) {
+      Action action = step.action;
+      boolean caches =
+          action == null
+              ? step.directions.action == Directions.Action.PREPARE
+                  || !client.state.prepared().isEmpty()
+              : action.call.is(Exchange.Flag.PREPARED)
+                  || action.footprint.effects.command().is(0, "prepare")
+                  || !action.footprint.effects.routines().isEmpty();
+      if (caches && cachedPlan == NEVER) {
+        cachedPlan = open == null ? last : first;
+        cachedPlans.add(cachedPlan);
+      }
+      if (action != null
+          && action.mayDrop()
+          && !action.footprint.effects.command().isAny(0, ONLY_ROWS)
+          && !cachedPlans.isEmpty()) {
+        outdatedPlan = Math.min(outdatedPlan, cachedPlans.first());
       }
     }
 
@@ -158,9 +204,29 @@ final class CutSurvey {
                 .anyMatch(it -> !it.tooLate && new Residue(it.footprint).locksKeys())) {
           noteLocker();
         }
+        if (xid != 0 && !keyless.isEmpty()) {
+          followKeyless(transaction);
+        }
       }
       hasSet = false;
+      outdatedPlan = NEVER;
       mayHaveFailedOthers = false;
+    }
+
+    private void followKeyless(Transaction transaction) {
+      if (transaction.actions.stream()
+          .flatMap(it -> it.footprint.effects.rewrittenTables())
+          .noneMatch(keyless::contains)) {
+        return;
+      }
+      rows.find(transaction.xid)
+          .ifPresent(
+              found ->
+                  found.changes().stream()
+                      .map(it -> rows.keys.obstacle(it.table(), it.kind()))
+                      .filter(why -> !why.isEmpty())
+                      .findFirst()
+                      .ifPresent(why -> index.obstruct(first, () -> found.describe() + " " + why)));
     }
 
     private void noteLocker() {
@@ -266,7 +332,8 @@ final class CutSurvey {
 
     private void followSequences(Action action, Residue residue) {
       if (action.call.outcome.sqlState().equals(SEQUENCE_EXHAUSTED)) {
-        refuse(action, "found a sequence used up, and row changes do not have sequences");
+        // Only a replay that has made all the earlier draws uses it up.
+        obstruct(1, action, "found a sequence used up, and row changes do not have sequences");
       }
       for (String asked : residue.asksFor()) {
         draws.forEach(
@@ -314,12 +381,19 @@ final class CutSurvey {
     }
 
     private void refuse(Action action, String why) {
+      obstruct(
+          new Residue(action.footprint).definesSequence() ? 1 : Math.min(first, outdatedPlan),
+          action,
+          why);
+    }
+
+    private void obstruct(long since, Action action, String why) {
       Tokens sql = action.footprint.effects.command();
-      if (!index.isRefused()) {
-        index.refuse(
-            "a statement of session %d that begins with \"%s\" %s"
-                .formatted(client.id, sql.name(0), why));
-      }
+      index.obstruct(
+          since,
+          () ->
+              "a statement of session %d that begins with \"%s\" %s"
+                  .formatted(client.id, sql.name(0), why));
     }
   }
 }

@@ -44,16 +44,25 @@ record Finish(
     Attempt.Ticket ticket,
     Notifications notifications) {
   FinalState finalState(Database database) {
-    return finalState(database, Objects.requireNonNull(capture.closing()).digests(), _ -> true);
+    return finalState(
+        database, Objects.requireNonNull(capture.closing()).digests(), false, _ -> true);
   }
 
-  /** {@code commits} tells the IDs of production's transactions that the run has. */
-  FinalState finalState(Database database, TableDigests expected, LongPredicate commits) {
+  /**
+   * @param firstSchema whether the run has ended before any schema change of the capture
+   * @param commits tells the IDs of production's transactions that the run has
+   */
+  FinalState finalState(
+      Database database, TableDigests expected, boolean firstSchema, LongPredicate commits) {
     CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
     Catalog catalog = Catalog.read(database);
     Format format = format();
     Catalog last =
-        format.hasEnd() ? End.read(loop, vault, capture.folder()).moment().catalog() : catalog;
+        firstSchema
+            ? Beginning.read(loop, vault, capture.folder()).moment().catalog()
+            : format.hasEnd()
+                ? End.read(loop, vault, capture.folder()).moment().catalog()
+                : catalog;
     var layout = new Layout(last, catalog);
     var contents = new Contents(database, expected, layout, ticket.added());
     contents.excuseStaleViews(capture.opening().digests());

@@ -2,8 +2,10 @@ package reprise.postgres.replay;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import reprise.model.Failure;
 import reprise.postgres.base.OwnersRights;
 import reprise.postgres.cuts.CutIndex;
@@ -32,6 +34,10 @@ final class RollForward {
 
   private long position = 1;
   private long size;
+  private boolean pastObstacle;
+
+  /** The tables that it has given up there. */
+  private final Set<String> skipped = new HashSet<>();
 
   RollForward(Database database, String folder, CutIndex index, RowIndex rows) {
     this.database = database;
@@ -54,9 +60,36 @@ final class RollForward {
     position = cut;
   }
 
+  /** From here on it leaves a table alone once it cannot apply a change to it. */
+  void skipWhatFails() {
+    pastObstacle = true;
+  }
+
+  private List<RowChange> changesOf(long xid) {
+    if (!pastObstacle) {
+      return NetChanges.changesOf(xid, rows);
+    }
+    List<RowChange> all = rows.find(xid).map(RowIndex.Commit::changes).orElse(List.of());
+    all.stream()
+        .filter(it -> !rows.keys.obstacle(it.table(), it.kind()).isEmpty())
+        .forEach(it -> skipped.add(it.table()));
+    return all.stream().filter(it -> !skipped.contains(it.table())).toList();
+  }
+
+  private void apply(String table, NetChanges changes) {
+    try {
+      changes.applyTo(database);
+    } catch (Failure failure) {
+      if (!pastObstacle) {
+        throw failure;
+      }
+      skipped.add(table);
+    }
+  }
+
   private void take(long xid) {
     commits++;
-    for (RowChange change : NetChanges.changesOf(xid, rows)) {
+    for (RowChange change : changesOf(xid)) {
       String table = change.table();
       if (rows.keys.isUnique(table) || rows.keys.of(table, Map.of()).isEmpty()) {
         tables.computeIfAbsent(table, _ -> new NetChanges(table, rows.keys)).add(change);
@@ -72,11 +105,15 @@ final class RollForward {
 
   private void flush() {
     database.execute("SET reprise.applying = 'on'");
-    tables.values().forEach(it -> it.applyTo(database));
+    tables.forEach(this::apply);
     for (byte[] edits : keyless.isEmpty() ? List.<byte[]>of() : Edit.inSteps(keyless, rows.keys)) {
       if (database
-          .rows("SELECT WHERE reprise.apply(?, 'CUT', ?::bytea)", folder, RowFunctions.bytea(edits))
-          .isEmpty()) {
+              .rows(
+                  "SELECT WHERE reprise.apply(?, 'CUT', ?::bytea)",
+                  folder,
+                  RowFunctions.bytea(edits))
+              .isEmpty()
+          && !pastObstacle) {
         throw Failure.failed(
             "production's rows could not be applied: "
                 + database.text("SELECT min(problem) FROM reprise.applied"));

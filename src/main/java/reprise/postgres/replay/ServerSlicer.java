@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
@@ -37,6 +38,7 @@ import reprise.replay.Cut;
 import reprise.replay.RowChanges;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
+import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
@@ -78,6 +80,11 @@ final class ServerSlicer implements Slicer {
             .filter(it -> it.opening() == wished)
             .mapToLong(Span::first)
             .reduce(wished, Math::min);
+    Uncertainty obstacle = index.obstacle().orElse(null);
+    if (obstacle != null && obstacle.first() < cut) {
+      cut = obstacle.first();
+      LOG.warn("the cut at request {} moves back to {}: {}", wished, cut, obstacle.detail());
+    }
     Optional<CutIndex.Pin> pin = index.pinAt(cut);
     pin.ifPresent(
         it ->
@@ -107,26 +114,56 @@ final class ServerSlicer implements Slicer {
       var slice = new Slice(positions.get(i - 1), positions.get(i) - 1);
       ends.put(positions.get(i), Crossing.endOf(slice, it.index));
     }
-    long last = loop.call(() -> new RowChanges(loop.env(), vault).evenCuts(capture, 1)).getLast();
+    long last = endOf(capture);
     var stops = new TreeSet<>(positions);
     stops.addAll(ends.values());
     stops.add(last);
+    Optional<Uncertainty> obstacle = it.index.obstacle();
+
+    long latest = positions.stream().filter(cut -> cut < last).reduce(1L, Math::max);
+    if (obstacle.isPresent() && obstacle.get().first() < latest) {
+      throw Failure.refused(
+          "a stretch must end before request %d, or with the capture: %s"
+              .formatted(obstacle.get().first(), obstacle.get().detail()));
+    }
     Catalog captured = Beginning.read(loop, vault, capture.folder()).moment().catalog();
     var layout = new Layout(captured, Catalog.read(database));
     TableDigests closing = Objects.requireNonNull(capture.closing()).digests();
+    TableDigests others = obstacle.isPresent() ? capture.opening().digests() : closing;
     var roll = new RollForward(database, capture.folder(), it.index, it.rows);
-    var cuts = new HashMap<Long, Cut>();
-    for (long stop : stops) {
+    var digests = new HashMap<>(Map.of(last, closing));
+    for (long stop : stops.headSet(last)) {
       loop.env().execute(() -> progress.update("finding the cuts", stop, last, ""));
       roll.to(stop);
-      var contents = new Contents(database, closing, layout, layout.added());
-      if (stop == last) {
-        verify(capture, it.rows, roll.commits, contents.differingRows());
-      }
-      TableDigests digests = withRowsOf(contents.digests(), closing);
-      cuts.put(
-          stop, new Cut(stop, stop - 1, digests, new TreeMap<>(), ends.getOrDefault(stop, stop)));
+      digests.put(
+          stop,
+          withRowsOf(new Contents(database, others, layout, layout.added()).digests(), others));
     }
+    if (obstacle.isPresent()) {
+      roll.skipWhatFails();
+    }
+    roll.to(last);
+    List<String> differing =
+        new Contents(database, closing, layout, layout.added()).differingRows();
+    verify(capture, it.rows, roll.commits, obstacle.isPresent() ? List.of() : differing);
+    List<String> unverified =
+        stops.headSet(last).stream()
+            .flatMap(stop -> others.differences(Objects.requireNonNull(digests.get(stop))).stream())
+            .filter(differing::contains)
+            .distinct()
+            .toList();
+    var cuts = new HashMap<Long, Cut>();
+    digests.forEach(
+        (stop, rows) ->
+            cuts.put(
+                stop,
+                new Cut(
+                    stop,
+                    stop - 1,
+                    rows,
+                    new TreeMap<>(),
+                    ends.getOrDefault(stop, stop),
+                    unverified)));
     var all = new ArrayList<Cut>();
     positions.forEach(position -> all.add(Objects.requireNonNull(cuts.get(position))));
     cuts.keySet().removeAll(positions);
@@ -153,9 +190,9 @@ final class ServerSlicer implements Slicer {
     }
   }
 
-  /** No capture that is cut has changed a materialized view or a sequence's definition. */
-  private static TableDigests withRowsOf(TableDigests found, TableDigests closing) {
-    var digests = new TreeMap<>(closing.tables());
+  /** Nothing before a cut has changed a materialized view or a sequence's definition. */
+  private static TableDigests withRowsOf(TableDigests found, TableDigests others) {
+    var digests = new TreeMap<>(others.tables());
     for (Map.Entry<String, TableDigests.Digest> table : found.tables().entrySet()) {
       if (!table.getKey().startsWith(Digests.VIEW)
           && !table.getKey().startsWith(Digests.SEQUENCE)) {
@@ -223,9 +260,33 @@ final class ServerSlicer implements Slicer {
         capture,
         attempt,
         (finish, database) -> {
-          var commits = LongOpenHashSet.toSet(indexOf(capture).commits(from, end.position()));
-          return finish.finalState(database, end.digests(), commits::contains);
+          CutIndex index = indexOf(capture);
+          var commits = LongOpenHashSet.toSet(index.commits(from, end.position()));
+          boolean early = index.obstacle().isPresent() && end.position() < endOf(capture);
+          TestDatabase.FinalState state =
+              finish.finalState(database, end.digests(), early, commits::contains);
+          if (end.unverified().isEmpty()) {
+            return state;
+          }
+          // In a sliced run, the slice before this one confirms the cut by coming to the same rows.
+          boolean confirmed =
+              from == 1 || loop.call(() -> new Runs(loop.env(), vault).info(run)).triesASlice();
+          return state.doubting(
+              early ? end.unverified() : List.of(),
+              confirmed ? List.of() : List.of(unverified(end)));
         });
+  }
+
+  private static Uncertainty unverified(Cut cut) {
+    return Uncertainty.whole(
+        Uncertainty.Cause.UNVERIFIED_CUT,
+        "nothing confirms the rows that the stretch began with in %s: replay the capture whole, or in slices"
+            .formatted(TableDigests.some(cut.unverified())));
+  }
+
+  /** The cut after the last request. */
+  private long endOf(Manifest capture) {
+    return loop.call(() -> new RowChanges(loop.env(), vault).evenCuts(capture, 1)).getLast();
   }
 
   private Opened open(Manifest capture) {
@@ -255,8 +316,10 @@ final class ServerSlicer implements Slicer {
         CutIndex.open(loop, vault, folder)
             .orElseThrow(
                 () -> NetChanges.noCut("an earlier release stopped it, and noted no cuts"));
-    if (!index.obstacle().isEmpty()) {
-      throw NetChanges.noCut(index.obstacle());
+    Optional<Uncertainty> obstacle =
+        index.obstacle().filter(it -> !index.hasWorkBefore(it.first()));
+    if (obstacle.isPresent()) {
+      throw NetChanges.noCut(obstacle.get().detail());
     }
     if (!loop.call(() -> vault.keys(folder, Heard.KEYS)).isEmpty()) {
       throw NetChanges.noCut("its sessions got notifications, which only a whole replay compares");

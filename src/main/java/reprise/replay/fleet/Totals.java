@@ -166,7 +166,9 @@ final class Totals {
         !whole);
   }
 
-  /** A slice's regression stands, unless the report would list another's noise beside it. */
+  /**
+   * A slice's regression stands, unless an earlier slice differs and so does not confirm its cut.
+   */
   private Judgement judge(long accepted) {
     if (counts.requests() != capture.requests()) {
       return new Judgement(
@@ -174,10 +176,14 @@ final class Totals {
           "it judged " + counts.requests() + " of " + capture.requests() + " requests");
     }
     List<RunResult> unsure = all().filter(one -> one.verdict() == Verdict.INCONCLUSIVE).toList();
-    boolean noisy =
-        unsure.stream()
-            .anyMatch(one -> one.counts().mismatches() > 0 || !one.differingTables().isEmpty());
-    if (!noisy && all().anyMatch(one -> one.verdict() == Verdict.REGRESSIONS)) {
+    boolean regressed =
+        all()
+            .takeWhile(
+                one ->
+                    one.verdict() != Verdict.INCONCLUSIVE
+                        || (one.counts().mismatches() == 0 && one.differingTables().isEmpty()))
+            .anyMatch(one -> one.verdict() == Verdict.REGRESSIONS);
+    if (regressed) {
       return new Judgement(Verdict.REGRESSIONS, reasons(all()));
     }
     if (!unsure.isEmpty()) {
