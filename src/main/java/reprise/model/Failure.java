@@ -1,9 +1,8 @@
 package reprise.model;
 
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 
-/** An error whose message is meant for the user. It crosses the network with its kind. */
+/** An error whose message is meant for the user. It crosses the network with its kind and code. */
 public final class Failure extends RuntimeException {
   /** Why the work ended, and the exit code that says so. */
   public enum Kind {
@@ -20,16 +19,34 @@ public final class Failure extends RuntimeException {
     }
   }
 
-  public final Kind kind;
-
-  public Failure(Kind kind, String message) {
-    this(kind, message, null);
+  /** What a caller may act on, in place of the message. Add new ones at the end. */
+  public enum Code {
+    NONE,
+    /** A gateway could not hold its clients back for a capture's start. Another try may do. */
+    HOLD_FAILED,
+    /** PostgreSQL ended a statement to break a deadlock. */
+    DEADLOCK,
+    /** A connection is lost and its server is there, so that another may do. */
+    LINK_LOST,
+    LOCK_TIMEOUT
   }
 
-  /** The cause stays in this process. */
-  public Failure(Kind kind, String message, @Nullable Throwable cause) {
-    super(message, cause, false, false);
+  public final Kind kind;
+  public final Code code;
+
+  public Failure(Kind kind, String message) {
+    this(kind, Code.NONE, message);
+  }
+
+  public Failure(Kind kind, Code code, String message) {
+    super(message, null, false, false);
     this.kind = kind;
+    this.code = code;
+  }
+
+  /** The same, with words before its message. */
+  public Failure after(String words) {
+    return new Failure(kind, code, words + getMessage());
   }
 
   public static Failure badInput(String message) {
@@ -42,6 +59,10 @@ public final class Failure extends RuntimeException {
 
   public static Failure failed(String message) {
     return new Failure(Kind.FAILED, message);
+  }
+
+  public static Failure failed(Code code, String message) {
+    return new Failure(Kind.FAILED, code, message);
   }
 
   public static Failure unreachable(String message) {

@@ -210,14 +210,18 @@ public final class RpcClient {
         waiting.complete(in);
       } else {
         waiting.reply.completeExceptionally(
-            failure(waiting.method, Failure.Kind.values()[status - 1], in.string()));
+            failure(waiting.method, Failure.Kind.values()[status - 1], in));
       }
     }
 
     /** Nodes wait for one of another build as for one that is down, until it is upgraded. */
-    private Failure failure(Method<?, ?> method, Failure.Kind kind, String why) {
+    private Failure failure(Method<?, ?> method, Failure.Kind kind, ByteReader in) {
+      String why = in.string();
+      // Another build may send no code, or one that is new.
+      int code = in.hasMore() ? in.int8() : 0;
+      Failure.Code[] codes = Failure.Code.values();
       if (method.anyBuild() || !why.equals(RpcServer.UNKNOWN)) {
-        return new Failure(kind, why);
+        return new Failure(kind, code < codes.length ? codes[code] : Failure.Code.NONE, why);
       }
       env.network().metOtherBuild(address);
       return Failure.unreachable(address + " " + OTHER_BUILD);

@@ -198,7 +198,8 @@ public final class RpcServer {
             out ->
                 out.varint(call)
                     .int8(failure.kind.ordinal() + 1)
-                    .string(Failure.describe(failure)));
+                    .string(Failure.describe(failure))
+                    .int8(failure.code.ordinal()));
       }
     }
   }

@@ -57,7 +57,11 @@ final class Program implements AutoCloseable {
   /** Waits for its end, and fails with its own words unless it succeeded. */
   void await() {
     if (!succeeds()) {
-      throw Failure.failed(name + " failed: " + errors.join().strip());
+      // It prints no SQLSTATE. A deadlock's detail has the lock mode's name, in every language.
+      boolean deadlock = errors.join().contains("AccessShareLock");
+      throw Failure.failed(
+          deadlock ? Failure.Code.DEADLOCK : Failure.Code.NONE,
+          name + " failed: " + errors.join().strip());
     }
   }
 

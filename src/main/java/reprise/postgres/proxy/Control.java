@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Set;
 import reprise.model.Codec;
 import reprise.model.Done;
-import reprise.model.Failure;
 import reprise.pgwire.Startup;
 import reprise.postgres.raw.Exposure;
 import reprise.postgres.raw.Hazards;
@@ -137,12 +136,6 @@ public final class Control {
   public record Oldest(List<Open> transactions) {}
 
   private Control() {}
-
-  /** Whether a start that failed like this is worth another try. */
-  public static boolean mayPass(Failure failure) {
-    String why = String.valueOf(failure.getMessage());
-    return why.endsWith(BLOCKED) || why.endsWith(LAPSED);
-  }
 
   /** The vault folder of a capture's raw streams. */
   public static String rawFolder(String folder) {

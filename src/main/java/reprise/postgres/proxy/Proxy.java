@@ -291,7 +291,8 @@ public final class Proxy implements FrontDoor.Service {
                             if (mine.equals(hold)) {
                               release();
                             }
-                            throw Failure.failed(busy.get() + " " + Control.BLOCKED);
+                            throw Failure.failed(
+                                Failure.Code.HOLD_FAILED, busy.get() + " " + Control.BLOCKED);
                           }
                           return Futures.sleep(env, POLL).thenApply(_ -> true);
                         }))
@@ -317,7 +318,7 @@ public final class Proxy implements FrontDoor.Service {
   private Done recordEarly(Control.Start start) {
     requireNoOther(start.folder());
     if (survey == null) {
-      throw Failure.failed(Control.LAPSED);
+      throw Failure.failed(Failure.Code.HOLD_FAILED, Control.LAPSED);
     }
     if (recording == null) {
       LOG.info("recording into {}", start.folder());
@@ -333,7 +334,7 @@ public final class Proxy implements FrontDoor.Service {
 
   private Done requireHold(String folder) {
     if (hold == null || !hold.folder.equals(folder)) {
-      throw Failure.failed(Control.LAPSED);
+      throw Failure.failed(Failure.Code.HOLD_FAILED, Control.LAPSED);
     }
     return Done.DONE;
   }

@@ -277,17 +277,8 @@ public final class Database implements AutoCloseable {
             + " FROM pg_control_system()");
   }
 
-  /**
-   * Whether the server ended a read to break a deadlock. pg_dump prints no code, but the error's
-   * detail names the lock that it waited for, alike in every language.
-   */
-  public static boolean isDeadlock(Failure failure) {
-    String words = Failure.describe(failure);
-    return words.contains(DEADLOCK) || words.contains("AccessShareLock");
-  }
-
   public static boolean isLockTimeout(Failure failure) {
-    return failure.getCause() instanceof SQLException it && LOCK_TIMEOUT.equals(it.getSQLState());
+    return failure.code == Failure.Code.LOCK_TIMEOUT;
   }
 
   /** Fails if its link was found to be lost, by whichever thread. */
@@ -345,11 +336,13 @@ public final class Database implements AutoCloseable {
 
   private Failure failure(Exception error) {
     requireLink();
-    boolean deadlock = error instanceof SQLException it && DEADLOCK.equals(it.getSQLState());
-    return new Failure(
-        Failure.Kind.FAILED,
-        url + ": " + ServerUrl.explain(error) + (deadlock ? " (" + DEADLOCK + ")" : remedy(error)),
-        error);
+    Failure.Code code =
+        switch (error instanceof SQLException it ? String.valueOf(it.getSQLState()) : "") {
+          case DEADLOCK -> Failure.Code.DEADLOCK;
+          case LOCK_TIMEOUT -> Failure.Code.LOCK_TIMEOUT;
+          default -> Failure.Code.NONE;
+        };
+    return Failure.failed(code, url + ": " + ServerUrl.explain(error) + remedy(error));
   }
 
   /** The hint for a shortage names a setting. Any other may quote a row. */

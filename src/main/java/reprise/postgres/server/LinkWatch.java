@@ -16,7 +16,6 @@ public final class LinkWatch implements AutoCloseable {
   /** What a client's {@code wait} gives while it does not wait for the server. */
   public static final long NO_WAIT = -1;
 
-  private static final String LOST = "a connection to the server was lost";
   private static final Duration LOOK = Duration.ofSeconds(5);
   private static final int LOOKS_FOR_A_LOSS = 4;
   private static final int LOOKS_BESIDE_WORK = 6;
@@ -34,7 +33,7 @@ public final class LinkWatch implements AutoCloseable {
   private final Runnable cut;
   private final Thread thread;
   private volatile String session = "false";
-  private volatile @Nullable String verdict;
+  private volatile @Nullable Failure verdict;
   private volatile long answeredLook;
 
   /**
@@ -49,11 +48,6 @@ public final class LinkWatch implements AutoCloseable {
     thread.start();
   }
 
-  /** Whether the server is there, so that another connection may do. */
-  public static boolean isLoss(Failure failure) {
-    return String.valueOf(failure.getMessage()).contains(LOST);
-  }
-
   /** Takes a condition on {@code pg_stat_activity} that finds the session. */
   public void follow(String condition) {
     session = condition;
@@ -61,9 +55,9 @@ public final class LinkWatch implements AutoCloseable {
 
   /** Fails, and says why, if it has cut the link. */
   public void requireLink() {
-    String why = verdict;
+    Failure why = verdict;
     if (why != null) {
-      throw Failure.failed(url + ": " + why);
+      throw why.after(url + ": ");
     }
   }
 
@@ -104,14 +98,14 @@ public final class LinkWatch implements AutoCloseable {
         idle = works ? 0 : idle + 1;
       }
       if (idle == LOOKS_FOR_A_LOSS && wait.getAsLong() == stuck) {
-        verdict = LOST;
+        verdict = Failure.failed(Failure.Code.LINK_LOST, "a connection to the server was lost");
         // It may hold locks, and would stay until its own end of the link gave up.
         ask("SELECT pg_terminate_backend(pid)" + SESSION + session)
             .exceptionally(_ -> false)
             .completeOnTimeout(false, LOOK.toMillis(), TimeUnit.MILLISECONDS)
             .join();
       } else if (look - answeredLook == LOOKS_UNANSWERED && wait.getAsLong() == stuck) {
-        verdict = "the server has not answered for two minutes";
+        verdict = Failure.failed("the server has not answered for two minutes");
       }
       if (verdict != null) {
         cut.run();

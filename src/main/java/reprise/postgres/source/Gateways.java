@@ -169,7 +169,9 @@ final class Gateways {
       all(Control.RECORD, start);
     } catch (Failure failure) {
       // One was restarted, and the others cannot go back.
-      throw Control.mayPass(failure) ? new Overtaken(Failure.describe(failure)) : failure;
+      throw failure.code == Failure.Code.HOLD_FAILED
+          ? new Overtaken(Failure.describe(failure))
+          : failure;
     }
   }
 
@@ -277,7 +279,7 @@ final class Gateways {
           try {
             all.add(OffLoop.await(answer));
           } catch (Failure failure) {
-            throw new Failure(failure.kind, name + ": " + failure.getMessage());
+            throw failure.after(name + ": ");
           }
         });
     return all;

@@ -17,7 +17,6 @@ import reprise.postgres.objects.Survivors;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Database;
-import reprise.postgres.server.LinkWatch;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.source.TableScans.Inventory;
@@ -136,7 +135,7 @@ final class LastSnapshot {
         new Trail(loop, vault, Control.rawFolder(folder)).catchUp(database);
         return "";
       } catch (Failure failure) {
-        if (failure.kind == Failure.Kind.UNREACHABLE || LinkWatch.isLoss(failure)) {
+        if (failure.kind == Failure.Kind.UNREACHABLE || failure.code == Failure.Code.LINK_LOST) {
           throw failure;
         }
         return Failure.describe(failure);

@@ -181,7 +181,7 @@ final class SnapshotReader implements AutoCloseable {
         guard.requireRunning();
         requireSnapshot();
         Optional<Long> gaveWay = guard.gaveWay(yields);
-        if (gaveWay.isEmpty() && !Database.isDeadlock(failure)) {
+        if (gaveWay.isEmpty() && failure.code != Failure.Code.DEADLOCK) {
           throw blame(failure);
         }
         wanted = gaveWay.orElse(0L);

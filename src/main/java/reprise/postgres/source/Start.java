@@ -144,7 +144,9 @@ final class Start {
     try {
       OffLoop.await(begun.resumed);
     } catch (Failure failure) {
-      throw Control.mayPass(failure) ? new Overtaken(Failure.describe(failure)) : failure;
+      throw failure.code == Failure.Code.HOLD_FAILED
+          ? new Overtaken(Failure.describe(failure))
+          : failure;
     } catch (CompletionException error) {
       throw error.getCause() instanceof Overtaken overtaken ? overtaken : error;
     }
@@ -169,9 +171,9 @@ final class Start {
         lull.await(this::recordEarly);
         return pause();
       } catch (Failure failure) {
-        if (++failed == PAUSES || !Control.mayPass(failure)) {
+        if (++failed == PAUSES || failure.code != Failure.Code.HOLD_FAILED) {
           gateways.abandon(folder);
-          throw new Failure(failure.kind, "the capture could not start: " + failure.getMessage());
+          throw failure.after("the capture could not start: ");
         }
         LOG.warn("trying again: {}", failure.getMessage());
       } catch (Overtaken overtaken) {

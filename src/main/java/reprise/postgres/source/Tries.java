@@ -8,7 +8,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.model.Failure;
-import reprise.postgres.server.LinkWatch;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Futures;
@@ -63,7 +62,9 @@ final class Tries {
     try (var reader = new SnapshotReader(url, folder, contended, patience)) {
       return work.apply(reader);
     } catch (Failure failure) {
-      throw LinkWatch.isLoss(failure) ? new Overtaken(Failure.describe(failure)) : failure;
+      throw failure.code == Failure.Code.LINK_LOST
+          ? new Overtaken(Failure.describe(failure))
+          : failure;
     }
   }
 
