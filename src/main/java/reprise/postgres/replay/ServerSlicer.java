@@ -69,7 +69,8 @@ final class ServerSlicer implements Slicer {
         .offload(
             () -> {
               CutIndex index = indexOf(capture);
-              return positions.stream().map(it -> allowed(index, it)).toList();
+              long end = endOf(capture);
+              return positions.stream().map(it -> it == end ? it : allowed(index, it)).toList();
             });
   }
 
