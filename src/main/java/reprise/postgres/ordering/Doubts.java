@@ -36,10 +36,6 @@ final class Doubts {
   private static final Set<Doubt> UPSETTING =
       EnumSet.complementOf(EnumSet.of(Doubt.VOLATILE, Doubt.GENERATED, Doubt.SERVER_STATE));
 
-  /** With no doubts but these, a definition makes the same objects as in production. */
-  private static final Set<Doubt> REPEATED_DEFINITIONS =
-      EnumSet.of(Doubt.SCHEMA_CHANGE, Doubt.VOLATILE, Doubt.GENERATED);
-
   /** The doubts that may be about some of a result's columns only. */
   private static final Set<Doubt> OF_COLUMNS =
       EnumSet.of(
@@ -69,8 +65,7 @@ final class Doubts {
   private final UnreplayedCommands unreplayed;
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
 
-  /** Which objects a replay may lack. They widen what the doubts of later requests excuse. */
-  private final Set<Doubt> aboutObjects = EnumSet.noneOf(Doubt.class);
+  private final LostObjects lostObjects = new LostObjects();
 
   /** {@code place} gives that of the next step. */
   Doubts(
@@ -157,7 +152,9 @@ final class Doubts {
 
   /** Has the other columns of a read compared, if its doubts can reach only some, or none. */
   void confine(Step step, Action action, Set<Doubt> doubts) {
-    if (doubts.isEmpty() || !aboutObjects.isEmpty() || inheritsFromSession(action)) {
+    if (doubts.isEmpty()
+        || !lostObjects.reaching(doubts).isEmpty()
+        || inheritsFromSession(action)) {
       return;
     }
     chance.describe(step.directions, action, doubts);
@@ -192,7 +189,7 @@ final class Doubts {
       tally(doubts.iterator().next(), statement).requests++;
       step.check = Request.Check.UNDECIDABLE;
       step.directions.chance = Directions.ChanceReach.ANYWHERE;
-      Stream.concat(doubts.stream(), aboutObjects.stream())
+      Stream.concat(doubts.stream(), lostObjects.reaching(doubts).stream())
           .forEach(doubt -> step.directions.excuses.addAll(doubt.causes()));
     }
   }
@@ -257,7 +254,7 @@ final class Doubts {
     action.transaction.client.settingsInDoubt |=
         !doubts.isEmpty() && footprint.effects.changesSession();
     if (!doubts.isEmpty() && !action.failed()) {
-      noteLostObjects(action, doubts);
+      lostObjects.follow(action, doubts);
       if (unreplayed.upsetsAll(action)) {
         action.transaction.doubtful = true;
         taintAll(doubts.iterator().next(), action);
@@ -324,19 +321,8 @@ final class Doubts {
 
   /** For a command that is not replayed, and that has committed a part of its work. */
   void noteHalfDone(Action action) {
-    aboutObjects.add(Doubt.AFTER_UNREPLAYED);
+    lostObjects.noteHalfDone();
     taintAll(Doubt.UNREPLAYED, action);
-  }
-
-  private void noteLostObjects(Action action, Set<Doubt> doubts) {
-    if (action.verb == Verb.UNREPLAYED) {
-      boolean block = action.call.statement.text().equals("do");
-      aboutObjects.add(block ? Doubt.LOST_OBJECT : Doubt.AFTER_UNREPLAYED);
-    } else if (!REPEATED_DEFINITIONS.containsAll(doubts)
-        && (action.verb == Verb.SCHEMA
-            || (action.transaction.mayDrop && !action.footprint.changesNothing()))) {
-      aboutObjects.add(Doubt.LOST_OBJECT);
-    }
   }
 
   List<CaptureSource.Caveat> caveats() {
