@@ -277,10 +277,6 @@ public final class Database implements AutoCloseable {
             + " FROM pg_control_system()");
   }
 
-  public static boolean isLockTimeout(Failure failure) {
-    return failure.code == Failure.Code.LOCK_TIMEOUT;
-  }
-
   /** Fails if its link was found to be lost, by whichever thread. */
   public void requireLink() {
     if (watch != null) {

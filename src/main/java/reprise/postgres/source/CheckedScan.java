@@ -73,7 +73,7 @@ final class CheckedScan {
         reader.execute("SET lock_timeout = 0; RELEASE scan");
         return result;
       } catch (Failure failure) {
-        if (!Database.isLockTimeout(failure)) {
+        if (failure.code != Failure.Code.LOCK_TIMEOUT) {
           throw failure;
         }
       }
