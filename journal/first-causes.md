@@ -76,7 +76,9 @@ showed nowhere else could be missed in one run and found in the next. A bug-free
 That only adds edges, and changes no format. Older captures keep their stamps, and the race with them.
 
 Still open: a key update that moved rows in production and now moves them elsewhere is a mismatch in every order, but if a later row
-fails too, the SQLSTATE can vary. A schema change of several tables that failed on one has not read the tables after it.
+fails too, the SQLSTATE can vary. The verdict does not, which `StampsTest` checks, so it was left: a fix would order every key update against its whole table.
+
+A `DROP` or `TRUNCATE` of several tables that failed on one had not read the tables after it. On a faulty database it was a mismatch in some orders only. It now reads all their definitions first.
 
 ## Keeping the page small
 

@@ -161,6 +161,7 @@ final class SchemaChange {
   }
 
   private CompletableFuture<Done> drop(Command.Drop drop) {
+    readDefinitions(drop.names());
     Catalog before = transaction.catalog();
     var sequences = new ArrayList<String>();
     for (String name : drop.names().stream().distinct().toList()) {
@@ -197,6 +198,7 @@ final class SchemaChange {
   }
 
   private CompletableFuture<Done> truncate(Command.Truncate truncate) {
+    readDefinitions(truncate.tables());
     var restarted = new ArrayList<Sequence>();
     for (String name : truncate.tables()) {
       execution.view(table(name)).clear();
@@ -263,6 +265,11 @@ final class SchemaChange {
       throw new SqlError(SqlError.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
     return free;
+  }
+
+  /** A replay may get past the name at which production failed. */
+  private void readDefinitions(List<String> names) {
+    names.stream().skip(1).forEach(name -> execution.read(Catalog.definition(name)));
   }
 
   private @Nullable Relation find(String name) {

@@ -485,6 +485,29 @@ class StampsTest {
         .hasSize(2);
   }
 
+  /** Which error it gets depends on the order. */
+  @Test
+  void aKeyUpdateThatMovesARowElsewhereAndThenFailsIsAMismatchInEveryOrder() {
+    a.run("update t set k = v * 10 where k in (1, 2)");
+    b.run("insert into t values (110, 0)");
+    HostileReplays replays = production.finish("it");
+    replays.assertConsistent();
+    String change = "insert into t values (1, 11), (2, null) on conflict (k) do update set v = excluded.v";
+    for (int order = 0; order < 20; order++) {
+      var verdict = replays.replay(order, "", store -> production.run(store, change));
+System.out.println("DBG "+verdict.mismatches());
+      assertThat(verdict.mismatches()).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"drop table", "truncate"})
+  void aSchemaChangeThatFailedOnItsFirstTableHasOneResult(String command) {
+    assertThat(a.attempt(command + " gone, later").sqlState()).isEqualTo("42P01");
+    b.run("create table later (k int primary key)");
+    assertThat(mismatchesAfter(production.finish("it"), "create table gone (k int primary key)")).isEmpty();
+  }
+
   @Test
   void aStatementThatFailedWithAllItsKeysKnownReadsOnlyThose() {
     a.attempt("insert into t values (1, 0)");
