@@ -16,6 +16,9 @@ The stop searches just those tables in the base, and follows the writes that may
 | Ask the test server after a difference | A write's difference shows only in later requests. |
 
 **Cost.** The stop reads each such table's base once, and each write's arguments once more. A JSON column counts as a whole, so a `"today"` under any key puts casts of its other keys in doubt.
-A word that is computed, or copied from another column during the capture, is not followed.
+
+**Copies.** `INSERT INTO kept TABLE scan` took the word to a column that was not followed (`judging/copied-time-word-is-cast`). To ask at each write whether its sources hold a word would search the base of nearly every table.
+So a write only notes which text columns it read and which columns it changed, once for each text. A cast follows those notes back, and only the tables on that way are searched. The script `time-words-copied-twice` has a longer chain, and a cast that stays exact.
+A word that is put together, as in `'no' || 'w'`, is a limit: only a doubt on every cast of text would cover it.
 
 **Tests.** `judging/stored-now-is-cast` and `stored-time-words-are-cast`.
