@@ -11,6 +11,8 @@ Found by an independent model-run test of recording and replay.
 
 **Cost.** Such a statement is undecidable even if it was only slow.
 
-**Left.** A handler in code that Reprise cannot read, and a deadlock with a session that passes no gateway.
+**With a session that passes no gateway** it was worse: the replay met no lock, the function succeeded, and an unchanged server gave `regressions`. The other side of such a deadlock has locked a row, and so has a transaction ID.
+The third condition is therefore also met if `UnseenLockers` finds that an unrecorded transaction may have been open. A handler behind dynamic SQL needed no rule, since that statement is in doubt already.
+`caught-deadlock-with-a-direct-session` has both.
 
 **Test.** `src/test/cases/replay/caught-deadlock-ends-a-replay.sh`.

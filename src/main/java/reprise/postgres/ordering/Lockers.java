@@ -23,6 +23,11 @@ final class Lockers {
     }
   }
 
+  /** Whether a transaction that no gateway recorded may have held a lock that it needs. */
+  boolean mayMeetUnseen(Action action) {
+    return !action.footprint.needs.isEmpty() && unseen.mayOverlap(action);
+  }
+
   /**
    * An advisory lock may be held by a session that no gateway has seen take it. So may a table's
    * lock, which code can test by catching an error.

@@ -432,7 +432,7 @@ final class Stamper {
     }
     if (deadlockTimeouts.follow(action)
         && action.footprint.effects.catchesDeadlocks()
-        && isLockedByOthers(action)) {
+        && (isLockedByOthers(action) || doubts.lockers.mayMeetUnseen(action))) {
       reasons.add(Doubt.SKIPS_LOCKED);
     }
     return reasons;
