@@ -6,7 +6,7 @@
 
 **Fix.** A statement that may set one back makes its gateway forget all bounds, as it begins and as it ends. The others hear of that with the draws. A draw that spans such a moment neither uses a bound nor gives one.
 
-**Left open.** A `setval` that passes no gateway is [seen only in part](direct-setval-proves-a-false-run.md). Another gateway's news is up to 5 ms late.
+**Left open.** A `setval` that passes no gateway is [seen only in part](direct-setval-proves-a-false-run.md). Another gateway's news is up to 5 ms late. In both cases, row changes or `RETURNING` refute a false run.
 
 **Cost.** The first statement after that which draws several values may lack its proof. Its values then come from row changes, `RETURNING` or the surviving rows, or are in doubt.
 

@@ -1,7 +1,7 @@
 # Four fixes that were tried and undone
 
-An independent model-run test of each change found a new bug that it brought, so it was undone, and the case stays marked as open.
-The attempts' code and the scripts that broke them were not kept.
+An independent model-run test of each change found a new bug that it brought, so it was undone, and the case stayed marked as open.
+The attempts' code and the scripts that broke them were not kept. The last three have since been fixed in other ways: [drawn keys](trigger-refuses-a-drawn-key.md), [setval](direct-setval-proves-a-false-run.md) and [time words](stored-time-words.md).
 
 | Open case | The attempt |
 |---|---|

@@ -213,6 +213,7 @@ public final class Footprint {
   /** Whether another plan or order of rows may decide if it fails, or with which error. */
   public boolean mayMeetBadRow() {
     return effects.badRows.mayDecide(call.statement, call.outcome)
+        || values.sparesMayPass
         || ((call.is(Exchange.Flag.SUSPENDED) || wasRaised()) && effects.badRows.mayFail());
   }
 

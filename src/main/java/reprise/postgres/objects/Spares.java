@@ -32,12 +32,21 @@ record Spares(Schema schema, Table table, String column) {
             .anyMatch(it -> it.columns().contains(column));
   }
 
+  /** Whether a trigger may have raised this error for the very value that production drew. */
+  boolean mayAvoid(Outcome error) {
+    return Raised.isByCode(error) && isReadByATrigger(error);
+  }
+
   /** A trigger's own error often names the row's key. A doubt would excuse any change to it. */
   private boolean mayUpsetATrigger(Outcome outcome) {
+    return isReadByATrigger(outcome)
+        && (!Raised.isByCode(outcome) || new Triggers(schema, table).assigned(Catalog.Trigger.INSERT) != 0);
+  }
+
+  private boolean isReadByATrigger(Outcome outcome) {
     var triggers = new Triggers(schema, table);
     long used = REJECTED_ROW.contains(outcome.sqlState()) ? triggers.usedEarly() : triggers.used();
-    return (used & table.mask(List.of(column))) != 0
-        && (!Raised.isByCode(outcome) || triggers.assigned(Catalog.Trigger.INSERT) != 0);
+    return (used & table.mask(List.of(column))) != 0;
   }
 
   /** Whether production's own value may have been the duplicate, which a spare one never is. */

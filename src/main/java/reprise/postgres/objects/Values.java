@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,6 +59,9 @@ public final class Values {
 
   /** Whether it succeeded, and a constraint may turn away the spare values that a replay draws. */
   boolean sparesMayFail;
+
+  /** Whether a trigger refused its row, and may not do so with a spare value. */
+  boolean sparesMayPass;
 
   Values(Schema schema, Effects effects, Exchange call, Writer writer) {
     this.schema = schema;
@@ -150,7 +154,9 @@ public final class Values {
     } else if (value.sequence().isEmpty()) {
       unknownInCode |= table.mayReject(value.column());
     } else {
-      unknownInCode |= new Spares(schema, table, value.column()).mayChange(call.outcome);
+      var spares = new Spares(schema, table, value.column());
+      unknownInCode |= spares.mayChange(call.outcome);
+      sparesMayPass |= spares.mayAvoid(call.outcome);
     }
   }
 
@@ -210,7 +216,7 @@ public final class Values {
     if (writer.hasGivenAll(value)) {
       return keepsOrder();
     }
-    if (draw.count() == 1 || (draw.count() > 0 && before + step == first)) {
+    if (draw.count() == 1 || (draw.count() > 0 && before + step == first && !refutes(value, first, draw))) {
       writer.noteGiven(value);
       given.add(new Given(sequence.qualified(), "", List.of(first + ":" + draw.last())));
       boolean known = draw.count() == 1 || (keepsOrder() && undidNone(value, draw.count()));
@@ -233,6 +239,28 @@ public final class Values {
     writer.noteGiven(value);
     give(sequence, value, values);
     return !values.isEmpty() && keepsOrder();
+  }
+
+  /**
+   * Whether a row has a value outside this run. A gateway's bound proves a false one if it has not
+   * heard that the sequence was set back.
+   */
+  private boolean refutes(Effects.Generated value, long first, Exchange.Draw draw) {
+    Table table = value.table();
+    Stream<String> shown =
+        table == null
+            ? selected(draw).stream()
+            : showsDraws(table, value) && !effects.given.contains(value)
+                ? Stream.concat(returnedIfNew(table, value), writer.insertedCells(table, value.column(), call))
+                : Stream.empty();
+    return shown.mapToLong(Long::parseLong).anyMatch(it -> it < Math.min(first, draw.last()) || it > Math.max(first, draw.last()));
+  }
+
+  /** An upsert also returns the rows that it updates. */
+  private Stream<String> returnedIfNew(Table table, Effects.Generated value) {
+    return effects.count(table, Effects.Mode.UPDATE) == 0 && effects.command.is(0, "insert")
+        ? target(table).stream().flatMap(it -> column(resultColumn(it, value.column())).stream())
+        : Stream.empty();
   }
 
   /** Whether each of the draws surely lasted. */

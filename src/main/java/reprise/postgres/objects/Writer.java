@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -96,6 +97,14 @@ public final class Writer {
       }
     }
     return values;
+  }
+
+  /** A column's values in those of a statement's new rows that its row changes show. */
+  Stream<String> insertedCells(Table table, String column, Exchange call) {
+    List<String> names = table.qualifiedNames();
+    return changes(call).orElse(List.of()).stream()
+        .filter(it -> it.kind() == RowChange.Kind.INSERT && names.contains(it.table()))
+        .flatMap(it -> Stream.ofNullable(it.after().get(column)));
   }
 
   /** The values of one statement's draw, or none. A row that it updated has its ID too. */
