@@ -316,6 +316,11 @@ public final class Effects {
     return routines;
   }
 
+  /** Whether it uses a table, a view or a routine that a migration can have changed. */
+  public boolean usesOwnObjects() {
+    return !routines.isEmpty() || accesses.stream().anyMatch(it -> !it.table.definitions.isEmpty());
+  }
+
   public boolean mayWrite() {
     return opaque || changesSession || changesRows();
   }

@@ -349,6 +349,9 @@ final class Action {
     if (call.is(Exchange.Flag.EXTENDED)) {
       directions.flags.add(Directions.Flag.EXTENDED);
     }
+    if (hasAgedTypes()) {
+      directions.flags.add(Directions.Flag.AGED_TYPES);
+    }
     directions.now = footprint.effects.readsClock() ? call.now : 0;
     directions.portals = UnnamedPortals.returnedBy(call);
     directions.rowLimit = call.is(Exchange.Flag.SUSPENDED) ? (int) call.outcome.rowCount() : 0;
@@ -376,6 +379,12 @@ final class Action {
     step.arguments = secret ? blankArguments() : call.arguments;
     step.outcome = call.outcome;
     step.reads = footprint.reads;
+  }
+
+  private boolean hasAgedTypes() {
+    return !call.keptParameters.isEmpty()
+        && (call.is(Exchange.Flag.PREPARED_EARLIER) || schemaChangesBefore > 0)
+        && footprint.effects.usesOwnObjects();
   }
 
   private List<byte @Nullable []> blankArguments() {

@@ -71,6 +71,7 @@ final class Greeting {
             tap.memory.zones.changed());
     hello.arguments = List.of(SessionState.CODEC.encode(state));
     tap.recording.append(hello);
+    tap.memory.namedStatements().forEach(Prepared::meetCapture);
     if (!tap.early) {
       tap.diary.unrun.addEarlier(tap.memory.namedStatements(), state);
     }

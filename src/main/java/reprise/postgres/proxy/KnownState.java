@@ -15,7 +15,7 @@ import reprise.postgres.raw.Hints;
  */
 final class KnownState {
   static final Probes.Held AT_LOGIN =
-      new Probes.Held(Map.of(), Map.of(), List.of(), Map.of(), false);
+      new Probes.Held(Map.of(), Map.of(), List.of(), Map.of(), Map.of(), false);
 
   private final Probes probes;
   private final SessionMemory memory;
@@ -61,7 +61,13 @@ final class KnownState {
     if (mayReset) {
       probes.withoutJit(failed);
     }
-    probes.state(names, hints.settings(), mayReset, askedOfLocks, failed, answer -> held = answer);
+    probes.state(names, hints.settings(), mayReset, askedOfLocks, failed, this::take);
+  }
+
+  /** The names mean just these statements only now, in the order of the server's replies. */
+  private void take(Probes.Held answer) {
+    memory.noteTypes(answer.parameterTypes());
+    held = answer.withoutTypes();
   }
 
   /**
@@ -72,6 +78,8 @@ final class KnownState {
     if ("QBF".indexOf(frame.type()) >= 0 && (changes == null || !leavesAlone(frame, changes))) {
       outdate();
       probes.forget();
+    } else if (frame.type() == 'P' && changes == null) {
+      outdate();
     }
   }
 

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import reprise.postgres.raw.Exchange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
@@ -35,6 +36,12 @@ final class Prepared {
   List<Integer> describedParameters = List.of();
 
   List<Backend.Column> describedColumns = List.of();
+
+  /** Their types in {@code pg_prepared_statements}, if a start has asked. */
+  List<Integer> listedParameters = List.of();
+
+  /** Whether it was parsed before the capture that is recording. */
+  boolean earlier;
 
   /** Whether a capture has those parameters with an execution that succeeded. */
   boolean parametersRecorded;
@@ -76,6 +83,19 @@ final class Prepared {
       case Backend.RowDescription row -> describedColumns = row.columns();
       default -> {}
     }
+  }
+
+  /** As {@link Exchange#keptParameters}. */
+  List<Integer> keptParameters() {
+    return !named
+        ? List.of()
+        : describedParameters.isEmpty() && !listedParameters.equals(parameterTypes) ? listedParameters : describedParameters;
+  }
+
+  /** A capture starts, which has nothing of it yet. */
+  void meetCapture() {
+    earlier = true;
+    parametersRecorded = false;
   }
 
   List<Backend.Column> columnsOrNone() {

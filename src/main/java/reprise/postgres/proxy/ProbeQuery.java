@@ -199,6 +199,9 @@ public enum ProbeQuery {
           'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (
             SELECT statement, pg_catalog.array_agg(name) AS names
             FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),
+          'parameter_types', (SELECT coalesce(pg_catalog.json_object_agg(name,
+              parameter_types::pg_catalog.oid[]::pg_catalog.int4[]), '{}')
+            FROM pg_catalog.pg_prepared_statements WHERE NOT from_sql AND name ~ '^[ -~]+$'),
           'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
             OR CASE WHEN $2 THEN EXISTS (SELECT FROM pg_catalog.pg_locks
               WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()) ELSE false END

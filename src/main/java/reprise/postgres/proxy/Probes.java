@@ -66,13 +66,19 @@ final class Probes {
    * @param defaults those that it logged in with, where a new session would get others
    * @param unset the custom settings that it lacks, and that a new session would have
    * @param prepared each query that held a PREPARE, and the names that are left of it
+   * @param parameterTypes those of each statement that a Parse has named
    */
   record Held(
       Map<String, String> settings,
       Map<String, String> defaults,
       List<String> unset,
       Map<String, List<String>> prepared,
-      boolean hidden) {}
+      Map<String, List<Integer>> parameterTypes,
+      boolean hidden) {
+    Held withoutTypes() {
+      return new Held(settings, defaults, unset, prepared, Map.of(), hidden);
+    }
+  }
 
   final Pipeline pipeline;
   private final Pipe pipe;

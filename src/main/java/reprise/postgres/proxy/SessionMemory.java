@@ -164,6 +164,11 @@ final class SessionMemory {
     confirmed.remove("");
   }
 
+  /** Takes the types that the server has for its statements' parameters, by their names. */
+  void noteTypes(Map<String, List<Integer>> types) {
+    confirmed.forEach((name, it) -> it.listedParameters = List.copyOf(types.getOrDefault(name, List.of())));
+  }
+
   List<Prepared> namedStatements() {
     return confirmed.values().stream().filter(it -> it.named).toList();
   }

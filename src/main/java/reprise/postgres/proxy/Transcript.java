@@ -137,7 +137,8 @@ final class Transcript {
     exchange.columnNames = ResultColumns.hashOfNames(columns);
     exchange.modifiers = prepared.modifiers;
     exchange.warnings = prepared.warnings;
-    exchange.keptParameters = prepared.named ? prepared.describedParameters : List.of();
+    exchange.keptParameters = prepared.keptParameters();
+    exchange.set(Exchange.Flag.PREPARED_EARLIER, prepared.earlier && !exchange.keptParameters.isEmpty());
     if (!outcome.failed() && !prepared.parametersRecorded) {
       exchange.describedParameters = prepared.describedParameters;
       prepared.parametersRecorded = !prepared.describedParameters.isEmpty();

@@ -99,7 +99,9 @@ public final class Exchange {
     /** Its record has the names of its columns, which those of release 0.1.0 lack. */
     DESCRIBED,
     /** It came in the extended protocol, with no name or parameter to show that. */
-    EXTENDED
+    EXTENDED,
+    /** It got its {@link #keptParameters} before the capture began. */
+    PREPARED_EARLIER
   }
 
   /**

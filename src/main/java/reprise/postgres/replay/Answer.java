@@ -90,6 +90,14 @@ final class Answer implements Pipe.Listener {
     }
   }
 
+  /** Takes a reply to a Describe of its text, as parsed without production's {@code types}. */
+  void noteInferred(Frame frame, List<Integer> types) {
+    noteError(frame);
+    if (frame.type() == 't') {
+      description.takeInferred(((Backend.ParameterDescription) Backend.parse(frame)).types(), types);
+    }
+  }
+
   void noteRefusal(Frame frame) {
     if (frame.type() == 'E' && ResultDigest.failure(frame, 0).isRefusal()) {
       noteError(frame);

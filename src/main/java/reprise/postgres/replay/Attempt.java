@@ -291,10 +291,28 @@ public final class Attempt implements ReplayBackend.Sessions {
    * change. The server infers the type of a parameter whose own was made during the capture.
    */
   List<Integer> typesOf(Statement captured, Directions directions) {
-    // A control must show what a statement's age does to a test server that cannot keep them.
-    boolean kept =
-        ticket.overrides.infersAlike() && !ticket.onControl && !directions.keptParameters.isEmpty();
-    List<Integer> types = kept ? directions.keptParameters : captured.parameterTypes();
+    boolean kept = mayKeepTypes(directions) && (ticket.overrides.infersAlike() || infersApart(captured, directions));
+    return translate(kept ? directions.keptParameters : captured.parameterTypes());
+  }
+
+  /**
+   * Whether a statement runs with production's types, and the server is asked apart which it would
+   * infer. Either its age or a change that it does not name may make them differ.
+   */
+  boolean infersApart(Statement captured, Directions directions) {
+    return directions.is(Directions.Flag.AGED_TYPES)
+        && mayKeepTypes(directions)
+        && !ticket.overrides.infersAlike()
+        && !shapeOf(captured).usesChangedCode;
+  }
+
+  /** A control must show what a statement's age does to a test server that cannot keep them. */
+  private boolean mayKeepTypes(Directions directions) {
+    return !ticket.onControl && !directions.keptParameters.isEmpty();
+  }
+
+  /** The test database's OIDs for production's types. */
+  List<Integer> translate(List<Integer> types) {
     return types.stream()
         .map(
             oid ->
@@ -306,6 +324,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     Shape shape = shapes.get(captured.text());
     if (shape == null || shape.inline != captured.inline()) {
       shape = new Shape(captured, ticket.databaseName);
+      shape.usesChangedCode = ticket.isChangedCodeIn(captured.text());
       if (shapes.size() == MAX_SHAPES) {
         shapes.clear();
       }

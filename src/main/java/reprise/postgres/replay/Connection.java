@@ -98,8 +98,12 @@ final class Connection implements Wire.Handler {
     send(BRIEFLY, List.of(), listener);
   }
 
-  /** Sends a captured statement, under a name if its client had given it one. */
-  void send(Sql sql, List<Integer> types, Call call, Directions directions, Answer answer) {
+  /**
+   * Sends a captured statement, under a name if its client had given it one.
+   *
+   * @param declared the client's own types, if the server is also to say what it infers from those
+   */
+  void send(Sql sql, List<Integer> types, @Nullable List<Integer> declared, Call call, Directions directions, Answer answer) {
     Statement statement = call.statement();
     boolean keep = directions.is(Directions.Flag.PREPARED);
     Named stale =
@@ -111,6 +115,10 @@ final class Connection implements Wire.Handler {
     }
     Named named = parse(sql, types, keep, answer);
     answer.description = named.description;
+    if (keep && declared != null && !named.description.inferred) {
+      pipe.send(sql.parse("", declared), answer::noteError);
+      pipe.send(new Frontend.Describe(false, ""), frame -> answer.noteInferred(frame, types));
+    }
     if (!directions.describedParameters.isEmpty()) {
       pipe.send(new Frontend.Describe(false, named.name), answer::noteParameters);
     }

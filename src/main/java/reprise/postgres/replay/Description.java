@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import java.util.stream.IntStream;
 import static reprise.postgres.server.ResultColumns.NO_MODIFIER;
 
 import java.util.List;
@@ -26,7 +27,23 @@ final class Description {
 
   List<Integer> parameters = List.of();
 
+  /** Whether the server has said which types it would infer, and how those differ. */
+  boolean inferred;
+
+  Optional<String> otherInference = Optional.empty();
+
   private int names;
+
+  /** {@code kept} has 0 for a type that the test database lacks. */
+  void takeInferred(List<Integer> types, List<Integer> kept) {
+    inferred = true;
+    otherInference = IntStream.range(0, Math.min(types.size(), kept.size()))
+        .filter(i -> kept.get(i) != 0 && !kept.get(i).equals(types.get(i)))
+        .boxed()
+        .findFirst()
+        .flatMap(i -> otherType("parameter $" + (i + 1), types.get(i), kept.get(i)))
+        .map(how -> "if it is prepared afresh, " + how + ", maybe under an earlier schema");
+  }
 
   void take(Frame rowDescription) {
     columns = ((Backend.RowDescription) Backend.parse(rowDescription)).columns();

@@ -93,7 +93,9 @@ public final class Directions {
     /** It is mended, and depends on a write that raced. Its result is in doubt anyway. */
     MENDED_AFTER_RACE,
     /** As {@link Exchange.Flag#EXTENDED}. */
-    EXTENDED
+    EXTENDED,
+    /** Production may have inferred its {@link #keptParameters} under an earlier schema. */
+    AGED_TYPES
   }
 
   /** What a step has to do with writes that raced with commits in production. */

@@ -204,6 +204,7 @@ final class Judge {
             .untested()
             .despiteSuccess(text)
             .or(this::despiteUndoing)
+            .or(() -> answer.description.otherInference)
             .map(Untested::because)
             .orElse(noticesInDoubt ? outcome.undecided() : outcome);
   }

@@ -42,6 +42,9 @@ final class Shape {
   /** How often its LIMIT had too many {@link Candidates} to tell anything. */
   int overflows;
 
+  /** As its attempt has found. */
+  boolean usesChangedCode;
+
   final Sampling sampling = new Sampling();
 
   private final boolean prepares;
