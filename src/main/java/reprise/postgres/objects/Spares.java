@@ -40,7 +40,8 @@ record Spares(Schema schema, Table table, String column) {
   /** A trigger's own error often names the row's key. A doubt would excuse any change to it. */
   private boolean mayUpsetATrigger(Outcome outcome) {
     return isReadByATrigger(outcome)
-        && (!Raised.isByCode(outcome) || new Triggers(schema, table).assigned(Catalog.Trigger.INSERT) != 0);
+        && (!Raised.isByCode(outcome)
+            || new Triggers(schema, table).assigned(Catalog.Trigger.INSERT) != 0);
   }
 
   private boolean isReadByATrigger(Outcome outcome) {

@@ -61,7 +61,10 @@ public final class StoredTimes {
       Columns source = textOf(read.table(), read.uses());
       for (Effects.Access write : effects.accesses) {
         if (source.mask != 0 && write.changes() != 0) {
-          add(copied.computeIfAbsent(write.table().name, _ -> new HashMap<>()), source, write.changes());
+          add(
+              copied.computeIfAbsent(write.table().name, _ -> new HashMap<>()),
+              source,
+              write.changes());
         }
       }
     }
@@ -90,7 +93,9 @@ public final class StoredTimes {
 
   /** Any column of a table that no catalog shows may be text. */
   private static Columns textOf(Table table, long used) {
-    return new Columns(table.name, table.parts.isEmpty() ? Table.ALL : used & table.maskWhere(StoredTimes::mayHoldText));
+    return new Columns(
+        table.name,
+        table.parts.isEmpty() ? Table.ALL : used & table.maskWhere(StoredTimes::mayHoldText));
   }
 
   private static boolean mayHoldText(Catalog.Column column) {

@@ -1,6 +1,5 @@
 package reprise.postgres.objects;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import reprise.model.ByteReader;
 import reprise.model.Codec;
 import reprise.model.Touch;
@@ -216,7 +216,8 @@ public final class Values {
     if (writer.hasGivenAll(value)) {
       return keepsOrder();
     }
-    if (draw.count() == 1 || (draw.count() > 0 && before + step == first && !refutes(value, first, draw))) {
+    if (draw.count() == 1
+        || (draw.count() > 0 && before + step == first && !refutes(value, first, draw))) {
       writer.noteGiven(value);
       given.add(new Given(sequence.qualified(), "", List.of(first + ":" + draw.last())));
       boolean known = draw.count() == 1 || (keepsOrder() && undidNone(value, draw.count()));
@@ -251,9 +252,12 @@ public final class Values {
         table == null
             ? selected(draw).stream()
             : showsDraws(table, value) && !effects.given.contains(value)
-                ? Stream.concat(returnedIfNew(table, value), writer.insertedCells(table, value.column(), call))
+                ? Stream.concat(
+                    returnedIfNew(table, value), writer.insertedCells(table, value.column(), call))
                 : Stream.empty();
-    return shown.mapToLong(Long::parseLong).anyMatch(it -> it < Math.min(first, draw.last()) || it > Math.max(first, draw.last()));
+    return shown
+        .mapToLong(Long::parseLong)
+        .anyMatch(it -> it < Math.min(first, draw.last()) || it > Math.max(first, draw.last()));
   }
 
   /** An upsert also returns the rows that it updates. */

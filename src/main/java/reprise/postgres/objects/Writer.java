@@ -1,11 +1,11 @@
 package reprise.postgres.objects;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;

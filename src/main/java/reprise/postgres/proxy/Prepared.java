@@ -1,10 +1,10 @@
 package reprise.postgres.proxy;
 
-import reprise.postgres.raw.Exchange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.Warnings;
@@ -89,7 +89,9 @@ final class Prepared {
   List<Integer> keptParameters() {
     return !named
         ? List.of()
-        : describedParameters.isEmpty() && !listedParameters.equals(parameterTypes) ? listedParameters : describedParameters;
+        : describedParameters.isEmpty() && !listedParameters.equals(parameterTypes)
+            ? listedParameters
+            : describedParameters;
   }
 
   /** A capture starts, which has nothing of it yet. */

@@ -166,7 +166,8 @@ final class SessionMemory {
 
   /** Takes the types that the server has for its statements' parameters, by their names. */
   void noteTypes(Map<String, List<Integer>> types) {
-    confirmed.forEach((name, it) -> it.listedParameters = List.copyOf(types.getOrDefault(name, List.of())));
+    confirmed.forEach(
+        (name, it) -> it.listedParameters = List.copyOf(types.getOrDefault(name, List.of())));
   }
 
   List<Prepared> namedStatements() {

@@ -138,7 +138,8 @@ final class Transcript {
     exchange.modifiers = prepared.modifiers;
     exchange.warnings = prepared.warnings;
     exchange.keptParameters = prepared.keptParameters();
-    exchange.set(Exchange.Flag.PREPARED_EARLIER, prepared.earlier && !exchange.keptParameters.isEmpty());
+    exchange.set(
+        Exchange.Flag.PREPARED_EARLIER, prepared.earlier && !exchange.keptParameters.isEmpty());
     if (!outcome.failed() && !prepared.parametersRecorded) {
       exchange.describedParameters = prepared.describedParameters;
       prepared.parametersRecorded = !prepared.describedParameters.isEmpty();

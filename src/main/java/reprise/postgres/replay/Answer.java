@@ -94,7 +94,8 @@ final class Answer implements Pipe.Listener {
   void noteInferred(Frame frame, List<Integer> types) {
     noteError(frame);
     if (frame.type() == 't') {
-      description.takeInferred(((Backend.ParameterDescription) Backend.parse(frame)).types(), types);
+      description.takeInferred(
+          ((Backend.ParameterDescription) Backend.parse(frame)).types(), types);
     }
   }
 

@@ -291,7 +291,9 @@ public final class Attempt implements ReplayBackend.Sessions {
    * change. The server infers the type of a parameter whose own was made during the capture.
    */
   List<Integer> typesOf(Statement captured, Directions directions) {
-    boolean kept = mayKeepTypes(directions) && (ticket.overrides.infersAlike() || infersApart(captured, directions));
+    boolean kept =
+        mayKeepTypes(directions)
+            && (ticket.overrides.infersAlike() || infersApart(captured, directions));
     return translate(kept ? directions.keptParameters : captured.parameterTypes());
   }
 

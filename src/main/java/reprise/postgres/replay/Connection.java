@@ -103,7 +103,13 @@ final class Connection implements Wire.Handler {
    *
    * @param declared the client's own types, if the server is also to say what it infers from those
    */
-  void send(Sql sql, List<Integer> types, @Nullable List<Integer> declared, Call call, Directions directions, Answer answer) {
+  void send(
+      Sql sql,
+      List<Integer> types,
+      @Nullable List<Integer> declared,
+      Call call,
+      Directions directions,
+      Answer answer) {
     Statement statement = call.statement();
     boolean keep = directions.is(Directions.Flag.PREPARED);
     Named stale =

@@ -1,12 +1,12 @@
 package reprise.postgres.replay;
 
-import java.util.stream.IntStream;
 import static reprise.postgres.server.ResultColumns.NO_MODIFIER;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
@@ -37,12 +37,13 @@ final class Description {
   /** {@code kept} has 0 for a type that the test database lacks. */
   void takeInferred(List<Integer> types, List<Integer> kept) {
     inferred = true;
-    otherInference = IntStream.range(0, Math.min(types.size(), kept.size()))
-        .filter(i -> kept.get(i) != 0 && !kept.get(i).equals(types.get(i)))
-        .boxed()
-        .findFirst()
-        .flatMap(i -> otherType("parameter $" + (i + 1), types.get(i), kept.get(i)))
-        .map(how -> "if it is prepared afresh, " + how + ", maybe under an earlier schema");
+    otherInference =
+        IntStream.range(0, Math.min(types.size(), kept.size()))
+            .filter(i -> kept.get(i) != 0 && !kept.get(i).equals(types.get(i)))
+            .boxed()
+            .findFirst()
+            .flatMap(i -> otherType("parameter $" + (i + 1), types.get(i), kept.get(i)))
+            .map(how -> "if it is prepared afresh, " + how + ", maybe under an earlier schema");
   }
 
   void take(Frame rowDescription) {

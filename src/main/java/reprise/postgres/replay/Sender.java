@@ -215,7 +215,9 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     Statement explain = call.statement().withText("EXPLAIN " + call.statement().text(), List.of());
     var plainly = new Directions(Directions.Action.RUN);
     plainly.keptParameters = directions.keptParameters;
-    Stream.of(Directions.Flag.FOREIGN_TEXT, Directions.Flag.AGED_TYPES).filter(directions::is).forEach(plainly.flags::add);
+    Stream.of(Directions.Flag.FOREIGN_TEXT, Directions.Flag.AGED_TYPES)
+        .filter(directions::is)
+        .forEach(plainly.flags::add);
     link.waitBriefly(UNHEARD);
     link.send(LIMIT_PLANNING, List.of(), UNHEARD);
     new Sender(attempt, link, plainly)
@@ -335,9 +337,17 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
 
   private void sendStatement(Call call, Answer answer) {
     Shape shape = attempt.shapeOf(call.statement());
-    List<Integer> declared = attempt.infersApart(call.statement(), directions) ? attempt.translate(call.statement().parameterTypes()) : null;
+    List<Integer> declared =
+        attempt.infersApart(call.statement(), directions)
+            ? attempt.translate(call.statement().parameterTypes())
+            : null;
     link.send(
-        sql(shape, call), attempt.typesOf(call.statement(), directions), declared, call, directions, answer);
+        sql(shape, call),
+        attempt.typesOf(call.statement(), directions),
+        declared,
+        call,
+        directions,
+        answer);
     answer.resetsUser = shape.resetsUser;
     if (shape.verb == Verb.COPY) {
       link.sendCopy(CopyData.decode(directions.copyData), attempt::copyPiece);

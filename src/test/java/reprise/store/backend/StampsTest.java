@@ -492,10 +492,10 @@ class StampsTest {
     b.run("insert into t values (110, 0)");
     HostileReplays replays = production.finish("it");
     replays.assertConsistent();
-    String change = "insert into t values (1, 11), (2, null) on conflict (k) do update set v = excluded.v";
+    String change =
+        "insert into t values (1, 11), (2, null) on conflict (k) do update set v = excluded.v";
     for (int order = 0; order < 20; order++) {
       var verdict = replays.replay(order, "", store -> production.run(store, change));
-System.out.println("DBG "+verdict.mismatches());
       assertThat(verdict.mismatches()).hasSize(2);
     }
   }
@@ -505,7 +505,8 @@ System.out.println("DBG "+verdict.mismatches());
   void aSchemaChangeThatFailedOnItsFirstTableHasOneResult(String command) {
     assertThat(a.attempt(command + " gone, later").sqlState()).isEqualTo("42P01");
     b.run("create table later (k int primary key)");
-    assertThat(mismatchesAfter(production.finish("it"), "create table gone (k int primary key)")).isEmpty();
+    assertThat(mismatchesAfter(production.finish("it"), "create table gone (k int primary key)"))
+        .isEmpty();
   }
 
   @Test
