@@ -1,6 +1,7 @@
 package reprise.cli;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -61,15 +62,26 @@ public final class Main {
 
   /** Returns the exit code. */
   static int execute(String[] arguments) {
-    CommandLine commands = commands();
+    CommandLine commands = commands(arguments);
     commands.setParameterExceptionHandler(Main::misused);
     commands.setExecutionExceptionHandler(
         (error, _, _) -> Output.print(Output.replyTo(error), commands.<Main>getCommand().json));
     return commands.execute(Stream.of(arguments).map(Main::unhide).toArray(String[]::new));
   }
 
-  static CommandLine commands() {
+  static CommandLine commands(String... arguments) {
     var commands = new CommandLine(new Main());
+    subcommandsFor(arguments).forEach(commands::addSubcommand);
+    String version = Main.class.getPackage().getImplementationVersion();
+    commands
+        .getCommandSpec()
+        .version("reprise " + Objects.requireNonNullElse(version, "unpackaged"));
+    return commands.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
+  }
+
+  /** Picocli is slow to read a subcommand's options, so one that is named first stands alone. */
+  private static List<Class<?>> subcommandsFor(String[] arguments) {
+    var all = new ArrayList<Class<?>>();
     Stream.<List<Class<?>>>of(
             List.of(DemoCommand.class, UpCommand.class, StatusCommand.class, DownCommand.class),
             CaptureCommands.ALL,
@@ -77,19 +89,19 @@ public final class Main {
             PlanCommands.ALL,
             ReplayCommands.ALL,
             ReportCommands.ALL,
-            List.of(
-                NodeCommand.class,
-                DrainCommand.class,
-                CertsCommand.class,
-                CompletionCommand.class,
-                HelpCommand.class))
-        .flatMap(List::stream)
-        .forEach(commands::addSubcommand);
-    String version = Main.class.getPackage().getImplementationVersion();
-    commands
-        .getCommandSpec()
-        .version("reprise " + Objects.requireNonNullElse(version, "unpackaged"));
-    return commands.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
+            List.of(NodeCommand.class, DrainCommand.class, CertsCommand.class))
+        .forEach(all::addAll);
+    for (Class<?> command : all) {
+      if (arguments.length > 0 && arguments[0].equals(nameOf(command))) {
+        return List.of(command);
+      }
+    }
+    all.addAll(List.of(CompletionCommand.class, HelpCommand.class));
+    return all;
+  }
+
+  private static String nameOf(Class<?> command) {
+    return Objects.requireNonNull(command.getAnnotation(Command.class)).name();
   }
 
   static String environment(String name, String ifUnset) {
