@@ -60,7 +60,7 @@ def junit_command(test, properties):
         version = re.search(r"<version>(.*?)<", pom)[1]
         flags += [f"-Dpackaged={target}", f"-Darchive={target}/reprise-{version}.tar.gz"]
     return [
-        java(), "-ea", *flags, *test.properties, *properties,
+        java(), "-ea", *flags, *(f"-D{it}" for it in [*test.properties, *properties]),
         "-cp", f"{target}/test-classes:{target}/classes:{CLASS_PATH.read_text().strip()}",
         "org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors",
         "--details=testfeed", "--fail-if-no-tests", f"--select-class=reprise.{test.name}",

@@ -1,6 +1,7 @@
 """The options and the output of tools/test."""
 import argparse
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -30,6 +31,9 @@ def options():
     add("--list", action="store_true", help="print the queue, and run nothing")
     # Shows whether a failure comes from an earlier case's cluster. Off, since it doubles most cases' time. See journal/test-time.md.
     add("--cold", action="store_true", help="give every case a new cluster")
+    # Saves up to 45% of the cases' processor time. Off, since cases are to run with users' flags. Turn it on for a quick
+    # look at many cases. See journal/test-time.md.
+    add("--quick-compiler", action="store_true", help="run the cases' commands and nodes without the optimising compiler")
     add("--load", type=float, default=1.75, help="the most declared cores for each real one, reached only while cores are idle (default: 1.75)")
     add("-D", action="append", default=[], dest="properties", metavar="NAME=VALUE", help="a system property for the classes")
     return parser.parse_args()
@@ -77,7 +81,7 @@ def run(given, tests):
     cores = scheduler.Cores(os.sched_getaffinity(0), machine.available_gb(), given.load)
     say(f"Built in {time.monotonic() - start:.0f} s. Running {len(tests)} on {len(cores.all)} cores, with logs in {folder}.")
     clusters = pool.Pool(folder / "pool.log")
-    execute = execution.Executor(folder, None if given.cold else clusters, [f"-D{it}" for it in given.properties], given.controls, say)
+    execute = execution.Executor(given, folder, clusters, say)
     counts, failures = Counter(), []
     try:
         with (folder / LAST_RESULTS.name).open("w", buffering=1) as results:
@@ -121,6 +125,8 @@ def main():
     given = options()
     os.chdir(Path(__file__).resolve().parents[2])
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     try:
         tests = suite.everything()
         if given.save_durations:

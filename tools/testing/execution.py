@@ -68,9 +68,8 @@ def judge_class(code, lines):
 
 
 class Executor:
-    def __init__(self, logs, clusters, properties, controls, say):
-        """Without `clusters`, a pool, every case starts its own."""
-        self.logs, self.clusters, self.properties, self.controls, self.say = logs, clusters, properties, controls, say
+    def __init__(self, options, logs, clusters, say):
+        self.options, self.logs, self.clusters, self.say = options, logs, clusters, say
         self.cpu_seconds = Counter()
 
     def log_of(self, test):
@@ -84,13 +83,13 @@ class Executor:
         elif test.kind is Kind.LINT:
             result = judge(*self.run(test, cores, [test.path]))
         else:
-            result = judge_class(*self.run(test, cores, build.junit_command(test, self.properties)))
+            result = judge_class(*self.run(test, cores, build.junit_command(test, self.options.properties)))
         result.seconds, result.cpu_seconds = time.monotonic() - start, self.cpu_seconds[test]
         return result
 
     def case(self, test, cores):
         marker = test.path.with_suffix(".open")
-        if self.controls or not marker.exists():
+        if self.options.controls or not marker.exists():
             return judge(*self.run_case(test, cores))
         for _ in range(PASSES_OF_A_FIXED_BUG):
             code, lines = self.run_case(test, cores)
@@ -99,8 +98,11 @@ class Executor:
         return judge_open_case(code, lines, marker.read_text(), Path("README.md").read_text().partition("## Known issues")[2])
 
     def run_case(self, test, cores):
-        command = ["env", *(["CONTROL=1"] if self.controls else ["-u", "CONTROL"]), "bash", test.path]
-        if not (self.clusters and pool.can_lease(test)):
+        command = ["env", "CONTROL=1" if self.options.controls else "--unset=CONTROL"]
+        if self.options.quick_compiler:
+            command += [f"{name}=-XX:TieredStopAtLevel=1" for name in ("REPRISE_JAVA_OPTIONS", "REPRISE_NODE_JAVA_OPTIONS")]
+        command += ["bash", test.path]
+        if self.options.cold or not pool.can_lease(test):
             with machine.claim_ports() as claim:
                 return self.run(test, cores, command, pool.case_environment(claim))
         cluster, code = self.clusters.lease(cores), None

@@ -6,8 +6,6 @@ from collections import deque
 
 from . import machine
 
-# A JVM sizes its threads by the cores that it sees. With four, a gateway still has several loops.
-LEAST_VISIBLE_CORES = 4
 # While more of the shared cores' time is idle, the tests use less than they declare, and more may start.
 IDLE_SHARE = 0.12
 MEMORY_SHARE = 0.8
@@ -33,7 +31,7 @@ class Cores:
 
     def place(self, test, available_gb):
         """The cores for it, or None if it has to wait. Any test fits once no other runs."""
-        width = min(max(test.cores, LEAST_VISIBLE_CORES), len(self.all))
+        width = min(max(test.cores, test.visible_cores), len(self.all))
         shared = self.shared()
         cores = sorted(shared, key=self.demand)[:width]
         if not self.running:

@@ -27,6 +27,8 @@ class Test:
     kind: Kind
     path: Path
     cores: int = 2
+    # A JVM sizes its threads by the cores that it sees. With four, a gateway still has several loops.
+    visible_cores: int = 4
     exclusive: bool = False
     memory_gb: int = 3
     method: str = ""
@@ -37,12 +39,12 @@ def declared(name, kind, path, text):
     """A test with the needs that its comments declare. The first declaration counts."""
     test = Test(name, kind, path)
     for key, value in reversed(re.findall(r"^(?:#|//) (Cores|Memory): *(.*)", text, re.M)):
-        if key == "Cores" and (cores := re.fullmatch(r"([1-9]\d*)(, exclusive)?", value)):
-            test = replace(test, cores=int(cores[1]), exclusive=bool(cores[2]))
+        if key == "Cores" and (cores := re.fullmatch(r"([1-9]\d*)(?:(, exclusive)|, sees (\d+))?", value)):
+            test = replace(test, cores=int(cores[1]), exclusive=bool(cores[2]), visible_cores=int(cores[3] or Test.visible_cores))
         elif key == "Memory" and (memory := re.fullmatch(r"([1-9]\d*) GB", value)):
             test = replace(test, memory_gb=int(memory[1]))
         else:
-            raise BadInput(f"{path}: `{key}: {value}` is none of `Cores: N`, `Cores: N, exclusive` and `Memory: N GB`")
+            raise BadInput(f"{path}: `{key}: {value}` is no declaration that docs/testing.md lists")
     return test
 
 
@@ -126,6 +128,6 @@ def named(tests, names):
         chosen += found
         scripts += script
     if scripts and not any(test.name == SCRIPTS_CLASS for test in chosen):
-        only = "-Dscripts=" + "|".join(map(re.escape, scripts))
+        only = "scripts=" + "|".join(map(re.escape, scripts))
         chosen += [replace(test, properties=(only,)) for test in tests if test.name == SCRIPTS_CLASS]
     return [replace(it, name=f"{it.name}#{it.method}") if it.method else it for it in dict.fromkeys(chosen)]

@@ -21,7 +21,7 @@ import reprise.host.PrivateFiles;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the demo from the unpacked archive. */
-// Cores: 4
+// Cores: 4, sees 12
 // Memory: 6 GB
 class DemoIT {
   private static Path shared;

@@ -17,6 +17,7 @@ import reprise.harness.Running;
 import tools.jackson.databind.JsonNode;
 
 /** The README's job, with the JSON fields and exit codes that scripts rely on. */
+// Cores: 3, sees 16
 class WholeJobIT {
   private static final String GATEWAY = "production-gateway-1";
 

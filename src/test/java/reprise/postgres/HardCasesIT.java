@@ -23,6 +23,7 @@ import reprise.harness.Ran;
 import reprise.harness.Running;
 
 /** Workloads that other replay tools get wrong. */
+// Cores: 3, sees 16
 class HardCasesIT {
   private static final String SCHEMA =
       """

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.Running;
 
 /** Unmodified pgbench on both gateways at once, replayed across an upgrade. */
+// Cores: 3, sees 16
 class PgbenchIT {
   private static final String SCHEMA =
       """

@@ -21,6 +21,7 @@ import tools.jackson.databind.JsonNode;
  * Random transactions on a few rows, so that most statements wait, fail or lose a race. Statements
  * that choose their rows by changing values run only under one snapshot, where that is exact.
  */
+// Cores: 3, sees 16
 class RandomWorkloadIT {
   private static final String SCHEMA =
       """

@@ -10,6 +10,7 @@ import reprise.harness.Running;
 import tools.jackson.databind.JsonNode;
 
 /** The main job on real processes, driven by an unmodified pgbench. */
+// Cores: 3, sees 16
 class MainJobIT {
   private static final String CONTENDED =
       """

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Clients' histories and the capture of them, while production's nodes and the recorders fail. */
-// Cores: 4
+// Cores: 4, sees 16
 // Memory: 10 GB
 class CaptureFaultsIT extends OnOneRig {
   CaptureFaultsIT() {

@@ -3,7 +3,7 @@ package reprise.faults.processes;
 import org.junit.jupiter.api.Test;
 
 /** Captures of PostgreSQL, while its gateways and the recorders fail. */
-// Cores: 4
+// Cores: 4, sees 16
 // Memory: 6 GB
 class PostgresCaptureFaultsIT extends OnOneRig {
   PostgresCaptureFaultsIT() {
