@@ -76,3 +76,64 @@ We ran the whole suite on seven successive commits, split over eight machines of
 | The lint failed | the sixth run | A comment linked to a method that had moved. Linting only the changed files misses that. |
 
 The first whole run of the new `.ci/run`, in a fresh clone of bf52d63 on 32 cores, took 13 minutes 11 seconds for 2,124 tests. Other work used a few cores for part of it. The fault tests end last.
+
+## From 59 minutes
+
+The cases had grown to 618, and ran after everything else, twelve at a time. Their failures showed only at the end.
+
+All figures here are from 2 to 6 cores of a virtual machine whose other 26 were busy. Its host took up to a third of the time away, and
+`--version` cost twice what it did above. Each is one run, so differences under 10% mean nothing.
+
+### Where a case's time goes
+
+Processor seconds of a case with one insert, on two cores and with the class cache:
+
+| Step | Users' flags | Without the cache's profiles | Only the quick compiler |
+|---|---|---|---|
+| Two `initdb`s, and starting both servers | 1.7 | 1.6 | 1.7 |
+| `up` with seven nodes, and `status` twice | 23.8 | 17.3 | 13.0 |
+| `capture start` | 7.3 | 7.1 | 4.8 |
+| `capture stop` | 8.6 | 7.3 | 4.5 |
+| `replay` | 11.3 | 10.0 | 6.1 |
+| `down`, and stopping the servers | 2.8 | 2.2 | 1.8 |
+| All | 55.5 | 45.5 | 31.9 |
+
+So a case is mostly JVMs that warm up. The two compilers' threads took two thirds of the nodes' time.
+
+| Option | Result |
+|---|---|
+| Leasing a running cluster | Chosen, for about 350 cases. It saves `up` and `down`, 22 s. A sample of 45 took 22 s each, and the pool about 9 s more for its nodes' work and for emptying them. |
+| Taking the URLs from `up --json` | Chosen. It saves two commands, 4.6 s. |
+| Letting picocli read only the named subcommand | Chosen, and users gain too. A command that ends at once took 0.81 s in place of 1.14 (four runs each). |
+| Pinning each test to four cores, and a leased case's commands to three | Chosen. The case took 66 s on two cores and 77 on four, where a JVM has a second optimising thread. We did not time it on 32. |
+| One build for the classes and the launcher, with the quick compiler for `javac` and for old releases' builds | Chosen. With both class caches it takes 90 s on six cores, during which no test runs. |
+| Template data folders | Not built. We had expected much, but they could save 1 s at most, and would give all servers one system identifier. |
+| Caching the launcher's dry run and checksum | Not built. They cost 0.27 s and 0.01 s, and whether a JVM starts depends on the limits of each call. |
+| Verifying all of Reprise's and the driver's classes, and parsing some SQL, for the class cache | Dropped. The cache grew from 66 to 87 MB, and the three commands took 32 s on three cores, against 27 to 36 before. They also link about 1,100 lambdas each, which only a run against a server would cache. |
+| Only the quick compiler | It gains most, but is not what users run. It is there as `--quick-compiler`. |
+| Dropping the profiles, or optimising later, for users too | Not done. Planners and replays gain by the profiles, and this machine could not have shown the cost. |
+| One warm JVM for a case's commands | Not done. Cases are the tests that still start their commands cold. |
+
+### How clean a lease is
+
+The first plan was to lease servers too, and to undo what a case had done to them. New servers cost only 1.7 s, so each case has its own, and
+only the nodes stay. A pattern over a case and the helper functions that it reaches says whether it may lease. `cluster` checks its URLs and
+environment again, and starts cold if they differ. That check first failed the case instead, which was too brittle: `CONTROL=1 recording` tripped it.
+
+A cluster goes back to the pool only if its processes, settings and files are those of its start, but for the marks of deleted folders and of a gateway's life. We cannot show the same of
+the nodes' memory. A bug that only a new node has now shows in the 270 other cases, and not in these. In return, nodes now live through
+dozens of captures of different schemas, as users' do. At first 9 of 45 cases ended while they recorded, and each cost a cluster. They now abort their capture.
+
+### The queue
+
+| Choice | Why |
+|---|---|
+| Tests share overlapping sets of four cores | With cores of their own, every wait would be idle time. With all 32, each JVM sizes itself for the whole machine. |
+| Exclusive tests go first | Later, cores would have to be drained for each. |
+| No test overtakes the head of the queue | A large test cannot starve, and the head always starts once nothing runs. |
+| The load rises only while over 12% of the time is idle | Declared cores are guesses, and some cases mostly wait. Weights from a run's own times would feed back: a crowded run makes every test look light. |
+| Each test has a parent that adopts its orphans | Nodes and servers detach themselves. Their time is now counted, and a timeout leaves none behind. |
+| Each class has a JVM of its own, under JUnit's console | Maven would cost a start for each, and has one queue for each plugin. |
+
+The price of pinning: on four cores a gateway has two loops in place of eight, and the store does not poll. So eight classes with real load see 12 or 16 cores.
+`ReplayFaultsIT` has six of its own, and its store no longer polls.

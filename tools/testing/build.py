@@ -63,6 +63,6 @@ def junit_command(test, properties):
         java(), "-ea", *flags, *(f"-D{it}" for it in [*test.properties, *properties]),
         "-cp", f"{target}/test-classes:{target}/classes:{CLASS_PATH.read_text().strip()}",
         "org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors",
-        "--details=testfeed", "--fail-if-no-tests", f"--select-class=reprise.{test.name}",
+        "--details=testfeed", "--fail-if-no-tests", f"--select-class=reprise.{test.name.partition('#')[0]}",
         *([f"--include-methodname=.*#{test.method}"] if test.method else []),
     ]

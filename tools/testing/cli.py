@@ -113,7 +113,7 @@ def run(given, tests):
 def excerpt(log):
     """The lines of a log from a class's first failure on, or else its last ones."""
     lines = log.read_text(errors="replace").splitlines() if log.exists() else []
-    first = next((number for number, line in enumerate(lines) if line.endswith(" :: FAILED")), max(0, len(lines) - 15))
+    first = next((number for number, line in enumerate(lines) if execution.failure_in(line)), max(0, len(lines) - 15))
     return "".join(f"\n    | {line[:300]}" for line in lines[first:first + 15])
 
 

@@ -54,6 +54,11 @@ def judge_open_case(code, lines, marker, known_issues):
     return Result(Counter(known=1), issue)
 
 
+def failure_in(line):
+    """The name of the test or class that a line of JUnit's reports as failed."""
+    return line.removesuffix(" :: FAILED").split(" > ", 1)[-1] if line.endswith(" :: FAILED") else None
+
+
 def judge_class(code, lines):
     summary = Counter()
     for number, word in re.findall(r"^\[ *(\d+) (\w+ \w+) *]$", "\n".join(lines), re.M):
@@ -64,7 +69,8 @@ def judge_class(code, lines):
     if not failures and (code or not summary["tests found"]):
         return failed(f"exit {code}, with {summary['tests found']} tests reported")
     skipped = summary["tests found"] - summary["tests successful"] - summary["tests failed"]
-    return Result(Counter(passed=summary["tests successful"], failed=failures, skipped=skipped))
+    counts = Counter(passed=summary["tests successful"], failed=failures, skipped=skipped)
+    return Result(counts, "; ".join(filter(None, map(failure_in, lines))))
 
 
 class Executor:
@@ -127,7 +133,7 @@ class Executor:
                 for line in process.stdout:
                     log.write(line)
                     lines.append(line.rstrip("\n"))
-                    if line.endswith(" :: FAILED\n"):
-                        self.say(f"FAILING {lines[-1].removesuffix(' :: FAILED').partition(' > ')[2]} ({log.name})")
+                    if name := failure_in(lines[-1]):
+                        self.say(f"FAILING {name} ({log.name})")
             self.cpu_seconds[test] += process.finish()
         return process.returncode, lines
