@@ -120,7 +120,7 @@ public final class Messages {
      * its commits. Eras and indexes of histories that parted earlier say nothing about each other.
      */
     boolean wasUndoneBy(Account other) {
-      return other.lineage.mark() > lineage.mark()
+      return other.lineage.mark() > Math.max(lineage.mark(), Eras.of(term))
           && other.lineage.knows(new Lineage(Eras.of(term), List.of()))
           && !lineage.knows(other.lineage)
           && committed > other.lastIndex;

@@ -27,6 +27,7 @@ final class TermFile {
   private final Disk.File file;
   private final Set<Long> eras = new LinkedHashSet<>();
   private long erasEnd = ERAS_START;
+  private boolean lostEras;
 
   TermFile(Env env) {
     this.env = env;
@@ -39,6 +40,11 @@ final class TermFile {
 
   List<Long> eras() {
     return List.copyOf(eras);
+  }
+
+  /** Whether damage hid some of the eras when it was loaded. */
+  boolean lostEras() {
+    return lostEras;
   }
 
   /** It is durable no later than what is saved after it. */
@@ -62,8 +68,9 @@ final class TermFile {
               for (ByteReader body = Checked.read(in); body != null; body = Checked.read(in)) {
                 eras.add(body.varint());
                 erasEnd = (long) ERAS_START + in.position();
-              }
-              return Done.DONE;
+}
+lostEras = erasEnd - ERAS_START < bytes.length;
+return Done.DONE;
             });
   }
 

@@ -198,11 +198,13 @@ public final class Voter {
   }
 
   private Account account() {
+    long committed = Math.max(lossCheck.committed(), log.firstIndex() - 1);
     return new Account(
         term,
         new Lineage(Eras.of(log.lastTerm()), termFile.eras()),
         log.lastIndex(),
-        Math.max(lossCheck.committed(), log.firstIndex() - 1));
+        // A commit past the log's end may be of an era that it has lost.
+        termFile.lostEras() ? Math.min(committed, log.lastIndex()) : committed);
   }
 
   private CompletableFuture<Done> inform(List<Account> others) {
