@@ -36,7 +36,7 @@ final class Startup {
   private final NodeProcesses processes;
   private final List<NodeSettings> entries;
   private final List<String> jvmFlags;
-  private final CompletableFuture<Done> finished = new CompletableFuture<>();
+  private CompletableFuture<Done> finished = new CompletableFuture<>();
   private int serving;
 
   /** It does not start the nodes that are {@code leftAlone}. */
@@ -54,8 +54,17 @@ final class Startup {
     }
   }
 
-  /** Nodes that may wait for each other start at once, and the many others a few at a time. */
+  /** A node that dies after it has answered is started once more. */
   CompletableFuture<Done> run(Context context) {
+    return startAll(context)
+        .thenCompose(
+            _ -> entries.stream().anyMatch(it -> processes.pid(it.node()).isEmpty()) ? startAll(context) : Futures.done());
+  }
+
+  /** Nodes that may wait for each other start at once, and the many others a few at a time. */
+  private CompletableFuture<Done> startAll(Context context) {
+    finished = new CompletableFuture<>();
+    serving = 0;
     int width = 2 * Runtime.getRuntime().availableProcessors();
     List<NodeSettings> workers = entries.stream().filter(Startup::isWorker).toList();
     List<NodeSettings> others = entries.stream().filter(entry -> !isWorker(entry)).toList();
