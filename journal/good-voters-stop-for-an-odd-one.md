@@ -17,3 +17,11 @@ that peer's era and not this voter's. The recorders have no such rule to get wro
 **Cost.** None.
 
 **Tests.** `HistoriesTest.onlyTheOddVoterStops`: 11 of its 12 runs failed before.
+
+## A damaged voter stopped for one that lagged
+
+Damage cut a voter's log back into an old era, and hid its list of eras. It still knew of a commit in the latest era, which a lagging peer lacked, and so took itself for undone.
+
+A peer's log in the era of the voter's own term is now no sign of another history. The term can be damaged too, so a voter that has lost eras also holds against a peer only
+those commits that are in its own log. `LossCheck` still has the full count, so no log that lacks a confirmed commit is elected.
+Doing that for every voter would let a lagging disk of an undone history join. The test is `store/damaged-voter-is-taken-for-another-history`.

@@ -16,3 +16,14 @@ and a store that is not that far refuses, so a resume starts over. The timestamp
 **Cost.** One more field in a checkpoint. An earlier release's checkpoint has none, and is not checked.
 
 **Tests.** `replay/resume-on-a-restored-test-store`, `resume-on-a-snapshot-of-the-test-store` and `MemoryStoreTest`.
+
+## Timestamps of two histories
+
+The run started over on a store that was put back, and the store was then put back from a backup of the history that the run had left. That had the run's name and a higher
+timestamp, so `--resume` went on, and ended as `regressions`.
+
+An attempt's name now carries the store's [era](disks-of-another-history.md), and a later attempt is refused unless the store knows that era. A store that is put back
+always begins a random era, so timestamps are compared only within one history.
+
+A token for each start of a run, kept in the store's log, would have changed the log's format, and would miss two histories that part within one start.
+The timestamp at which the run began can be the same in both. The test is `replay/resume-on-a-test-store-of-another-history`.

@@ -58,7 +58,10 @@ final class Startup {
   CompletableFuture<Done> run(Context context) {
     return startAll(context)
         .thenCompose(
-            _ -> entries.stream().anyMatch(it -> processes.pid(it.node()).isEmpty()) ? startAll(context) : Futures.done());
+            _ ->
+                entries.stream().anyMatch(it -> processes.pid(it.node()).isEmpty())
+                    ? startAll(context)
+                    : Futures.done());
   }
 
   /** Nodes that may wait for each other start at once, and the many others a few at a time. */

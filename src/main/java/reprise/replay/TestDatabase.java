@@ -37,24 +37,19 @@ public interface TestDatabase {
   /** Refused unless the rows are the capture's base and the capture can be replayed here. */
   CompletableFuture<Done> checkReady(Manifest capture);
 
+  /** Whether it answers within a few seconds. One whose gates run inside it need not ask. */
+  default CompletableFuture<Boolean> answers() {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /**
    * Begins an attempt at a run, fences the one before, and returns what gateways join it with.
    *
    * <p>A later attempt repeats requests that may have run already. The database must answer those
-   * as it first did, with no second effect. One that cannot fails, and the run is inconclusive.
-   *
-   * @param fault what {@code --inject} names, or empty
+   * as it first did, with no second effect. One that cannot fails, and the run is inconclusive. One
+   * that was put back from a backup, and so lacks some of the previous attempt's commits, refuses.
    */
-  CompletableFuture<String> beginAttempt(Manifest capture, String run, boolean first, String fault);
-
-  /**
-   * The same, and refused if the database has gone back to before {@code reached}, which is an
-   * answer of {@link #forgetBelow}, or 0.
-   */
-  default CompletableFuture<String> beginAttempt(
-      Manifest capture, String run, boolean first, String fault, long reached) {
-    return beginAttempt(capture, run, first, fault);
-  }
+  CompletableFuture<String> beginAttempt(Manifest capture, NextAttempt next);
 
   /** Whether a run can go on in a later attempt. If not, a silent gateway is worth waiting for. */
   boolean canRepeat();

@@ -15,6 +15,7 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
+import reprise.store.backend.AttemptName;
 import reprise.store.backend.StoreBackend;
 
 /** Stands between a gate and the test store, and records each request's start and finish. */
@@ -74,8 +75,8 @@ public record WatchedBackend(ReplayBackend real, Observer observer) implements R
 
   /** PostgreSQL has one attempt a run, which is numbered here by the time in the run's name. */
   private static long number(String attempt) {
-    if (attempt.matches("\\d+")) {
-      return Long.parseLong(attempt);
+    if (!attempt.startsWith("{")) {
+      return AttemptName.parse(attempt).number();
     }
     String run = Json.MAPPER.readTree(attempt).get("run").asString();
     return Long.parseLong(run.substring(0, run.lastIndexOf('-')).replaceAll("\\D", ""));

@@ -25,6 +25,7 @@ import reprise.plan.format.Step;
 import reprise.postgres.replay.Attempt;
 import reprise.postgres.replay.Holders;
 import reprise.postgres.server.ServerUrl;
+import reprise.replay.NextAttempt;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Cluster;
@@ -82,7 +83,8 @@ final class HostileReplay {
       TestHosts.on(env, () -> captures.read(capture, reader));
       rig.withOwnPrograms("restore", name).expect(0);
       TestDatabase database = PostgresBackend.testDatabase(env, cluster);
-      String attempt = TestHosts.on(env, () -> database.beginAttempt(capture, run, true, ""));
+      String attempt =
+          TestHosts.on(env, () -> database.beginAttempt(capture, NextAttempt.firstOf(run)));
       ReplayBackend backend =
           Attempt.backend(
               env,

@@ -195,12 +195,11 @@ final class StrictDatabase implements TestDatabase {
   }
 
   @Override
-  public CompletableFuture<String> beginAttempt(
-      Manifest capture, String run, boolean first, String fault) {
-    if (!first && !canRepeat) {
+  public CompletableFuture<String> beginAttempt(Manifest capture, NextAttempt next) {
+    if (!next.isFirst() && !canRepeat) {
       return failedFuture(Failure.failed("its sessions are lost"));
     }
-    if (!first && overwritten) {
+    if (!next.isFirst() && overwritten) {
       return failedFuture(Failure.refused("it has been restored since"));
     }
     overwritten = false;

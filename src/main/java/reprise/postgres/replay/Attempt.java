@@ -48,6 +48,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   /**
    * What gateways join a run with.
    *
+   * @param token by which the database tells this attempt's sessions from all others
    * @param settings those of the replay's own settings that the server has
    * @param types the test database's OIDs for production's own types
    * @param defaults the settings that each user's sessions start with
@@ -66,6 +67,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   record Ticket(
       String database,
       String run,
+      String token,
       List<String> settings,
       Map<Integer, Integer> types,
       Map<String, Map<String, String>> defaults,
@@ -87,8 +89,9 @@ public final class Attempt implements ReplayBackend.Sessions {
       Boolean unordered,
       Boolean onControl,
       @Nullable Slice slice) {
-    /** A run that an earlier release began has only the first four. */
+    /** A run that an earlier release began lacks some. */
     Ticket {
+      token = Objects.requireNonNullElse(token, run);
       defaults = Objects.requireNonNullElse(defaults, Map.of());
       captureFolder = Objects.requireNonNullElse(captureFolder, "");
       changes = Objects.requireNonNullElse(changes, List.of());

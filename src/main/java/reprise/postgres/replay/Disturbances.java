@@ -31,12 +31,13 @@ record Disturbances(long commits, List<String> notes, Optional<Uncertainty> doub
    * Begins to note them. Guarding a table waits for the writes that are under way, such as those
    * that an earlier run left behind. This session's own schema changes do not count.
    */
-  static void watch(Database database, String run) {
+  static void watch(Database database, String token) {
     database.muteEventTriggers();
-    database.text("SELECT set_config('reprise.preparing', ?, false)", run);
+    database.text("SELECT set_config('reprise.preparing', ?, false)", token);
     database.execute("BEGIN READ WRITE");
     database.execute(
-        Database.script(Disturbances.class, "guards.sql").replace("{run}", Database.literal(run)));
+        Database.script(Disturbances.class, "guards.sql")
+            .replace("{token}", Database.literal(token)));
     database.execute("COMMIT; BEGIN READ WRITE");
     database
         .column(

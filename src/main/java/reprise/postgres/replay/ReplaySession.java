@@ -270,8 +270,9 @@ final class ReplaySession implements ReplayBackend.Session {
             _ -> {
               if (!answer.tag.equals("SELECT 0")) {
                 throw Failure.failed(
-                    "a test gateway uses another test server than this command: run `reprise up`"
-                        + " with the same test URL on each gateway's machine, and replay again");
+                    "another replay has taken the test database, or a test gateway uses another"
+                        + " test server than this command: run `reprise up` with the same test URL"
+                        + " on each gateway's machine, and replay again");
               }
               attempt.hasRightDatabase = true;
             });

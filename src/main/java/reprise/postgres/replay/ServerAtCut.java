@@ -6,6 +6,7 @@ import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.replay.Cut;
+import reprise.replay.NextAttempt;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Progress;
 
@@ -22,9 +23,8 @@ record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start) implements
   }
 
   @Override
-  public CompletableFuture<String> beginAttempt(
-      Manifest capture, String run, boolean first, String fault) {
-    return server.beginAttemptAt(capture, run, first, fault, start);
+  public CompletableFuture<String> beginAttempt(Manifest capture, NextAttempt next) {
+    return server.beginAttemptAt(capture, next, start);
   }
 
   @Override

@@ -99,7 +99,7 @@ public final class SessionSetup {
     if (asyncCommit) {
       startup.put("synchronous_commit", "off");
     }
-    startup.put("reprise.run", ticket.run());
+    startup.put("reprise.run", ticket.token());
     startup.put("reprise.login", state.user().isEmpty() ? ticket.user() : state.user());
     return startup;
   }

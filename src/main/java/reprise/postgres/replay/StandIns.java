@@ -16,7 +16,7 @@ final class StandIns {
   static final String OURS =
       "nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise')";
 
-  /** Gives a row in any database but the one that the session's run prepared, such as a copy. */
+  /** Gives a row in any database but the one that the session's attempt prepared. */
   static final String UNPREPARED =
       "SELECT WHERE pg_catalog.obj_description(pg_catalog.to_regnamespace('reprise'),"
           + " 'pg_namespace') IS DISTINCT FROM pg_catalog.current_setting('reprise.run')";
@@ -75,7 +75,7 @@ final class StandIns {
       AsRestored restored,
       ColumnDefaults defaults,
       ReplacedValues replaced,
-      String run) {
+      String token) {
     var standIns = new StandIns(database);
     database.muteEventTriggers();
     database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
@@ -94,7 +94,7 @@ final class StandIns {
     standIns.triggers();
     LiftedChecks.rewrite(database, check -> Repeatable.rewrite(check, standIns.name));
     restored.noteStandIns();
-    database.execute("COMMENT ON SCHEMA reprise IS " + Database.literal(run));
+    database.execute("COMMENT ON SCHEMA reprise IS " + Database.literal(token));
     database.execute("ALTER SEQUENCE reprise.extra_draw RESTART; COMMIT");
   }
 

@@ -38,6 +38,7 @@ import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.replay.Cut;
+import reprise.replay.NextAttempt;
 import reprise.replay.Repeatability;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
@@ -151,19 +152,18 @@ public final class TestServer implements TestDatabase {
   }
 
   @Override
-  public CompletableFuture<String> beginAttempt(
-      Manifest capture, String run, boolean first, String fault) {
-    return beginAttemptAt(capture, run, first, fault, null);
+  public CompletableFuture<String> beginAttempt(Manifest capture, NextAttempt next) {
+    return beginAttemptAt(capture, next, null);
   }
 
   /** {@code start} is null for the base. */
   CompletableFuture<String> beginAttemptAt(
-      Manifest capture, String run, boolean first, String fault, @Nullable Cut start) {
-    if (!fault.isEmpty()) {
+      Manifest capture, NextAttempt next, @Nullable Cut start) {
+    if (!next.fault().isEmpty()) {
       return CompletableFuture.failedFuture(
           Failure.badInput("--inject plants faults in the store only, not in PostgreSQL"));
     }
-    if (!first) {
+    if (!next.isFirst()) {
       return CompletableFuture.failedFuture(
           Failure.failed(
               "a test gateway or the test server was lost, or the run was cancelled, and PostgreSQL"
@@ -171,10 +171,11 @@ public final class TestServer implements TestDatabase {
     }
     return inNewest(
         database -> {
-          Attempt.Ticket ticket = prepare(database, capture, run, start);
+          String token = Takeover.claim(database, loop, next);
+          Attempt.Ticket ticket = prepare(database, capture, next.run(), token, start);
           var notifications = new Notifications(loop, vault, capture.folder());
           notifications.listen(database.url());
-          notificationsByRun.put(run, notifications);
+          notificationsByRun.put(next.run(), notifications);
           return Json.MAPPER.writeValueAsString(ticket);
         });
   }
@@ -199,7 +200,7 @@ public final class TestServer implements TestDatabase {
   }
 
   private Attempt.Ticket prepare(
-      Database database, Manifest capture, String run, @Nullable Cut start) {
+      Database database, Manifest capture, String run, String token, @Nullable Cut start) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     Catalog captured = beginning.moment().catalog();
     Catalog catalog = Catalog.read(database);
@@ -212,7 +213,7 @@ public final class TestServer implements TestDatabase {
     if (asked.restore()) {
       restored.markSpent(database, capture.name());
     }
-    Disturbances.watch(database, run);
+    Disturbances.watch(database, token);
     AsRestored.followUpgrade(database, () -> definitionsOf(capture, beginning));
     var asRestored = new AsRestored(database);
     if (asked.restore()) {
@@ -226,7 +227,7 @@ public final class TestServer implements TestDatabase {
     List<String> settings = defaults.differences(users).stream().map(Deviation::name).toList();
     var replaced = new ReplacedValues(asRestored, production, test, settings);
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
-    StandIns.install(database, asRestored, columnDefaults, replaced, run);
+    StandIns.install(database, asRestored, columnDefaults, replaced, token);
     Remotes.cutInReplays(database, trusted);
     Optional<RowUse> rows = RowUse.read(loop, vault, capture.folder());
     rows.ifPresent(_ -> RowFunctions.install(database, capture.folder()));
@@ -256,6 +257,7 @@ public final class TestServer implements TestDatabase {
     return new Attempt.Ticket(
         database.url().database(),
         run,
+        token,
         SessionSetup.ownSettings(database.url()),
         typeIds(captured, catalog),
         startups,
@@ -341,6 +343,16 @@ public final class TestServer implements TestDatabase {
   public CompletableFuture<Repeatability> repeatabilityOf(Manifest capture) {
     return env.offload(
         () -> CapturedRepeatability.of(capture, Needs.read(loop, vault, capture.folder())));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> answers() {
+    return env.offload(
+        () -> {
+          try (Database server = Database.ifAnswering(url, _ -> {}).orElse(null)) {
+            return server != null;
+          }
+        });
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.replay.NextAttempt;
 import reprise.replay.RowChanges;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Holding;
@@ -41,6 +42,9 @@ final class Coordinator {
   private final FirstReplay firstReplay;
   private final RowChanges changes;
 
+  /** The attempt that began last. The ledger has it only once its gateways are chosen. */
+  private String begun;
+
   private long comparedAtLoss = -1;
   private long advancedNanos;
 
@@ -50,6 +54,7 @@ final class Coordinator {
     env = job.env();
 
     ledger = new Ledger(job, from, timings);
+    begun = from.standing().attempt();
     pacer = new Pacer(env, job.info(), ledger::nextEpoch);
     watch = new Watch(job.info(), job.requests(), ledger, pacer, job.progress());
     Vault vault = Vaults.connect(env, job.cluster());
@@ -58,22 +63,14 @@ final class Coordinator {
   }
 
   /** Fences the test database's earlier attempt, and names the next. */
-  static CompletableFuture<String> beginAttempt(Job job, boolean first, long reached) {
-    return job.log()
-        .checkCurrent()
+  static CompletableFuture<String> beginAttempt(Job job, NextAttempt next) {
+    return job.checkInCharge()
         .thenCompose(
             _ ->
                 Futures.retry(
                     job.env(),
                     Job.PATIENCE,
-                    () ->
-                        job.database()
-                            .beginAttempt(
-                                job.capture(),
-                                job.info().run(),
-                                first,
-                                job.info().fault(),
-                                reached)));
+                    () -> job.database().beginAttempt(job.capture(), next)));
   }
 
   /** Goes on with the attempt that the gateways still hold. */
@@ -102,6 +99,7 @@ final class Coordinator {
   }
 
   private CompletableFuture<Ending> join(String attempt, List<String> suspects) {
+    begun = attempt;
     return Futures.retry(
             env,
             Job.PATIENCE,
@@ -115,10 +113,10 @@ final class Coordinator {
               ledger.beginAttempt(attempt, gateways);
               // Saved first, so that a successor never needs results from before the attempt.
               // A run's only attempt is saved last, so that a successor finds it whole or not at
-              // all.
+              // all. If not at all, the check fails, and it runs no request.
               return job.database().canRepeat()
                   ? ledger.save().thenCompose(_ -> joinAll(Futures::done))
-                  : joinAll(ledger::save);
+                  : joinAll(() -> ledger.save().thenCompose(_ -> job.checkInCharge()));
             });
   }
 
@@ -228,7 +226,8 @@ final class Coordinator {
       return completedFuture(new Ending.Stopped(lost.why(), true));
     }
     return Futures.sleep(env, advanced ? Duration.ZERO : PAUSE)
-        .thenCompose(_ -> beginAttempt(job, false, ledger.standing().reached()))
+        .thenCompose(
+            _ -> beginAttempt(job, job.firstAttempt().after(begun, ledger.standing().reached())))
         .thenCompose(attempt -> join(attempt, lost.suspects()))
         // Gateways that kept a refused attempt would have every resume go on with it.
         .exceptionallyCompose(

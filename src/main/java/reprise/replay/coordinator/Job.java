@@ -8,11 +8,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.TableDigests;
 import reprise.plan.read.PlanRepair;
+import reprise.replay.NextAttempt;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.run.OpenDoubts;
@@ -31,6 +33,7 @@ import reprise.runtime.Progress;
  * @param end null in a whole replay
  * @param doubts the capture's, unless an earlier run has settled them
  * @param accepted the statements whose requests may be undecidable in a consistent run
+ * @param requireReserved fails once another run has taken the test database
  * @param until the last request to replay
  * @param onFinalState hears what the database holds at the end
  * @param interrupted completes when the user asks the command to stop
@@ -47,6 +50,7 @@ record Job(
     RunInfo info,
     Set<StatementName> accepted,
     RunLog log,
+    Supplier<CompletableFuture<Done>> requireReserved,
     long until,
     Consumer<TestDatabase.FinalState> onFinalState,
     CompletableFuture<Done> interrupted,
@@ -80,6 +84,18 @@ record Job(
               onFinalState.accept(state);
               return state;
             });
+  }
+
+  /**
+   * Fails once another command has taken the run or the test database. A successor takes them first
+   * and looks second, so it sees whatever this command did before a check that passes.
+   */
+  CompletableFuture<Done> checkInCharge() {
+    return log.checkCurrent().thenCompose(_ -> requireReserved.get());
+  }
+
+  NextAttempt firstAttempt() {
+    return new NextAttempt(info.run(), info.fault(), "", 0, this::checkInCharge);
   }
 
   GateControl.Claim claim() {

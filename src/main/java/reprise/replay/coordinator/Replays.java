@@ -321,6 +321,7 @@ public final class Replays {
                     info,
                     accepted,
                     log,
+                    starter::requireReserved,
                     until,
                     state -> finalState = state,
                     interrupted,

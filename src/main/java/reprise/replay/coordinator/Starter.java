@@ -51,15 +51,11 @@ final class Starter {
 
   /** Drops what earlier runs left in the gateways, unless the test database is now another's. */
   CompletableFuture<?> clear(TestGateways gateways) {
-    return requireReserved().thenCompose(_ -> gateways.clear());
+    return gateways.clearIf(this::requireReserved);
   }
 
   CompletableFuture<Done> requireReserved() {
     return reservedFor == null ? Futures.done() : runs.requireReserved(reservedFor);
-  }
-
-  private CompletableFuture<Done> mayBegin(Job job) {
-    return job.log().checkCurrent().thenCompose(_ -> requireReserved());
   }
 
   CompletableFuture<RunResult> begin(Job job) {
@@ -73,11 +69,10 @@ final class Starter {
             Job.PATIENCE,
             () ->
                 (restore
-                        ? job.database().restoreIf(() -> mayBegin(job), capture, job.progress())
+                        ? job.database().restoreIf(job::checkInCharge, capture, job.progress())
                         : job.log().checkCurrent())
-                    .thenCompose(_ -> job.database().checkReady(capture))
-                    .thenCompose(_ -> requireReserved()))
-        .thenCompose(_ -> Coordinator.beginAttempt(job, true, 0))
+                    .thenCompose(_ -> job.database().checkReady(capture)))
+        .thenCompose(_ -> Coordinator.beginAttempt(job, job.firstAttempt()))
         .handle(
             (attempt, error) ->
                 error == null
@@ -122,7 +117,7 @@ final class Starter {
                     .thenCompose(
                         last ->
                             last.isEmpty() || last.get().standing().attempts() == 0
-                                ? clear(job.gateways()).thenCompose(_ -> begin(job))
+                                ? beginAgain(job)
                                 : takeUp(job, last.get(), holdings)));
   }
 
@@ -143,7 +138,8 @@ final class Starter {
     if (standing.gateways().stream().allMatch(holds)) {
       return coordinator(job, last).thenCompose(Coordinator::carryOn);
     }
-    return Coordinator.beginAttempt(job, false, standing.reached())
+    return Coordinator.beginAttempt(
+            job, job.firstAttempt().after(standing.attempt(), standing.reached()))
         .handle(
             (attempt, error) ->
                 error != null
@@ -172,9 +168,14 @@ final class Starter {
     Slice slice = job.info().slice();
     return requireReserved()
         .thenCompose(_ -> job.log().abandon(slice == null ? 1 : slice.from()))
-        .thenCompose(_ -> Ledger.origin(job))
+        .thenCompose(_ -> beginAgain(job));
+  }
+
+  /** A checkpoint of its own term overrules any of an earlier one that is still on its way. */
+  private CompletableFuture<RunResult> beginAgain(Job job) {
+    return Ledger.origin(job)
         .thenCompose(job.log()::startOver)
-        .thenCompose(_ -> clear(job.gateways()))
+        .thenCompose(_ -> job.gateways().clearIf(job::checkInCharge))
         .thenCompose(_ -> begin(job));
   }
 

@@ -173,7 +173,13 @@ public final class TestGateways {
 
   /** Drops whatever an abandoned run left in the gateways. */
   public CompletableFuture<?> clear() {
+    return clearIf(Futures::done);
+  }
+
+  /** It looks before it asks {@code stillWanted}, so it never drops a successor's sessions. */
+  CompletableFuture<?> clearIf(Supplier<CompletableFuture<Done>> stillWanted) {
     return askAll(GateControl.INQUIRE, Done.DONE)
+        .thenCompose(holdings -> stillWanted.get().thenApply(_ -> holdings))
         .thenCompose(
             holdings ->
                 Futures.all(

@@ -47,6 +47,10 @@ final class Member {
     return cluster.testDatabase();
   }
 
+  CompletableFuture<Boolean> answers() {
+    return onLoop(() -> clients().database.answers());
+  }
+
   CompletableFuture<List<Cut>> cuts(Manifest capture, List<Long> positions) {
     return onLoop(() -> clients().database.slicer().cuts(capture, positions, Progress.NONE));
   }

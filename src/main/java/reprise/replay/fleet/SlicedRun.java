@@ -41,8 +41,8 @@ final class SlicedRun {
   /** How long the run waits while no test database answers. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  /** A database is given up after failing so often in a row, and a slice on so many databases. */
-  private static final int FAILURES = 3;
+  /** A database is given up after failing so often in a row, and work on so many databases. */
+  static final int FAILURES = 3;
 
   private final Env env;
   private final Supplier<CompletableFuture<Done>> requireReserved;
@@ -83,7 +83,7 @@ final class SlicedRun {
     /** The slice whose start it should hold. */
     OptionalInt next = OptionalInt.empty();
 
-    /** It is given nothing else until its restore or its try has really ended. */
+    /** It is given nothing else until its search, restore or try has really ended. */
     boolean busy;
 
     int failures;
@@ -130,13 +130,12 @@ final class SlicedRun {
     earlier.finished().forEach(slice -> schedule.finish(positions.indexOf(slice.from())));
     tickNanos = env.nanoTime();
     tick();
-    var found = new CompletableFuture<List<Cut>>();
-    ended.whenComplete((_, _) -> found.complete(List.of()));
     List<Member> members = seats.stream().map(seat -> seat.member).toList();
-    overseer
-        .start(this::status)
-        .thenRun(() -> new CutSearch(env, members, overseer, capture, positions, found).ask(0));
-    return found
+    var search = new CutSearch(env, members, overseer, this::findCutsOn);
+    ended.whenComplete((_, _) -> search.found.complete(List.of()));
+    overseer.start(this::status).thenRun(search::run);
+    return search
+        .found
         .exceptionallyCompose(
             error -> {
               if (!Failure.is(Failure.Kind.FAILED, error)) {
@@ -156,9 +155,17 @@ final class SlicedRun {
             });
   }
 
+  /** One that wakes after another has found them goes on with its search, and so is busy. */
+  private CompletableFuture<List<Cut>> findCutsOn(Member member) {
+    Seat seat = seats.get(member.number() - 1);
+    seat.busy = true;
+    return member.cuts(capture, positions).whenComplete((_, _) -> seat.busy = false);
+  }
+
   /** A restore that fails here is done again by the slice's try. */
   private void restoreAll() {
-    List<Seat> ready = seats.stream().filter(seat -> overseer.answers(seat.number)).toList();
+    List<Seat> ready =
+        seats.stream().filter(seat -> !seat.busy && overseer.answers(seat.number)).toList();
     long started = now();
     for (Seat seat : ready) {
       seat.next = schedule.firstFor(ready.indexOf(seat), ready.size());

@@ -1,6 +1,5 @@
 package reprise.replay.gate;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,10 +39,6 @@ public final class Gate {
   private final Map<Env, Vault> vaults = new ConcurrentHashMap<>();
   private final Steering steering;
   private Claim claim = new Claim("", 0);
-
-  /** The latest term of each run that was taken over, even before it had joined. */
-  private final Map<String, Long> fences = new HashMap<>();
-
   private int attemptNumber;
   private @Nullable HeldAttempt held;
   private final LongAdder replayed = new LongAdder();
@@ -84,7 +79,6 @@ public final class Gate {
   }
 
   private Holding fence(Claim newer) {
-    fences.merge(newer.run(), newer.term(), Math::max);
     if (newer.run().equals(claim.run())) {
       obey(newer);
     }
@@ -161,8 +155,7 @@ public final class Gate {
   }
 
   private void obey(Claim next) {
-    if (next.term() < fences.getOrDefault(next.run(), 0L)
-        || (next.run().equals(claim.run()) && next.term() < claim.term())) {
+    if (next.run().equals(claim.run()) && next.term() < claim.term()) {
       throw RunLog.takenOver(claim.run());
     }
     if (!next.equals(claim)) {

@@ -44,7 +44,7 @@ final class BesideSequencer implements ReplayBackend {
   /** Each attempt has engines of its own, since a new sequencer may use a timestamp again. */
   @Override
   public Sessions join(String attempt, Env loop, boolean asyncCommit) {
-    LocalStore store = node.join(Long.parseLong(attempt), loop, asyncCommit);
+    LocalStore store = node.join(AttemptName.parse(attempt).number(), loop, asyncCommit);
     Sessions sessions = new StoreReplay(store, memory, loop, loops()).join(attempt);
     return new Sessions() {
       @Override

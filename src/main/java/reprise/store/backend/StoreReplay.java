@@ -81,7 +81,7 @@ public final class StoreReplay {
   }
 
   public ReplayBackend.Sessions join(String attempt) {
-    return new Attempt(Long.parseLong(attempt));
+    return new Attempt(AttemptName.parse(attempt).number());
   }
 
   /** Counts the clock's ticks, so that a mean of many is exact to far less than a microsecond. */

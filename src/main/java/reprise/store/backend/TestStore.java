@@ -19,10 +19,12 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.replay.Cut;
+import reprise.replay.NextAttempt;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Lineage;
 import reprise.runtime.Progress;
 import reprise.store.cuts.CutWorker;
 import reprise.store.cuts.Digests;
@@ -201,22 +203,26 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
             });
   }
 
-  @Override
-  public CompletableFuture<String> beginAttempt(
-      Manifest capture, String run, boolean first, String fault) {
-    return beginAttempt(capture, run, first, fault, 0);
-  }
-
   /** Foreign writes are counted from the first attempt on. One before it is caught here. */
   @Override
-  public CompletableFuture<String> beginAttempt(
-      Manifest capture, String run, boolean first, String fault, long reached) {
+  public CompletableFuture<String> beginAttempt(Manifest capture, NextAttempt next) {
     return admin
-        .beginAttempt(run, first, fault, reached)
+        .beginAttempt(next.run(), next.isFirst(), next.fault(), next.reached())
         .thenCompose(
-            attempt ->
-                (first ? checkStillReady(capture) : Futures.done())
-                    .thenApply(_ -> String.valueOf(attempt)));
+            number ->
+                (next.isFirst() ? checkStillReady(capture) : Futures.done())
+                    .thenCompose(_ -> admin.lineage())
+                    .thenApply(lineage -> nameIn(lineage, number, next)));
+  }
+
+  /** Timestamps can be compared only within one history. */
+  private static String nameIn(Lineage store, long number, NextAttempt next) {
+    if (!next.isFirst()
+        && !store.knows(new Lineage(AttemptName.parse(next.previous()).era(), List.of()))) {
+      throw Failure.refused(
+          "the test store has been put back from a backup since run " + next.run() + " began");
+    }
+    return new AttemptName(number, store.mark()).toString();
   }
 
   private CompletableFuture<Done> checkStillReady(Manifest capture) {
@@ -234,12 +240,12 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
 
   @Override
   public CompletableFuture<Long> forgetBelow(String attempt, long position) {
-    return admin.forgetBelow(Long.parseLong(attempt), position);
+    return admin.forgetBelow(AttemptName.parse(attempt).number(), position);
   }
 
   @Override
   public CompletableFuture<Done> reportProgress(String attempt, long saved, long judged) {
-    return admin.reportProgress(Long.parseLong(attempt), saved, judged);
+    return admin.reportProgress(AttemptName.parse(attempt).number(), saved, judged);
   }
 
   @Override
@@ -261,7 +267,7 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
         .thenCompose(
             found ->
                 admin
-                    .endRun(run, Long.parseLong(attempt))
+                    .endRun(run, AttemptName.parse(attempt).number())
                     .thenCombine(
                         admin.crowdedDuring(run),
                         (foreign, note) ->
@@ -278,7 +284,7 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
   public CompletableFuture<FinalState> finishSlice(
       Manifest capture, String run, String attempt, Cut end) {
     return admin
-        .endRun(run, Long.parseLong(attempt))
+        .endRun(run, AttemptName.parse(attempt).number())
         .thenApply(foreign -> new FinalState(TableDigests.NONE, foreign));
   }
 

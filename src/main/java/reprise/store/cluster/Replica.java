@@ -75,6 +75,7 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.SEQUENCES, (it, _) -> it.sequences());
     tell(SequencerCalls.ADVANCE_SEQUENCES, Ledger::advanceSequences);
     ask(SequencerCalls.IDENTITY, (it, _) -> it.identity());
+    ask(SequencerCalls.LINEAGE, (_, _) -> voter.lineage());
     ask(SequencerCalls.OPEN_WINDOW, (it, folder) -> it.openWindow(folder, env.wallMicros()));
     ask(SequencerCalls.OPEN_FOLDER, (it, _) -> it.openFolder());
     ask(SequencerCalls.CLOSE_WINDOW, Ledger::closeWindow);

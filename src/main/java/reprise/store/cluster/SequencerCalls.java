@@ -7,6 +7,7 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Done;
+import reprise.runtime.Lineage;
 import reprise.runtime.Method;
 import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
@@ -99,6 +100,8 @@ final class SequencerCalls {
 
   static final Method<Done, String> IDENTITY =
       Method.of("store.identity", Codec.DONE, Codec.STRING);
+  static final Method<Done, Lineage> LINEAGE =
+      Method.of("store.lineage", Codec.DONE, Codec.json(Lineage.class));
   static final Method<String, Snapshot> OPEN_WINDOW =
       Method.of("store.openWindow", Codec.STRING, SNAPSHOT_CODEC);
   static final Method<Done, String> OPEN_FOLDER =

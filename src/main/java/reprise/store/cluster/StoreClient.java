@@ -13,6 +13,7 @@ import reprise.model.TableDigests;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Lineage;
 import reprise.runtime.Node;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Row;
@@ -139,6 +140,11 @@ public final class StoreClient implements Storage, StoreAdmin {
   @Override
   public CompletableFuture<String> identity() {
     return sequencer.call(SequencerCalls.IDENTITY, Done.DONE);
+  }
+
+  @Override
+  public CompletableFuture<Lineage> lineage() {
+    return sequencer.call(SequencerCalls.LINEAGE, Done.DONE);
   }
 
   @Override

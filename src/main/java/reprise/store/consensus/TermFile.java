@@ -68,9 +68,9 @@ final class TermFile {
               for (ByteReader body = Checked.read(in); body != null; body = Checked.read(in)) {
                 eras.add(body.varint());
                 erasEnd = (long) ERAS_START + in.position();
-}
-lostEras = erasEnd - ERAS_START < bytes.length;
-return Done.DONE;
+              }
+              lostEras = erasEnd - ERAS_START < bytes.length;
+              return Done.DONE;
             });
   }
 

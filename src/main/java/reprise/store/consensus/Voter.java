@@ -197,11 +197,16 @@ public final class Voter {
     return !disk.list(Log.FOLDER).isEmpty();
   }
 
+  /** Its mark is the era of the log's last entry. */
+  public Lineage lineage() {
+    return new Lineage(Eras.of(log.lastTerm()), termFile.eras());
+  }
+
   private Account account() {
     long committed = Math.max(lossCheck.committed(), log.firstIndex() - 1);
     return new Account(
         term,
-        new Lineage(Eras.of(log.lastTerm()), termFile.eras()),
+        lineage(),
         log.lastIndex(),
         // A commit past the log's end may be of an era that it has lost.
         termFile.lostEras() ? Math.min(committed, log.lastIndex()) : committed);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
+import reprise.runtime.Lineage;
 
 /**
  * The store's ledger and rows in one thread, with no log and no network: every future is complete
@@ -122,6 +123,11 @@ public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   @Override
   public CompletableFuture<String> identity() {
     return answer(ledger::identity);
+  }
+
+  @Override
+  public CompletableFuture<Lineage> lineage() {
+    return answer(() -> new Lineage(0, List.of()));
   }
 
   @Override

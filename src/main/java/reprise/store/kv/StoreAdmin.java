@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Done;
 import reprise.model.TableDigests;
+import reprise.runtime.Lineage;
 
 /**
  * What capture and replay ask of the store beyond transactions. Every call may be repeated. A
@@ -13,6 +14,11 @@ import reprise.model.TableDigests;
 public interface StoreAdmin {
   /** Tells this store from every other, for its whole life. */
   CompletableFuture<String> identity();
+
+  /**
+   * Its present era and the earlier ones. A store that is put back from a backup begins another.
+   */
+  CompletableFuture<Lineage> lineage();
 
   /** Each table that has rows at the snapshot, the catalog included. */
   CompletableFuture<TableDigests> digests(Snapshot snapshot);

@@ -6,14 +6,24 @@ CREATE TABLE IF NOT EXISTS reprise.begun (kind text, id text, name text, definit
 CREATE UNLOGGED TABLE IF NOT EXISTS reprise.no_crash ();
 INSERT INTO reprise.no_crash DEFAULT VALUES;
 
+-- Ends a foreign session that is another attempt's. An error alone could be caught, or judged as a result.
+CREATE OR REPLACE PROCEDURE reprise.end_if_replayed() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('reprise.run', true) <> '' THEN
+    PERFORM pg_terminate_backend(pg_backend_pid());
+    RAISE 'another replay has taken this database';
+  END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.note_foreign_write() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  CALL reprise.end_if_replayed();
   INSERT INTO reprise.foreign_writes VALUES (clock_timestamp());
   RETURN NULL;
 END $$;
 
--- Has a table note each write from a session that is not this run's.
+-- Has a table note each write from a session that is not this attempt's.
 CREATE OR REPLACE PROCEDURE reprise.guard(relation regclass) LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 BEGIN
@@ -21,13 +31,13 @@ BEGIN
     ' BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s'
     ' WHEN (current_setting(''reprise.run'', true) IS DISTINCT FROM %2$L)'
     ' EXECUTE FUNCTION reprise.note_foreign_write();'
-    ' ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER reprise_guard', relation, {run});
+    ' ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER reprise_guard', relation, {token});
 END $$;
 
 CREATE OR REPLACE FUNCTION reprise.note_foreign_command() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF {run} IN (current_setting('reprise.run', true), current_setting('reprise.preparing', true)) THEN
+  IF {token} IN (current_setting('reprise.run', true), current_setting('reprise.preparing', true)) THEN
     RETURN;
   ELSIF TG_EVENT = 'sql_drop' THEN
     PERFORM FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary;
@@ -35,6 +45,7 @@ BEGIN
     PERFORM FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp';
   END IF;
   IF FOUND THEN
+    CALL reprise.end_if_replayed();
     INSERT INTO reprise.foreign_commands VALUES (TG_TAG);
   END IF;
 END $$;
@@ -47,7 +58,7 @@ DECLARE
 BEGIN
   FOR made IN SELECT DISTINCT objid FROM pg_event_trigger_ddl_commands()
     WHERE object_type = 'table' AND schema_name <> 'pg_temp' AND command_tag = TG_TAG AND NOT in_extension
-      AND current_setting('reprise.run', true) = {run}
+      AND current_setting('reprise.run', true) = {token}
       AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$')
   LOOP
     CALL reprise.guard(made);

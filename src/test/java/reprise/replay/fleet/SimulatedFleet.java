@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import reprise.capture.Manifest;
 import reprise.node.Roles;
 import reprise.plan.build.Planning;
+import reprise.replay.NextAttempt;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.TestGateways;
@@ -119,7 +120,10 @@ final class SimulatedFleet {
             new Class<?>[] {TestDatabase.class, Slicer.Rewinding.class},
             (_, method, arguments) -> {
               if (method.getName().equals("beginAttempt")) {
-                arguments[3] = fault;
+                var next = (NextAttempt) arguments[1];
+                arguments[1] =
+                    new NextAttempt(
+                        next.run(), fault, next.previous(), next.reached(), next.stillWanted());
               }
               Object answer = method.invoke(real, arguments);
               return answer instanceof TestDatabase atCut ? planting(atCut, fault) : answer;

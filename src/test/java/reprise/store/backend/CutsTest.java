@@ -10,6 +10,7 @@ import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.replay.Cut;
+import reprise.replay.NextAttempt;
 import reprise.runtime.Progress;
 import reprise.sim.Simulation;
 import reprise.store.backend.Production.Client;
@@ -114,7 +115,8 @@ class CutsTest {
     var atEnd = database.slicer().startingAt(cuts(capture, 3L).getFirst(), List.of());
     sim.await(atEnd.restore(capture, Progress.NONE));
     production.run(store, "create table other (k int)");
-    assertInconclusive(() -> sim.await(atEnd.beginAttempt(capture, "run", true, "")), Cut.SCHEMA);
+    assertInconclusive(
+        () -> sim.await(atEnd.beginAttempt(capture, NextAttempt.firstOf("run"))), Cut.SCHEMA);
   }
 
   @Test
@@ -128,7 +130,7 @@ class CutsTest {
             database
                 .slicer()
                 .startingAt(cuts.getFirst(), cuts)
-                .beginAttempt(capture, "run", true, ""));
+                .beginAttempt(capture, NextAttempt.firstOf("run")));
     vault.damage(capture.folder(), Captures.baseKey(0));
     restore(capture, cuts.getLast(), cuts);
     assertThat(sim.await(database.digests())).isEqualTo(cuts.getLast().digests());

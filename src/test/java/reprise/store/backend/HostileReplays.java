@@ -28,10 +28,12 @@ import reprise.plan.format.Plan;
 import reprise.plan.format.Step;
 import reprise.plan.read.Plans;
 import reprise.replay.Cut;
+import reprise.replay.NextAttempt;
 import reprise.replay.ReplayBackend;
 import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.sim.Simulation;
 import reprise.store.kv.MemoryStore;
@@ -219,7 +221,10 @@ final class HostileReplays {
     List<String> mismatches = run(backend.join(attempt), random);
     if (order % 2 == 1) {
       // A later attempt repeats every request. It must get the same answers, with no second effect.
-      attempt = sim.await(database.beginAttempt(capture, "run", false, fault));
+      attempt =
+          sim.await(
+              database.beginAttempt(
+                  capture, new NextAttempt("run", fault, attempt, 0, Futures::done)));
       assertThat(run(backend.join(attempt), random))
           .containsExactlyInAnyOrderElementsOf(mismatches);
     }

@@ -15,6 +15,7 @@ import reprise.model.Failure;
 import reprise.model.Request;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.WireClient;
+import reprise.replay.NextAttempt;
 import reprise.runtime.Progress;
 import reprise.runtime.RpcClient;
 import reprise.sim.Simulation;
@@ -359,7 +360,7 @@ class WindowTest {
     sim.await(
         database.restore(capture, Progress.NONE).thenCompose(_ -> database.checkReady(capture)));
     production.run(store, "update t set v = 0 where k = 1");
-    assertThatThrownBy(() -> sim.await(database.beginAttempt(capture, "run", true, "")))
+    assertThatThrownBy(() -> sim.await(database.beginAttempt(capture, NextAttempt.firstOf("run"))))
         .matches(error -> Failure.is(Failure.Kind.REFUSED, error))
         .hasMessageContaining("the rows of t differ");
   }
@@ -372,10 +373,10 @@ class WindowTest {
     var woken = new CompletableFuture<Done>();
     var late = database.restoreIf(() -> woken, capture, Progress.NONE);
     sim.await(database.restore(capture, Progress.NONE));
-    sim.await(database.beginAttempt(capture, "run", true, ""));
+    String first = sim.await(database.beginAttempt(capture, NextAttempt.firstOf("run")));
     woken.complete(Done.DONE);
     assertThatThrownBy(() -> sim.await(late)).hasMessageContaining("run run has begun");
-    sim.await(database.beginAttempt(capture, "run", false, ""));
+    sim.await(database.beginAttempt(capture, NextAttempt.firstOf("run").after(first, 0)));
     sim.await(database.restore(capture, Progress.NONE));
   }
 
