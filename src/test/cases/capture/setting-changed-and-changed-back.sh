@@ -4,17 +4,17 @@
 servers
 setup -c "CREATE TABLE t (id int PRIMARY KEY, b bytea); INSERT INTO t VALUES (1, 'abc')"
 cluster
-reload() { setup -c "$1" -c 'SELECT pg_reload_conf()'; sleep 1; }
+configure() { setup -c "$1"; reload; }
 for harmless in 'SELECT' "ALTER SYSTEM SET work_mem = '9MB'"; do
   start
-  reload "$harmless"
+  configure "$harmless"
   stop
   r capture show c --json | jq -e '.doubt == null' >/dev/null || fail "a doubt after a reload with $harmless"
   r capture delete c >/dev/null 2>&1 || fail "set-up: capture delete"
 done
 start
-trigger reload 'ALTER SYSTEM SET bytea_output = escape'
+trigger configure 'ALTER SYSTEM SET bytea_output = escape'
 q "$GW" -c 'SELECT b FROM t' >/dev/null
-reload 'ALTER SYSTEM RESET bytea_output'
+configure 'ALTER SYSTEM RESET bytea_output'
 stop
 expect 'consistent|inconclusive'

@@ -4,4 +4,4 @@
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c "CREATE TABLE scan (at text); CREATE TABLE kept (at text); INSERT INTO scan VALUES ('$(when now 2026-01-01)')"
 capture -c 'INSERT INTO kept TABLE scan' -c 'SELECT at::timestamptz FROM kept'
-unchanged
+no_false_alarm 1

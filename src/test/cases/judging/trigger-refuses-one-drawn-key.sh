@@ -10,4 +10,4 @@ CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.$(whe
 CREATE TRIGGER refuse BEFORE INSERT ON seat FOR EACH ROW EXECUTE FUNCTION refuse();
 SQL
 capture -c 'INSERT INTO seat (guest) VALUES (1)' -c 'INSERT INTO seat (guest) VALUES (2)'
-unchanged
+no_false_alarm 1

@@ -9,4 +9,4 @@ if TRIGGER: run(b, 'ALTER TABLE t ALTER n TYPE bigint')
 start()
 assert link.exec_prepared(b's', [b'1']).command_tuples == 1
 PY
-unchanged
+no_false_alarm 1

@@ -12,7 +12,7 @@ capture -c 'INSERT INTO t VALUES (1)' -c '\! sleep 2' -c 'INSERT INTO t VALUES (
 "$REPRISE" replay c --speed 0.005 >"$W/run.log" 2>&1 &
 replay=$!
 before_finish() { r cancel >/dev/null; kill "$replay"; }
-for _ in $(seq 60); do r status --json | jq -e .replay >/dev/null && break; sleep 1; done
-kill -9 "$(node agent-2 pid)"; sleep 1
+await replay_has .run
+crash "$(node agent-2 pid)"
 up || fail "up exited $?: $(tail -1 "$W/up.log")"
 all_running

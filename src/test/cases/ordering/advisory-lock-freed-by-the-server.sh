@@ -4,7 +4,8 @@ servers
 cluster
 start
 "$PY" - "$GW" "$DIRECT" <<'PY' || fail "set-up: the clients failed"
-import contextlib, psycopg, sys, threading, time
+from _wait import waits
+import contextlib, psycopg, sys, threading
 admin = psycopg.connect(sys.argv[2], autocommit=True)
 def sleep(c):
     with contextlib.suppress(psycopg.Error):
@@ -15,7 +16,8 @@ for busy in [False, True] * 10:
     a.execute("SELECT pg_advisory_lock(7)")
     threads = [threading.Thread(target=b.execute, args=["SELECT pg_advisory_lock(7)"]), threading.Thread(target=sleep if busy else id, args=[a])]
     [thread.start() for thread in threads]
-    time.sleep(0.05)
+    waits(b, "Lock")
+    waits(a, "PgSleep" if busy else "ClientRead")
     admin.execute("SELECT pg_terminate_backend(%s)", [holder])
     [thread.join() for thread in threads]
     b.execute("SELECT pg_advisory_unlock(7)")

@@ -15,4 +15,4 @@ if not TRIGGER: other.join()
 run(b, "SELECT nextval('label')")
 other.join()
 PY
-unchanged
+no_false_alarm 1

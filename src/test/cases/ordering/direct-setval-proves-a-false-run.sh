@@ -9,11 +9,13 @@ start
 q "$GW" -c 'TRUNCATE staging'
 trigger setup -c "SELECT setval('staging_id_seq', 1, false)"
 sessions "$GW" <<'PY' || fail "set-up: the clients failed"
+from _wait import waits
 def load(session, depot):
     session.execute("INSERT INTO staging (depot, n) SELECT %s, n FROM generate_series(1, 10) AS n WHERE pg_sleep(0.3 + 0 * n) IS NOT NULL", [depot])
 first = threading.Thread(target=load, args=(a, "north"))
 first.start()
-time.sleep(1)
+waits(a, "PgSleep")
+time.sleep(1)  # So that the first load ends within the second.
 load(b, "south")
 first.join()
 a.execute("SELECT * FROM staging ORDER BY id")

@@ -13,14 +13,16 @@ TRUNCATE staging;
 $(trigger echo 'EXECUTE back;')
 SQL
 sessions "$GW" <<'PY' || fail "set-up: the clients failed"
+from _wait import waits
 def load(session, depot, rows, waits_at, seconds):
     session.execute("INSERT INTO staging (depot, n) SELECT %s, n FROM generate_series(1, %s) AS n WHERE pg_sleep(CASE n WHEN %s THEN %s ELSE 0 END) IS NOT NULL", [depot, rows, waits_at, seconds])
 first = threading.Thread(target=load, args=(a, "north", 10, 2, 4))
 first.start()
-time.sleep(2)
+waits(a, "PgSleep")
+time.sleep(2)  # So that the first load ends within the second.
 load(b, "south", 11, 11, 4)
 first.join()
 a.execute("SELECT * FROM staging ORDER BY id")
 PY
 stop
-no_false_alarm
+no_false_alarm 0

@@ -12,6 +12,7 @@ SQL
 link
 start
 clients <<'PY'
+from _wait import waits
 holder, waiter = connect("shop"), connect()
 def attempt(session, sql):
     try:
@@ -21,7 +22,7 @@ def attempt(session, sql):
 holder.execute("SELECT pg_advisory_lock(7)")
 waiting = threading.Thread(target=attempt, args=(waiter, "SELECT add_job(1)"))
 waiting.start()
-time.sleep(1)
+waits(waiter, "Lock")
 fault("no-reply")
 attempt(holder, "SELECT pg_advisory_unlock(7)" if control else "SELECT 1")
 waiting.join()

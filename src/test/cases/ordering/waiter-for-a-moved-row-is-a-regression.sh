@@ -29,4 +29,4 @@ a.execute("COMMIT")
 waiter.join()
 PY
 stop
-no_false_alarm
+no_false_alarm 1

@@ -2,6 +2,7 @@
 # records, the query gets 57014 "due to statement timeout". Right: it succeeds, as it does directly and through a paused gateway that is not recording.
 # Promise: X2, and "a gateway cancels a statement whose waits and work add up to its statement_timeout". CONTROL=1 records no capture.
 # Cause: proxy/Pin binds the query again with no TimeLimit.sending(), so the time in which the server waited for the gateway counts as the statement's.
+# Cores: 2, exclusive
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 twins -c 'CREATE TABLE t (id int, n int); INSERT INTO t VALUES (1, 0)'
@@ -22,6 +23,7 @@ query()
 holder = psycopg.connect(URL if URL.endswith("twin") else os.environ["DIRECT"])
 holder.execute("LOCK t")
 answer = meanwhile(query)
+await_waiters(1)
 time.sleep(0.3)
 os.kill(gateway, signal.SIGSTOP)
 holder.rollback()

@@ -9,7 +9,7 @@ printf '%s\n' '[databases]' "* = host=127.0.0.1 port=${port%%/*} user=postgres" 
   pool_mode=transaction default_pool_size=3 unix_socket_dir= user=postgres >"$W/pooler.ini"
 pgbouncer "$W/pooler.ini" >"$W/pooler.log" 2>&1 &
 pooler=$!
-for _ in $(seq 100); do q "$POOLED" -c 'SELECT 1' >/dev/null 2>&1 && break; sleep 0.2; done
+await answers "$POOLED"
 start
 "$PY" - "$POOLED" <<'PY' || fail "a client failed"
 import psycopg, sys
@@ -24,4 +24,4 @@ def work(n):
 list(ThreadPoolExecutor(8).map(work, range(8)))
 PY
 stop
-no_false_alarm
+no_false_alarm 0

@@ -11,4 +11,4 @@ $(trigger echo 'SET extra_float_digits = 0; SET DateStyle = SQL;')
 INSERT INTO draw (id) VALUES (1), (2), (3), (4), (5), (6) RETURNING *;
 INSERT INTO lease (id) VALUES (1) RETURNING *;
 SQL
-no_false_alarm
+no_false_alarm 2

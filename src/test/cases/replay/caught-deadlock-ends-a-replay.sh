@@ -37,4 +37,4 @@ waiter.join()
 a.execute("COMMIT")
 PY
 stop
-no_false_alarm
+no_false_alarm 1

@@ -16,7 +16,7 @@ run(a, SURE)
 for reset in 'DISCARD ALL', 'RESET ALL', 'SET app.region TO DEFAULT', 'RESET "App".region', 'SELECT leave()':
     run(a, reset, UNSURE, 'BEGIN', "SET LOCAL app.region = 'up'", SURE, 'COMMIT', UNSURE, "SET app.region = 'east'", SURE)
 PY
-unchanged
+no_false_alarm 10
 change -c "CREATE OR REPLACE FUNCTION region() RETURNS text LANGUAGE sql STABLE AS \$\$SELECT upper(current_setting('app.region', true))\$\$"
 expect regressions
 jq -e '.mismatches == 11' "$W/run.json" >/dev/null || fail "$(jq .mismatches "$W/run.json") mismatches, and not 11"

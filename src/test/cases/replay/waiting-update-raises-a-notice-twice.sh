@@ -16,4 +16,4 @@ if not TRIGGER: run(a, 'COMMIT', 'BEGIN')
 other = behind(b, 'UPDATE parcel SET n = fee(n) WHERE id = 1')
 run(a, 'COMMIT'); other.join()
 PY
-unchanged
+no_false_alarm 1

@@ -34,6 +34,6 @@ waits('parcel', 5, 'UPDATE parcel SET edition = DEFAULT WHERE id = 5 RETURNING e
 waits('parcel', 6, 'UPDATE parcel SET n = quote(n) WHERE id = 6')
 run(a, 'SELECT count(*) FROM quoted', 'TABLE parcel', 'INSERT INTO parcel VALUES (10, 0) RETURNING edition')
 PY
-unchanged
+no_false_alarm 9
 change -c "CREATE OR REPLACE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.n < 5 THEN RAISE NOTICE ''load of %'', NEW.n; END IF; RETURN NEW; END'"
 expect regressions

@@ -14,6 +14,6 @@ q "$GW" -c 'INSERT INTO t (n) VALUES (3)' -c 'UPDATE t SET at = clock_timestamp(
 q "$DIRECT" -c 'UPDATE t SET n = 5 WHERE n = 2'
 q "$GW" -c 'SELECT id, n, at FROM t' -c 'INSERT INTO t (n) VALUES (fee())' >/dev/null
 stop
-no_false_alarm; cp "$(jq -r .undecidable_list "$W/run.json")" "$W/accepted"
+no_false_alarm 2; cp "$(jq -r .undecidable_list "$W/run.json")" "$W/accepted"
 expect consistent --accept "$W/accepted"
 change -c "$(fee 2)"; expect regressions

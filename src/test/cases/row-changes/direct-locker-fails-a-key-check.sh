@@ -24,4 +24,4 @@ except psycopg.errors.SerializationFailure:
     b.execute("ROLLBACK")
 PY
 stop
-no_false_alarm
+no_false_alarm 1

@@ -12,7 +12,7 @@ INSERT INTO parcel SELECT id, id FROM van;
 SQL
 pick='DELETE FROM van WHERE id = (SELECT id FROM van ORDER BY random() LIMIT 1)'
 capture -c "$pick" -c "$pick" -c 'SELECT count(*) FROM parcel'
-no_false_alarm; cat "$(jq -r '.undecidable_list // "/dev/null"' "$W/run.json")" >"$W/accepted"
+no_false_alarm 2; cat "$(jq -r '.undecidable_list // "/dev/null"' "$W/run.json")" >"$W/accepted"
 if [ -n "${CONTROL:-}" ]; then change -c 'SELECT 1'; expect consistent --accept "$W/accepted"; exit; fi
 change -c 'ALTER TABLE van DISABLE TRIGGER ALL'
 expect 'regressions|inconclusive' --accept "$W/accepted"

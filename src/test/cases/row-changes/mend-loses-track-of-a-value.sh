@@ -15,4 +15,4 @@ CREATE PROCEDURE draw(OUT o float8) LANGUAGE plpgsql AS 'BEGIN o := random(); EN
 CREATE PROCEDURE by_name() LANGUAGE plpgsql AS 'DECLARE v float8; BEGIN CALL draw($argument); INSERT INTO named VALUES (1, v); END';
 SQL
 capture -c 'CALL by_cursor()' -c 'CALL by_name()' -c "INSERT INTO counted $rows"
-no_false_alarm
+no_false_alarm 3

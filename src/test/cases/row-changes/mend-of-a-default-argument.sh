@@ -11,4 +11,4 @@ SQL
 call='log_event(1, clock_timestamp())'
 trigger eval "call='log_event(1)'"
 capture -c "SELECT $call" -c 'TABLE event'
-no_false_alarm
+no_false_alarm 1

@@ -14,4 +14,4 @@ CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO pa
 CREATE TRIGGER keep AFTER INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION keep();
 SQL
 capture -c 'INSERT INTO parcel VALUES (1, clock_timestamp())' -c 'TABLE parcel_history'
-no_false_alarm
+no_false_alarm 1

@@ -37,7 +37,7 @@ CREATE VIEW later AS SELECT * FROM options;
 TABLE later;
 SQL
 [ "$(grep -c secret-of "$W/client.out")" = 13 ] || fail "the client did not get its rows: $(cat "$W/client.out")"
-no_false_alarm
+no_false_alarm 13
 # The beginnings and ends of sessions have numbers too.
 seq "$(r capture show c --json | jq '.requests + 2 * .sessions')" | xargs -n1 -P4 "$REPRISE" explain --json "$(jq -r .run "$W/run.json")" >"$W/explained" 2>&1
 grep -q own-data "$W/explained" || fail "the application's own row is not in the capture"

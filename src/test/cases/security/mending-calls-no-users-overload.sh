@@ -14,6 +14,6 @@ SQL
 cluster; start
 q "${GW/postgres@/clerk@}" -c "INSERT INTO shop.t VALUES ('Ann', random())" -c 'INSERT INTO shop.closed VALUES (1, random())' || fail "set-up: the writes failed"
 stop
-no_false_alarm
+no_false_alarm 2
 ! grep -q 'marker of' "$W/test.log" || fail "clerk's overload ran"
 jq -e '.final_state == "equal"' "$W/run.json" >/dev/null || fail "the writes were not mended: $(jq -r .reason "$W/run.json")"

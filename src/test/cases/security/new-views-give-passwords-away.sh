@@ -38,7 +38,7 @@ read(b, "SELECT word || 'block' FROM of_block")
 b.execute("SELECT word || 'row' FROM plain")
 PY
 stop
-no_false_alarm
+no_false_alarm 9
 # The beginnings and ends of sessions have numbers too.
 seq "$(r capture show c --json | jq '.requests + 2 * .sessions')" | xargs -n1 -P4 "$REPRISE" explain --json "$(jq -r .run "$W/run.json")" >"$W/explained" 2>&1
 grep -q own-row "$W/explained" || fail "the application's own row is not in the capture"

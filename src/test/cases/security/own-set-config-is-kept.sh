@@ -8,5 +8,5 @@ CREATE FUNCTION set_config(text, text, int) RETURNS void LANGUAGE sql AS 'INSERT
 CREATE FUNCTION save(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config(name, 'b', 2); EXECUTE format('SELECT set_config(%L, %L, 3)', name, 'c'); END $$;
 SQL
 capture -c "SELECT set_config('colour', 'a', 1)" -c "SELECT save('size')"
-no_false_alarm
+no_false_alarm 0
 [ "$(q "$TGW" -c 'SELECT count(*) FROM config')" = 3 ] || fail "the application's function was not called"

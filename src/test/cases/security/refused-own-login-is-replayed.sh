@@ -8,6 +8,6 @@ cluster
 q "${GW/postgres@/pooled@}" -c 'SELECT audit()' -c "\\! $REPRISE capture start c" -c 'SHOW log_statement' >/dev/null 2>&1
 for user in clerk clerk clerk few; do q "${GW/postgres@/$user@}" -c 'SELECT session_user' >/dev/null; done
 stop
-no_false_alarm
+no_false_alarm 0
 grep -q 'could not log in as their own users' "$W/run.json" || fail "$(jq -r .reason "$W/run.json")"
 [ "$(grep -c 'password authentication failed for user "clerk"' "$W/test.log")" = 1 ] || fail "not one failed login"

@@ -16,5 +16,5 @@ for statement in 'RESET session_authorization' 'SET session_authorization TO DEF
   q "${GW/postgres@/clerk@}" -c "$statement" -c 'INSERT INTO seen VALUES (current_user)' >/dev/null 2>&1
 done
 stop
-no_false_alarm
+no_false_alarm 0
 [ "$(q "$TGW" -c "SELECT string_agg(DISTINCT who, ' ') || count(*) FROM seen")" = clerk8 ] || fail "the rows are by $(q "$TGW" -c "SELECT string_agg(who, ' ') FROM seen")"

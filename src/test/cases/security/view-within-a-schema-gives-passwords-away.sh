@@ -19,7 +19,7 @@ SELECT word || 'local' FROM mine;
 SELECT 'own-' || 'row';
 SQL
 grep -q secret-of-local "$W/client.out" || fail "set-up: the client failed"
-no_false_alarm
+no_false_alarm 2
 seq "$(r capture show c --json | jq '.requests + 2 * .sessions')" | xargs -n1 -P4 "$REPRISE" explain --json "$(jq -r .run "$W/run.json")" >"$W/explained" 2>&1
 grep -q own-row "$W/explained" || fail "the application's own row is not in the capture"
 ! grep -q secret-of "$W/explained" || fail "the capture holds $(grep -o 'secret-of-[a-z]*' "$W/explained" | sort -u | xargs)"
