@@ -27,12 +27,6 @@ public final class UniqueKeys {
     return changed(footprint, Effects.Mode.DELETE);
   }
 
-  /** Whether it inserts under a primary key, whose check ignores the snapshot. */
-  public static boolean mayMeetUnseenRow(Footprint footprint) {
-    return footprint.effects.accesses.stream()
-        .anyMatch(it -> it.mode() == Effects.Mode.INSERT && !it.table().surelyHasNoPrimaryKey());
-  }
-
   /** Those for which a query in it may expect one row at most. */
   public static List<Touch> trustedByQueries(Footprint footprint) {
     Effects effects = footprint.effects;

@@ -11,7 +11,7 @@ import reprise.model.Request;
 import reprise.model.Touch;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Footprint;
-import reprise.postgres.objects.UniqueKeys;
+import reprise.postgres.objects.NewestRows;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.replay.UnnamedPortals;
@@ -307,11 +307,11 @@ final class Action {
   }
 
   /**
-   * Once a newer version is committed of a row that a snapshot sees, a write of it always fails. An
-   * insert conflicts with a row that its snapshot does not see, and only while that row lasts.
+   * Once a newer version is committed of a row that a snapshot sees, a write of it always fails. A conflict
+   * with a row that the snapshot need not see goes away with that row.
    */
   boolean lostOneRow() {
-    return metConflict() && needsOneRow() && !UniqueKeys.mayMeetUnseenRow(footprint);
+    return metConflict() && needsOneRow() && !NewestRows.decideInsert(footprint.effects) && !NewestRows.decideForeignKey(footprint.effects);
   }
 
   /** Whether the server gave it a serialization failure. */

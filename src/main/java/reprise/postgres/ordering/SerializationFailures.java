@@ -2,11 +2,15 @@ package reprise.postgres.ordering;
 
 import java.util.HashSet;
 import java.util.Set;
+import reprise.postgres.objects.NewestRows;
 import reprise.postgres.objects.Residue;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
 
-/** Finds the statements that may have met a serialization failure which a replay does not have. */
+/** Finds the statements that may have met a serialization failure, or failed a foreign key, where a replay does not. */
 final class SerializationFailures {
+  private static final Set<String> BROKEN_KEY = Set.of("23503", "23001");
+
   private final Set<Transaction> serializable = new HashSet<>();
 
   /** Those of them that were open beside another. Only they can fail by timing. */
@@ -14,8 +18,19 @@ final class SerializationFailures {
 
   private final Watchlist<Action> failedKeyChecks = new Watchlist<>();
 
-  /** A check also fails for a lock that an updater took, and row changes show no locks. */
-  private final Set<Action> behindStrays = new HashSet<>();
+  /** Those that may have failed for a transaction which a replay has ended by then. */
+  private final Set<Action> behindCauses = new HashSet<>();
+
+  /** Those that may have met a commit which no snapshot has seen yet. */
+  private final Set<Action> behindUnseenCommits = new HashSet<>();
+
+  /** Takes the next snapshot. All commits so far had ended by its clock. */
+  void observe(Snapshot snapshot) {
+    if (!behindUnseenCommits.isEmpty()) {
+      behindUnseenCommits.stream().filter(it -> it.call.start <= snapshot.clock()).forEach(behindCauses::add);
+      behindUnseenCommits.clear();
+    }
+  }
 
   void opened(Transaction transaction) {
     for (Action action : transaction.actions) {
@@ -33,25 +48,50 @@ final class SerializationFailures {
   void closed(Transaction transaction) {
     serializable.remove(transaction);
     accompanied.remove(transaction);
-    if (transaction.stray) {
-      behindStrays.addAll(failedKeyChecks.find(Watchlist.allColumns(transaction.held())));
+    if (transaction.committed && transaction.xid != 0 && !failedKeyChecks.isEmpty()) {
+      for (Action check : failedKeyChecks.find(Watchlist.allColumns(transaction.held()))) {
+        // A check also fails for a lock that an updater took, and row changes show no locks.
+        if (transaction.stray && mayHaveMetConflict(check)) {
+          behindCauses.add(check);
+        } else if (mayHaveMetCommit(check, transaction)) {
+          behindUnseenCommits.add(check);
+        }
+      }
     }
     for (Action action : transaction.actions) {
       if (mayHaveFailedKeyCheck(action)) {
         failedKeyChecks.remove(action);
-        behindStrays.remove(action);
+        behindCauses.remove(action);
+        behindUnseenCommits.remove(action);
       }
     }
   }
 
   private static boolean mayHaveFailedKeyCheck(Action action) {
-    boolean mayHaveCaught =
-        action.transaction.oneSnapshot && action.footprint.effects.catchesConflicts();
-    return (mayHaveCaught || action.metConflict()) && new Residue(action.footprint).sharesRows();
+    boolean failed =
+        mayHaveMetConflict(action)
+            || (action.transaction.oneSnapshot && BROKEN_KEY.contains(action.call.outcome.sqlState()));
+    return failed && new Residue(action.footprint).sharesRows();
+  }
+
+  private static boolean mayHaveMetConflict(Action action) {
+    return action.metConflict()
+        || (action.transaction.oneSnapshot && action.footprint.effects.catchesConflicts());
+  }
+
+  /**
+   * A commit is placed where it was sent, unless a snapshot shows that it came later. A statement
+   * with no snapshot of its own may therefore follow a commit that it ran beside, or waited for.
+   */
+  private static boolean mayHaveMetCommit(Action check, Transaction commit) {
+    return check.transaction != commit
+        && check.call.before == null
+        && (commit.end == null || check.call.start <= commit.latestEnd)
+        && NewestRows.decideForeignKey(check.footprint.effects);
   }
 
   boolean mayHaveMetOne(Action action) {
-    return behindStrays.contains(action)
+    return behindCauses.contains(action) || behindUnseenCommits.contains(action)
         || (action.footprint.effects.catchesConflicts()
             && accompanied.contains(action.transaction));
   }

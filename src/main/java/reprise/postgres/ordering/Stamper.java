@@ -66,6 +66,7 @@ final class Stamper {
     deferrals.releaseAll();
     lateCauses.observe(snapshot);
     stalePlans.observe(snapshot);
+    serializationFailures.observe(snapshot);
     ledger.observe(snapshot);
     horizons.observe(snapshot);
   }

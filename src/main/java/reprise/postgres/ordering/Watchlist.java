@@ -78,6 +78,10 @@ final class Watchlist<T> {
     watched.remove(watcher);
   }
 
+  boolean isEmpty() {
+    return watched.isEmpty();
+  }
+
   /** Those who watch any of the cells, in an order that only the calls so far decide. */
   Set<T> find(List<Cells> asked) {
     var found = new LinkedHashSet<T>();
