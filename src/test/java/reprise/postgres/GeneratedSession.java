@@ -66,11 +66,11 @@ final class GeneratedSession implements AutoCloseable {
     }
   }
 
-  /** Sends its next request. */
-  void step() throws SQLException {
+  /** Sends one of these, or a command such as BEGIN. */
+  void step(List<String> statements) throws SQLException {
     if (!inBlock) {
       if (random.nextBoolean()) {
-        runStatement();
+        runStatement(statements);
       } else {
         inBlock = true;
         statementsLeft = random.nextInt(1, 5);
@@ -90,7 +90,7 @@ final class GeneratedSession implements AutoCloseable {
               : "SAVEPOINT s" + ++savepoints);
     } else {
       statementsLeft--;
-      runStatement();
+      runStatement(statements);
     }
   }
 
@@ -98,8 +98,8 @@ final class GeneratedSession implements AutoCloseable {
     return Grammar.any(workload.isolations(), random);
   }
 
-  private void runStatement() throws SQLException {
-    String sql = Grammar.any(workload.statements(), random);
+  private void runStatement(List<String> statements) throws SQLException {
+    String sql = Grammar.any(statements, random);
     if (protocol == Protocol.UNNAMED || protocol == Protocol.PREPARED) {
       send(
           ARGUMENT.matcher(sql).replaceAll("?"),

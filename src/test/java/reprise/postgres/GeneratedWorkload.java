@@ -8,14 +8,16 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import reprise.postgres.server.Database;
 
 /**
- * What a seed makes of {@code workload-grammar.txt}. It has only a few statements, since each
- * further one adds edges that may stand in for a missing one.
+ * What a seed makes of {@code workload-grammar.txt}.
  *
- * @param statements with arguments: {@code ?k} is a hot key, {@code ?n} one or NULL, {@code ?s} one
- *     as text, and {@code ?v} any number
+ * @param statements for each table in play. They have arguments: {@code ?k} is a hot key, {@code
+ *     ?n} one or NULL, {@code ?s} one as text, and {@code ?v} any number
  * @param keys how many keys are hot
  * @param inTurns whether one statement runs at a time, and gives up if it meets a lock. Nothing
  *     races then, so all is compared. Otherwise the sessions run side by side.
@@ -23,7 +25,7 @@ import reprise.postgres.server.Database;
 record GeneratedWorkload(
     long seed,
     String schema,
-    List<String> statements,
+    List<List<String>> statements,
     List<String> isolations,
     int keys,
     int sessions,
@@ -42,7 +44,8 @@ record GeneratedWorkload(
       CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON d FOR EACH ROW EXECUTE FUNCTION planted();
       """;
 
-  private static final int STEPS = 1600;
+  private static final int STEPS = 2400;
+  private static final int STEPS_PER_EPISODE = 60;
   private static final List<List<String>> ISOLATIONS =
       List.of(
           List.of("READ COMMITTED"),
@@ -67,16 +70,13 @@ record GeneratedWorkload(
     var tables = new ArrayList<>(grammar.alternatives("table"));
     Collections.shuffle(tables, random);
     List<String> inPlay = tables.subList(0, random.nextInt(1, 4));
-    var statements = new ArrayList<String>();
+    var statements = new ArrayList<List<String>>();
     for (String table : inPlay) {
       grammar.redefine("table", List.of(table));
-      grammar.alternatives("staple").forEach(it -> statements.add(grammar.expand(it, random)));
+      var rules = new ArrayList<>(grammar.alternatives("staple"));
+      rules.addAll(Collections.nCopies(random.nextInt(4, 12), "<statement>"));
+      statements.add(rules.stream().map(it -> grammar.expand(it, random)).toList());
     }
-    grammar.redefine("table", inPlay);
-    for (int left = inPlay.size() * random.nextInt(4, 9); left > 0; left--) {
-      statements.add(grammar.expand("<statement>", random));
-    }
-    statements.removeIf(it -> it.startsWith("--"));
     return new GeneratedWorkload(
         seed,
         schema,
@@ -91,6 +91,10 @@ record GeneratedWorkload(
   /** Sends it through the gateways. */
   void run(Rig rig) throws Exception {
     var random = new SplittableRandom(seed);
+    List<List<String>> episodes =
+        Stream.generate(() -> episode(random)).limit(STEPS / STEPS_PER_EPISODE).toList();
+    var steps = new AtomicInteger();
+    Supplier<List<String>> inUse = () -> episodes.get(steps.getAndIncrement() / STEPS_PER_EPISODE);
     var all = new ArrayList<GeneratedSession>();
     try {
       for (int i = 0; i < sessions; i++) {
@@ -98,10 +102,10 @@ record GeneratedWorkload(
       }
       if (inTurns) {
         for (int i = 0; i < STEPS; i++) {
-          Grammar.any(all, random).step();
+          Grammar.any(all, random).step(inUse.get());
         }
       } else {
-        runSideBySide(all);
+        runSideBySide(all, inUse);
       }
     } finally {
       for (GeneratedSession session : all) {
@@ -110,7 +114,17 @@ record GeneratedWorkload(
     }
   }
 
-  private void runSideBySide(List<GeneratedSession> all) throws Exception {
+  /** Mostly a few statements, since each further one adds edges that may hide a missing one. */
+  private List<String> episode(SplittableRandom random) {
+    List<String> all = statements.stream().flatMap(List::stream).toList();
+    List<String> related = random.nextInt(3) == 0 ? all : Grammar.any(statements, random);
+    return random.nextInt(5) == 0
+        ? all
+        : Stream.generate(() -> Grammar.any(related, random)).limit(random.nextInt(2, 6)).toList();
+  }
+
+  private void runSideBySide(List<GeneratedSession> all, Supplier<List<String>> inUse)
+      throws Exception {
     try (var threads = Executors.newCachedThreadPool()) {
       var running = new ArrayList<Future<?>>();
       for (GeneratedSession session : all) {
@@ -119,7 +133,7 @@ record GeneratedWorkload(
                 () -> {
                   try (session) {
                     for (int i = 0; i < STEPS / sessions; i++) {
-                      session.step();
+                      session.step(inUse.get());
                     }
                   }
                   return session;
@@ -143,6 +157,8 @@ record GeneratedWorkload(
 
   @Override
   public String toString() {
-    return "-- %s%n%s%n%s%n".formatted(summary(), schema, String.join("\n", statements));
+    return "-- %s%n%s%n%s%n"
+        .formatted(
+            summary(), schema, statements.stream().flatMap(List::stream).collect(joining("\n")));
   }
 }

@@ -23,7 +23,8 @@ public final class NewestRows {
   private static boolean decideForeignKey(Access access) {
     Table table = access.table();
     return switch (access.mode()) {
-      case UPDATE, DELETE -> !table.children.isEmpty() && (access.changes() & table.identityMask()) != 0;
+      case UPDATE, DELETE ->
+          !table.children.isEmpty() && (access.changes() & table.identityMask()) != 0;
       case SHARE -> table.hasKind("p");
       case READ, LOCK, INSERT -> false;
     };

@@ -307,11 +307,14 @@ final class Action {
   }
 
   /**
-   * Once a newer version is committed of a row that a snapshot sees, a write of it always fails. A conflict
-   * with a row that the snapshot need not see goes away with that row.
+   * Once a newer version is committed of a row that a snapshot sees, a write of it always fails. A
+   * conflict with a row that the snapshot need not see goes away with that row.
    */
   boolean lostOneRow() {
-    return metConflict() && needsOneRow() && !NewestRows.decideInsert(footprint.effects) && !NewestRows.decideForeignKey(footprint.effects);
+    return metConflict()
+        && needsOneRow()
+        && !NewestRows.decideInsert(footprint.effects)
+        && !NewestRows.decideForeignKey(footprint.effects);
   }
 
   /** Whether the server gave it a serialization failure. */

@@ -7,7 +7,10 @@ import reprise.postgres.objects.Residue;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 
-/** Finds the statements that may have met a serialization failure, or failed a foreign key, where a replay does not. */
+/**
+ * Finds the statements that may have met a serialization failure, or failed a foreign key, where a
+ * replay does not.
+ */
 final class SerializationFailures {
   private static final Set<String> BROKEN_KEY = Set.of("23503", "23001");
 
@@ -27,7 +30,9 @@ final class SerializationFailures {
   /** Takes the next snapshot. All commits so far had ended by its clock. */
   void observe(Snapshot snapshot) {
     if (!behindUnseenCommits.isEmpty()) {
-      behindUnseenCommits.stream().filter(it -> it.call.start <= snapshot.clock()).forEach(behindCauses::add);
+      behindUnseenCommits.stream()
+          .filter(it -> it.call.start <= snapshot.clock())
+          .forEach(behindCauses::add);
       behindUnseenCommits.clear();
     }
   }
@@ -70,7 +75,8 @@ final class SerializationFailures {
   private static boolean mayHaveFailedKeyCheck(Action action) {
     boolean failed =
         mayHaveMetConflict(action)
-            || (action.transaction.oneSnapshot && BROKEN_KEY.contains(action.call.outcome.sqlState()));
+            || (action.transaction.oneSnapshot
+                && BROKEN_KEY.contains(action.call.outcome.sqlState()));
     return failed && new Residue(action.footprint).sharesRows();
   }
 
@@ -91,7 +97,8 @@ final class SerializationFailures {
   }
 
   boolean mayHaveMetOne(Action action) {
-    return behindCauses.contains(action) || behindUnseenCommits.contains(action)
+    return behindCauses.contains(action)
+        || behindUnseenCommits.contains(action)
         || (action.footprint.effects.catchesConflicts()
             && accompanied.contains(action.transaction));
   }
