@@ -10,6 +10,7 @@ Found by independent model-run tests of rights, of the guards and of the operato
 | Rows, errors and literals were in `junit.xml` and in piped output. | A verdict's reason is one string, which every output showed whole. | Values within it are marked, and each output shows or hides them. | `security/rows-in-junit`, `unrun-statement-puts-values-in-junit` |
 | A client's escape character was printed. | Only reports escaped text. | A command's two output streams do. | `security/escapes-reach-the-terminal` |
 
-The marks are U+FFF9 and U+FFFB in the stored reason. A reason that an earlier release stored has none, so its values still show.
+The marks are U+FFF9 and U+FFFB in the stored reason. A reason in a run of format 1 or 2 has none, and its values showed in `junit.xml`.
+Now all of it is marked as it is read (`RunsTest`). Finding the values by their sentences would keep more of it, but depends on old wordings.
 
 Cost: a scan of each sample, of at most 2 kB.

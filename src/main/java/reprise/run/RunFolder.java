@@ -2,6 +2,8 @@ package reprise.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.Function;
+import reprise.model.Sensitive;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -126,13 +128,29 @@ record RunFolder(Env env, Vault vault, String run) {
    * copy was then damaged, and that must not stand in the way of other runs.
    */
   <T> CompletableFuture<Optional<T>> getUnlessLost(String key, Codec<T> codec) {
+    return getUnlessLost(key, bytes -> decode(bytes, codec));
+  }
+
+  private <T> CompletableFuture<Optional<T>> getUnlessLost(String key, Function<byte[], T> decode) {
     return Refusals.<Optional<byte[]>>recover(
             getBytes(key).thenApply(Optional::of),
             why -> {
               LOG.warn("{}; `reprise runs delete {}` removes that run", why, whole().run);
               return completedFuture(Optional.empty());
             })
-        .thenApply(found -> found.map(bytes -> decode(bytes, codec)));
+        .thenApply(found -> found.map(decode));
+  }
+
+  /** Before format 3, a reason does not mark the values in it, so all of it counts as one. */
+  CompletableFuture<Optional<RunResult>> resultUnlessLost(String key) {
+    return getUnlessLost(
+        key,
+        bytes -> {
+          RunResult result = decode(bytes, Runs.RESULT);
+          return new ByteReader(bytes).varint() < 3 && !result.reason().isEmpty()
+              ? result.withReason(Sensitive.of(result.reason()))
+              : result;
+        });
   }
 
   <T> T decode(byte[] bytes, Codec<T> codec) {

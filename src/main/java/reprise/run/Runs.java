@@ -150,7 +150,7 @@ public final class Runs {
   private static CompletableFuture<Optional<RunResult>> unlessOutdated(
       RunFolder folder, String key) {
     return folder
-        .getUnlessLost(key, RESULT)
+        .resultUnlessLost(key)
         .thenCombine(
             folder.lastKey(RunFolder.TERMS),
             (found, term) ->

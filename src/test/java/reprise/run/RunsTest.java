@@ -3,6 +3,7 @@ package reprise.run;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import reprise.model.Sensitive;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,23 @@ class RunsTest {
       assertThat(sim.await(runs.result(state.name()))).contains(result);
       sim.await(runs.claim(state.name()));
       assertThat(sim.await(runs.result(state.name())).isPresent()).isEqualTo(result.finished());
+    }
+  }
+
+  @Test
+  void aReasonFromBeforeValuesWereMarkedIsHiddenWhole() {
+    var sim = new Simulation(1);
+    var vault = new MemoryVault();
+    var runs = new Runs(sim.client("user"), vault);
+    String reason = "t (id = 1) has card = 4111";
+    var result =
+        new RunResult(RunResult.Verdict.REGRESSIONS, reason, 0, Counts.ZERO, RunResult.FinalState.DIFFERENT, List.of(), 0, 0, 0, 1, false);
+    for (int format : new int[] {2, 3}) {
+      byte[] stored = new ByteWriter().varint(format).value(result, Runs.RESULT).toArray();
+      sim.await(vault.put("run/" + format, RunFolder.key(RunFolder.RESULTS, 1, 0), stored));
+      String read = sim.await(runs.result("" + format)).orElseThrow().reason();
+      assertThat(Sensitive.shown(read)).isEqualTo(reason);
+      assertThat(Sensitive.hidden(read)).isEqualTo(format == 2 ? "…" : reason);
     }
   }
 
