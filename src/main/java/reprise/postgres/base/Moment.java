@@ -1,5 +1,6 @@
 package reprise.postgres.base;
 
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.Database;
@@ -8,8 +9,9 @@ import reprise.postgres.server.Database;
  * One end of a capture.
  *
  * @param snapshot with a clock from just before it was taken
+ * @param versions null before format 8
  */
-public record Moment(Snapshot snapshot, Catalog catalog) {
+public record Moment(Snapshot snapshot, Catalog catalog, @Nullable CatalogVersions versions) {
   /** Opens a transaction that keeps seeing the database as it is now. */
   public static Snapshot freeze(Database database) {
     long clock = clock(database);

@@ -55,7 +55,6 @@ record Disturbances(long commits, List<String> notes, Optional<Uncertainty> doub
     state(database).storeIn(database, "reprise.begun");
     if (!isWatched(database)) {
       new Definitions(LeftAlone.outlinesOf(database)).storeIn(database, "reprise.begun");
-      new Definitions(LostRights.outlinesOf(database)).storeIn(database, "reprise.begun");
     }
   }
 
@@ -82,7 +81,7 @@ record Disturbances(long commits, List<String> notes, Optional<Uncertainty> doub
     return new Disturbances(
         writes + changes.size(),
         changes.stream().distinct().sorted().map("Someone else %s."::formatted).toList(),
-        doubt(database, gone, () -> leftAlone.changedIn(database, kept, now))
+        doubt(database, gone, () -> leftAlone.changedIn(database, kept))
             .map(it -> Uncertainty.whole(Cause.TEST_DISTURBED, it)));
   }
 

@@ -194,14 +194,13 @@ record Finish(
         database,
         needs.changesSchema(),
         LeftAlone.of(
-            beginning.moment().catalog(),
+            beginning.moment(),
             beginning.format().hasEnd()
-                ? Optional.of(End.read(loop, vault, capture.folder()).moment().catalog())
+                ? Optional.of(End.read(loop, vault, capture.folder()).moment())
                 : Optional.empty(),
             capture.opening().digests(),
             Objects.requireNonNull(capture.closing()).digests(),
-            ticket.changedCode(),
-            needs.usage().roles()));
+            ticket.changedCode()));
   }
 
   /** {@code byBadRow} is false if a table differs that no failure on a bad row can reach. */

@@ -4,6 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 
+import reprise.postgres.base.Moment;
+import java.util.ArrayList;
+import reprise.postgres.base.CatalogVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,55 +30,63 @@ import reprise.postgres.server.Database;
  * @param objects tables, views and routines, in words
  * @param largeObjects their digest, unless production changed any
  * @param changedCode as {@link AsRestored#changedCode} gives them
- * @param namedRoles those whose rights a request may have changed
+ * @param production how its catalog changed, unless the capture is from before format 8
  */
 record LeftAlone(
     List<String> objects,
     Optional<TableDigests.Digest> largeObjects,
     Set<String> changedCode,
-    Set<String> namedRoles) {
+    Optional<CatalogVersions.Change> production) {
   static final String KIND = "outline";
 
+  private static final String VERSION = "version";
   private static final Pattern WRITES_LARGE_OBJECTS =
       Pattern.compile("(?i)\\b(lowrite|lo_(put|create?|from_bytea|unlink|truncate|import|manage))");
 
   /** {@code last} is empty if the capture lacks it. */
   static LeftAlone of(
-      Catalog first,
-      Optional<Catalog> last,
+      Moment first,
+      Optional<Moment> last,
       TableDigests opening,
       TableDigests closing,
-      Set<String> changedCode,
-      Set<String> namedRoles) {
-    var same = new TreeMap<>(outlines(first));
-    same.entrySet().retainAll(last.map(LeftAlone::outlines).orElse(Map.of()).entrySet());
+      Set<String> changedCode) {
+    var same = new TreeMap<>(outlines(first.catalog()));
+    same.entrySet().retainAll(last.map(it -> outlines(it.catalog())).orElse(Map.of()).entrySet());
     return new LeftAlone(
         List.copyOf(same.keySet()),
         Optional.ofNullable(opening.tables().get(Digests.LARGE))
             .filter(it -> it.equals(closing.tables().get(Digests.LARGE))),
         changedCode,
-        namedRoles);
+        Optional.ofNullable(first.versions()).flatMap(before -> last.map(Moment::versions).map(after -> new CatalogVersions.Change(before, after))));
   }
 
   /** To be kept as a run begins. */
   static List<Definition> outlinesOf(Database database) {
-    return outlines(Catalog.read(database)).entrySet().stream()
-        .map(it -> new Definition(KIND, it.getKey(), "", it.getValue()))
-        .toList();
+    var kept = new ArrayList<Definition>();
+    outlines(Catalog.read(database)).forEach((id, text) -> kept.add(new Definition(KIND, id, "", text)));
+    CatalogVersions.of(database).objects().forEach((id, text) -> kept.add(new Definition(KIND, id, VERSION, text)));
+    return kept;
   }
 
   /** The first that the test database no longer has as its run began, in words. */
-  Optional<String> changedIn(Database database, Definitions begun, Definitions now) {
+  Optional<String> changedIn(Database database, Definitions begun) {
     var changed = new TreeMap<String, String>();
-    begun.only(KIND).all().forEach(it -> changed.put(it.id(), it.text()));
+    var versions = new TreeMap<String, String>();
+    begun.only(KIND).all().forEach(it -> (it.name().equals(VERSION) ? versions : changed).put(it.id(), it.text()));
     if (!changed.isEmpty()) {
       changed.entrySet().removeAll(outlines(Catalog.read(database)).entrySet());
     }
     return objects.stream()
         .filter(changed::containsKey)
         .findFirst()
-        .or(() -> LostRights.in(database, begun, now, namedRoles))
+        .or(() -> versions.isEmpty() ? Optional.empty() : newVersion(database, new CatalogVersions(versions)))
         .or(() -> Optional.of("large objects").filter(_ -> hasOtherLargeObjects(database, begun)));
+  }
+
+  /** Without production's versions, any change may be someone else's. */
+  private Optional<String> newVersion(Database database, CatalogVersions begun) {
+    return new CatalogVersions.Change(begun, CatalogVersions.of(database))
+        .beyond(production.orElse(new CatalogVersions.Change(begun, begun)));
   }
 
   /** If changed code writes them, that is what the run tests. */

@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import reprise.postgres.base.CatalogVersions;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -98,9 +99,10 @@ final class LastSnapshot {
     TableDigests digests = scans.all(reader, last, _ -> lenient);
     HeirFlags flags =
         outset.map(it -> reader.read(db -> HeirFlags.since(it.parents(), db))).orElse(null);
+    CatalogVersions versions = reader.read(CatalogVersions::of);
     reader.thaw();
     return new Ending(
-        new Moment(snapshot, last.catalog()),
+        new Moment(snapshot, last.catalog(), versions),
         after,
         present.serverIdentity(),
         digests,

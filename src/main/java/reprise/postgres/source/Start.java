@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import reprise.postgres.base.CatalogVersions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +129,7 @@ final class Start {
     Parts parts = base.finish(reader, scans.pieces());
     new Outset(processes, reader.read(HeirFlags::parents), scans.saved(), surroundings)
         .save(loop, vault, folder);
-    var moment = new Moment(begun.snapshot, inventory.catalog());
+    var moment = new Moment(begun.snapshot, inventory.catalog(), reader.read(CatalogVersions::of));
     var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster, parts);
     loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));
     return new Opening(

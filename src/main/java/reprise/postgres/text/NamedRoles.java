@@ -9,10 +9,6 @@ import java.util.stream.Stream;
 
 /** Finds the words in SQL that may name a role which it takes, asks about or gives something. */
 public final class NamedRoles {
-  /** Stands for those from whom a DO block revokes, which may be any. */
-  public static final String REVOKE = "revoke";
-
-  private static final Pattern REVOKES = Pattern.compile("(?i)\\brevoke\\s");
   private static final Set<String> SETTINGS = Set.of("role", "session_authorization");
   private static final Set<String> BEFORE_ROLES = Set.of("to", "from", "role", "authorization");
   private static final Pattern ASKS = Pattern.compile("has_.*_privilege");
@@ -27,9 +23,7 @@ public final class NamedRoles {
   /** {@code valueOf} gives that of a string or a parameter, and otherwise nothing. */
   public static Stream<String> in(Tokens sql, Function<Tokens, String> valueOf) {
     if (sql.is(0, "do")) {
-      return Stream.concat(
-          IntStream.range(0, sql.size()).mapToObj(sql::string).flatMap(NamedRoles::inCode),
-          Stream.of(REVOKE).filter(_ -> revokes(sql.text())));
+      return IntStream.range(0, sql.size()).mapToObj(sql::string).flatMap(NamedRoles::inCode);
     }
     if (takesRole(sql) || givesToRoles(sql)) {
       Tokens rest = sql.from(sql.is(0, "set") ? 2 : sql.find(0, BEFORE_ROLES) + 1);
@@ -39,10 +33,6 @@ public final class NamedRoles {
         .filter(i -> sql.is(i + 1, "("))
         .mapToObj(i -> inCall(sql, i, valueOf))
         .filter(name -> !name.isEmpty());
-  }
-
-  public static boolean revokes(String code) {
-    return REVOKES.matcher(code).find();
   }
 
   /** All the words of code that takes a role. */

@@ -50,18 +50,22 @@ BEGIN
   END IF;
 END $$;
 
--- Guards the tables that the run makes, unless the database has event triggers which would see that.
+-- Guards the tables that the run makes, unless the database has event triggers which cannot be kept from seeing that.
 CREATE OR REPLACE FUNCTION reprise.guard_new() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   made oid;
+  usual text := current_setting('session_replication_role');
+  modes "char"[] := ARRAY(SELECT evtenabled FROM pg_event_trigger WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$');
 BEGIN
   FOR made IN SELECT DISTINCT objid FROM pg_event_trigger_ddl_commands()
     WHERE object_type = 'table' AND schema_name <> 'pg_temp' AND command_tag = TG_TAG AND NOT in_extension
       AND current_setting('reprise.run', true) = {token}
-      AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$')
+      AND NOT modes && '{A,R}'
   LOOP
+    PERFORM set_config('session_replication_role', 'replica', true) WHERE 'O' = ANY (modes);
     CALL reprise.guard(made);
+    PERFORM set_config('session_replication_role', usual, true) WHERE 'O' = ANY (modes);
   END LOOP;
 END $$;
 
