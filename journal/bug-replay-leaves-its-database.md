@@ -45,3 +45,11 @@ Three regular expressions for each such dynamic command, and a PL/pgSQL call for
 
 `security/replay-writes-to-another-server`, `dynamic-sql-calls-a-server-command`, `denied-change-of-user-is-a-regression`; `security/dynamic-sql-reaches-the-server`,
 `dynamic-sql-cannot-leave-the-database`, `new-extensions-are-cut-off`, `replayed-session-becomes-the-admin`, `session-keeps-its-user`.
+
+## SQL that a function runs
+
+`pg_reload_conf()` within `crosstab`, `ts_stat` within `query_to_xml`, or PL/Perl did reload the test server. The server's own such functions now have stand-ins that pass their query through `reprise.checked`.
+`crosstab` returns its caller's row type, which no stand-in can, and to wrap its argument would also hit the common alias `AS crosstab (…)`. So its strings, and any quoted text in another language's routine,
+are read as SQL when the capture is stopped, and such a request is not replayed. SQL that they compute stays unchecked: only cutting off every such routine would stop it.
+
+Tests: `security/sql-within-a-function-is-fenced`, and `UnfencedCodeTest`. PL/Perl itself was run once before and once after the fix, since the suite does not install it.

@@ -23,7 +23,33 @@ the capture already has what the trigger wrote.
 **Cost.** In each run, each test gateway opens three short connections for each user. The server logs one failed login for a user with another password.
 Sessions no longer use the connections that the server reserves for superusers, until the others are taken.
 
-**Tests.** `security/evasive-code-becomes-the-admin`, `guide-keeps-sessions-within-their-rights`, `refused-own-login-is-replayed`. Open: `evasive-code-without-a-login`.
+**Tests.** `security/evasive-code-becomes-the-admin`, `guide-keeps-sessions-within-their-rights`, `refused-own-login-is-replayed`.
 
 An independent model-run test of this fix found a role's default for `plpgsql.variable_conflict` lost: the server accepts it at login, and drops it when the library loads.
 A session that needs an extension's setting now has the test URL's login. `security/own-login-loses-a-librarys-default` shows it.
+
+## Sessions that still have the URL's login
+
+A warning was no fix, and the guide's passwords do not end the fallback: a setting or a connection limit brings it about too.
+
+| Option | Result |
+|---|---|
+| Refuse the fallback for a superuser's URL | Complete. But it stops plain SQL under a login trigger, a role's default or a connection limit, which the guide allows. |
+| Lend users a password | It alters the server, and helps with only one of the five causes. |
+| Replace the server's own `set_config` and `query_to_xml` in the test database | A wrapper must call the real one with its caller's rights, and so the caller can too. |
+| A stand-in for `query_to_xml` alone | It covers only the old case. An aggregate over `set_config` made a plain user the superuser too. |
+| Stop only the session that runs such code | Another session, with its own login, can make the code first. |
+| **Stand-ins, and never both in one run** | Chosen. |
+
+A run may have lowered sessions, or code that no fence follows, but not both. Two sequences in the test database are the flags, since all gateways and dynamic SQL must see them and no rollback may undo them.
+Each side raises its own and then reads the other. `UnfencedCode` looks at the database's definitions and at each statement after its rewrite, and `reprise.checked` at dynamic SQL.
+The stand-in for `set_config` now resets `reprise.login` before it trusts it, and a hand-written `reprise.checked(…) || more` is checked again.
+
+`--trust logins` turns the rule off. It is off by default, since the code could then take over the test server.
+
+**Left.** The checks read text, so only a user's own login is enforced by the server, and the verdict still says so. Text that lexes otherwise under `standard_conforming_strings = off`, or a `%L` within quotes, may get past them; neither was tried.
+A URL's user who is no superuser gets no such rule: any session of it may `SET ROLE`.
+
+**Cost.** One more reading of the definitions as a run begins, and a pass over each new statement's tokens. Not timed.
+
+**Tests.** `security/evasive-code-without-a-login`, `unfenced-code-never-meets-the-urls-login`, `UnfencedCodeTest`.

@@ -5,8 +5,7 @@
 servers
 for url in "$DIRECT" "$SERVER"; do q "$url" -c 'CREATE ROLE clerk LOGIN'; done
 cluster
-waiting="SELECT FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE NOT granted AND application_name LIKE 'reprise % reads %'"
-until_row() { for _ in $(seq 1200); do [ "$(q "$DIRECT" -c "SELECT EXISTS ($1)")" = f ] || return 0; sleep 0.1; done; fail "set-up: no row in $1"; }
+waiting="pg_locks JOIN pg_stat_activity USING (pid) WHERE NOT granted AND application_name LIKE 'reprise % reads %'"
 n=0
 for change in 'LOCK shop.t; CREATE INDEX ON shop.t (id) WHERE id = shop.code(1)' \
   'REINDEX INDEX shop.t_pkey; CREATE STATISTICS shop.odd ON (id + shop.code(1)) FROM shop.t' \
@@ -23,9 +22,9 @@ SQL
   r capture start "c$n" >"$W/start.log" 2>&1 || fail "capture start: $(tail -1 "$W/start.log")"
   exec 3> >(q "${GW/postgres@/clerk@}" >/dev/null)
   echo "BEGIN; $change; SELECT 'changed';" >&3
-  until_row "SELECT FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation'"
+  await finds "$DIRECT" "pg_locks WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation'"
   r capture stop "c$n" >"$W/stop.log" 2>&1 3>&- & stopping=$!
-  until_row "$waiting"
+  await finds "$DIRECT" "$waiting"
   echo 'COMMIT;' >&3; exec 3>&-
   wait $stopping || fail "capture stop: $(tail -1 "$W/stop.log")"
   ! grep -q 'marker of postgres' "$W/production.log" || { ran+="[$change] "; : >"$W/production.log"; }

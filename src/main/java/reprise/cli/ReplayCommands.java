@@ -109,7 +109,8 @@ final class ReplayCommands {
         paramLabel = "CODE",
         split = ",",
         description =
-            "Let a PostgreSQL function, language or extension run that may reach other servers.")
+            "Let a PostgreSQL function, language or extension run that may reach other servers."
+                + " `logins` lets unchecked code run in sessions with the test URL's login.")
     Set<String> names = new HashSet<>();
   }
 

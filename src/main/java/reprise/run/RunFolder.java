@@ -2,13 +2,12 @@ package reprise.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.Function;
-import reprise.model.Sensitive;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.ByteReader;
@@ -16,6 +15,7 @@ import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.Sensitive;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Refusals;

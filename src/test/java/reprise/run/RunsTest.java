@@ -3,7 +3,6 @@ package reprise.run;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import reprise.model.Sensitive;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Outcome;
+import reprise.model.Sensitive;
 import reprise.plan.format.Plan;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -85,7 +85,18 @@ class RunsTest {
     var runs = new Runs(sim.client("user"), vault);
     String reason = "t (id = 1) has card = 4111";
     var result =
-        new RunResult(RunResult.Verdict.REGRESSIONS, reason, 0, Counts.ZERO, RunResult.FinalState.DIFFERENT, List.of(), 0, 0, 0, 1, false);
+        new RunResult(
+            RunResult.Verdict.REGRESSIONS,
+            reason,
+            0,
+            Counts.ZERO,
+            RunResult.FinalState.DIFFERENT,
+            List.of(),
+            0,
+            0,
+            0,
+            1,
+            false);
     for (int format : new int[] {2, 3}) {
       byte[] stored = new ByteWriter().varint(format).value(result, Runs.RESULT).toArray();
       sim.await(vault.put("run/" + format, RunFolder.key(RunFolder.RESULTS, 1, 0), stored));

@@ -15,7 +15,8 @@ import reprise.postgres.server.Database;
  * @param objects by their names in words, a hash for each aspect, such as a table's defaults
  */
 public record CatalogVersions(Map<String, String> objects) {
-  private static final String SCRIPT = Database.script(CatalogVersions.class, "catalog-versions.sql");
+  private static final String SCRIPT =
+      Database.script(CatalogVersions.class, "catalog-versions.sql");
 
   public static CatalogVersions of(Database database) {
     var objects = new TreeMap<String, String>();

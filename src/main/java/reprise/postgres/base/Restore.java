@@ -120,8 +120,8 @@ public final class Restore {
           listing.entries().stream().filter(it -> withRows || !it.is(DATA)).toList();
       var remotes = new Remotes(database, trusted);
       database.execute(
-          "CREATE TABLE reprise.production AS SELECT %s::text AS database"
-              .formatted(Database.literal(listing.database())));
+          "CREATE TABLE reprise.production AS SELECT %s::text AS database, %s AS trusts_logins"
+              .formatted(Database.literal(listing.database()), trusted.contains("logins")));
       var paths = new SearchPaths(database, shell, production);
       var owners = new OwnersRights(database);
       define(database, entries, () -> prepareCode(remotes, paths, owners));

@@ -10,6 +10,7 @@ import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Command.Locking;
 import reprise.postgres.text.Outside;
+import reprise.postgres.text.QueryRunners;
 import reprise.postgres.text.Sums;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
@@ -90,6 +91,7 @@ final class Analysis {
     if (foreign && sql.list().stream().anyMatch(it -> it.isName() && !isAscii(it.text()))) {
       unreadable(false);
     }
+    effects.runsGivenQuery |= QueryRunners.areNamedIn(sql);
     if (Outside.isReachedBy(sql)) {
       effects.doubts.add(Doubt.UNREPLAYED);
     }

@@ -161,6 +161,9 @@ public final class Effects {
 
   boolean commandsServer;
 
+  /** Whether it calls a function that runs the SQL in its arguments. */
+  boolean runsGivenQuery;
+
   boolean notifies;
 
   /** Only the number of its rows is defined. */
@@ -364,7 +367,7 @@ public final class Effects {
   /** Whether it acts outside the database, also by dynamic SQL that an argument gives. */
   public boolean reachesOutside(List<byte @Nullable []> arguments) {
     return doubts.contains(Doubt.UNREPLAYED)
-        || (doubts.contains(Doubt.UNREADABLE)
+        || ((runsGivenQuery || doubts.contains(Doubt.UNREADABLE))
             && arguments.stream()
                 .filter(Objects::nonNull)
                 .anyMatch(it -> Outside.isInCode("EXECUTE ;" + new String(it, ISO_8859_1))));

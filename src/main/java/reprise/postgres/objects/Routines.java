@@ -164,6 +164,9 @@ final class Routines {
     } else if (routine.isCutOff()) {
       effects.opaque |= !immutable;
       effects.doubts.add(Doubt.REMOTE);
+    } else if (routine.language().startsWith("pl") && Outside.isInForeignCode(routine.body())) {
+      effects.opaque |= !immutable;
+      effects.doubts.add(Doubt.UNREPLAYED);
     } else if (Builtins.makesValues(name)) {
       effects.doubts.add(Doubt.VOLATILE);
     } else if (!immutable && !Builtins.isPure(name)) {

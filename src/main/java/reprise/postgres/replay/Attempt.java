@@ -247,6 +247,10 @@ public final class Attempt implements ReplayBackend.Sessions {
         .thenCompose(blob -> env.offload(() -> CopyData.unpack(blob)));
   }
 
+  CompletableFuture<Done> admitUnfenced(SessionState state) {
+    return logins.admitUnfenced(state);
+  }
+
   CompletableFuture<Login.Opened> logIn(SessionState state) {
     return migration.thenCompose(_ -> logins.open(state));
   }

@@ -4,9 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 
-import reprise.postgres.base.Moment;
 import java.util.ArrayList;
-import reprise.postgres.base.CatalogVersions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,9 +15,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.model.Hashes;
 import reprise.model.TableDigests;
+import reprise.postgres.base.CatalogVersions;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
 import reprise.postgres.base.Digests;
+import reprise.postgres.base.Moment;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 
@@ -57,14 +57,21 @@ record LeftAlone(
         Optional.ofNullable(opening.tables().get(Digests.LARGE))
             .filter(it -> it.equals(closing.tables().get(Digests.LARGE))),
         changedCode,
-        Optional.ofNullable(first.versions()).flatMap(before -> last.map(Moment::versions).map(after -> new CatalogVersions.Change(before, after))));
+        Optional.ofNullable(first.versions())
+            .flatMap(
+                before ->
+                    last.map(Moment::versions)
+                        .map(after -> new CatalogVersions.Change(before, after))));
   }
 
   /** To be kept as a run begins. */
   static List<Definition> outlinesOf(Database database) {
     var kept = new ArrayList<Definition>();
-    outlines(Catalog.read(database)).forEach((id, text) -> kept.add(new Definition(KIND, id, "", text)));
-    CatalogVersions.of(database).objects().forEach((id, text) -> kept.add(new Definition(KIND, id, VERSION, text)));
+    outlines(Catalog.read(database))
+        .forEach((id, text) -> kept.add(new Definition(KIND, id, "", text)));
+    CatalogVersions.of(database)
+        .objects()
+        .forEach((id, text) -> kept.add(new Definition(KIND, id, VERSION, text)));
     return kept;
   }
 
@@ -72,14 +79,21 @@ record LeftAlone(
   Optional<String> changedIn(Database database, Definitions begun) {
     var changed = new TreeMap<String, String>();
     var versions = new TreeMap<String, String>();
-    begun.only(KIND).all().forEach(it -> (it.name().equals(VERSION) ? versions : changed).put(it.id(), it.text()));
+    begun
+        .only(KIND)
+        .all()
+        .forEach(it -> (it.name().equals(VERSION) ? versions : changed).put(it.id(), it.text()));
     if (!changed.isEmpty()) {
       changed.entrySet().removeAll(outlines(Catalog.read(database)).entrySet());
     }
     return objects.stream()
         .filter(changed::containsKey)
         .findFirst()
-        .or(() -> versions.isEmpty() ? Optional.empty() : newVersion(database, new CatalogVersions(versions)))
+        .or(
+            () ->
+                versions.isEmpty()
+                    ? Optional.empty()
+                    : newVersion(database, new CatalogVersions(versions)))
         .or(() -> Optional.of("large objects").filter(_ -> hasOtherLargeObjects(database, begun)));
   }
 

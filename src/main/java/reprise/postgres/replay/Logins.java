@@ -8,13 +8,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import reprise.model.Done;
 import reprise.postgres.base.ServerSettings;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.Login;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.text.Repeatable;
+import reprise.postgres.text.UnfencedCode;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 
 /**
  * Logs a run's sessions in as their own users, so that the server keeps them within those users'
@@ -55,6 +60,7 @@ final class Logins {
   private final SharedNotes notes;
   private final boolean asyncCommit;
   private final Map<String, CompletableFuture<Account>> accounts = new HashMap<>();
+  private final Map<String, CompletableFuture<Done>> admitted = new HashMap<>();
 
   Logins(
       Env env,
@@ -74,12 +80,50 @@ final class Logins {
   }
 
   CompletableFuture<Login.Opened> open(SessionState state) {
-    String user = state.user().isEmpty() ? ticket.user() : state.user();
+    boolean unfenced =
+        state.prepared().stream()
+            .anyMatch(it -> UnfencedCode.isIn(Repeatable.rewrite(it, ticket.databaseName())));
+    return (unfenced ? admitUnfenced(state) : Futures.done()).thenCompose(_ -> logIn(state));
+  }
+
+  /** Comes before the session is sent {@link UnfencedCode}. */
+  CompletableFuture<Done> admitUnfenced(SessionState state) {
+    String user = userOf(state);
+    return user.isEmpty() || user.equals(url.user())
+        ? Futures.done()
+        : accountOf(user)
+            .thenCompose(
+                it -> it.hasAllRights ? Futures.done() : once("unfenced", Fences::admitUnfenced));
+  }
+
+  private CompletableFuture<Done> once(String key, Consumer<Database> admit) {
+    return admitted.computeIfAbsent(
+        key,
+        _ ->
+            env.offload(
+                () -> {
+                  try (var database = new Database(url.withDatabase(ticket.database()))) {
+                    admit.accept(database);
+                    return Done.DONE;
+                  }
+                }));
+  }
+
+  private String userOf(SessionState state) {
+    return state.user().isEmpty() ? ticket.user() : state.user();
+  }
+
+  private CompletableFuture<Account> accountOf(String user) {
+    return accounts.computeIfAbsent(
+        user, _ -> outages.outlast(Outages.SERVER, () -> account(user)));
+  }
+
+  private CompletableFuture<Login.Opened> logIn(SessionState state) {
+    String user = userOf(state);
     if (user.isEmpty() || user.equals(url.user())) {
       return asUrlsUser(state);
     }
-    return accounts
-        .computeIfAbsent(user, _ -> outages.outlast(Outages.SERVER, () -> account(user)))
+    return accountOf(user)
         .thenCompose(
             account ->
                 account.hasAllRights
@@ -109,8 +153,8 @@ final class Logins {
   }
 
   private CompletableFuture<Login.Opened> lowered(SessionState state) {
-    return outages
-        .outlast(Outages.RECORDERS, () -> notes.add(LOWERED))
+    return once(LOWERED, Fences::admitLowered)
+        .thenCompose(_ -> outages.outlast(Outages.RECORDERS, () -> notes.add(LOWERED)))
         .thenCompose(_ -> asUrlsUser(state));
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
@@ -93,7 +94,14 @@ final class ReplaySession implements ReplayBackend.Session {
     Answer answer = new Answer(directions);
     answer.onBound = onSnapshot;
     followable = alone || needsAnswer(directions, shape) ? null : answer;
-    return send(link, position, work, directions, shape, answer);
+    return admitted(shape, () -> send(link, position, work, directions, shape, answer));
+  }
+
+  private CompletableFuture<Outcome> admitted(
+      Shape shape, Supplier<CompletableFuture<Outcome>> send) {
+    return shape.unfenced
+        ? attempt.admitUnfenced(Objects.requireNonNull(state)).thenCompose(_ -> send.get())
+        : send.get();
   }
 
   @Override
@@ -130,6 +138,11 @@ final class ReplaySession implements ReplayBackend.Session {
     Shape shape = attempt.shapeOf(work.call().statement());
     shape.meaning(work.call().statement(), prepared);
     link.owner = new Batch.Owner(position, work);
+    return admitted(shape, () -> sendUnjudged(link, work, directions, shape));
+  }
+
+  private CompletableFuture<Outcome> sendUnjudged(
+      Connection link, Step.Work work, Directions directions, Shape shape) {
     var answer = new Answer(directions);
     Batch batch = new Sender(attempt, link, directions).send(work, shape, answer, false);
     return batch.answered.thenCompose(

@@ -10,6 +10,7 @@ import reprise.postgres.text.PreparedTexts;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.SetCommand;
 import reprise.postgres.text.Tokens;
+import reprise.postgres.text.UnfencedCode;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
 
@@ -27,6 +28,9 @@ final class Shape {
 
   final boolean resetsUser;
   final boolean canBeExplained;
+
+  /** Whether it has {@link UnfencedCode}. */
+  final boolean unfenced;
 
   /** For a LOCK, the same command with NOWAIT. */
   final @Nullable String lockCheck;
@@ -53,6 +57,7 @@ final class Shape {
   Shape(Statement captured, DatabaseName database) {
     Tokens sql = Tokens.of(captured.text());
     String rewritten = Repeatable.rewrite(captured.text(), database);
+    unfenced = UnfencedCode.isIn(rewritten.equals(captured.text()) ? sql : Tokens.of(rewritten));
     inline = captured.inline();
     Function<List<byte @Nullable []>, String> whole =
         inline ? Template.splicer(rewritten) : _ -> rewritten;
@@ -74,6 +79,7 @@ final class Shape {
         verb == Verb.MAINTENANCE
             || verb == Verb.COPY
             || resetsUser
+            || unfenced
             || sql.isAny(0, Set.of("deallocate", "discard"));
     prepares = sql.is(0, "prepare");
     executes = sql.is(0, "execute");

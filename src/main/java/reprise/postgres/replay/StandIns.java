@@ -94,6 +94,7 @@ final class StandIns {
     standIns.triggers();
     LiftedChecks.rewrite(database, check -> Repeatable.rewrite(check, standIns.name));
     restored.noteStandIns();
+    Fences.survey(database);
     database.execute("COMMENT ON SCHEMA reprise IS " + Database.literal(token));
     database.execute("ALTER SEQUENCE reprise.extra_draw RESTART; COMMIT");
   }

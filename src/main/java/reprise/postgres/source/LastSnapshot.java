@@ -1,6 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.postgres.base.CatalogVersions;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
+import reprise.postgres.base.CatalogVersions;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.objects.RowBalance;

@@ -1,6 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.postgres.base.CatalogVersions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Beginning;
+import reprise.postgres.base.CatalogVersions;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Dump;
 import reprise.postgres.base.Moment;

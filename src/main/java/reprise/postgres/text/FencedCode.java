@@ -3,6 +3,7 @@ package reprise.postgres.text;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reprise.sqltext.Token;
 
@@ -16,6 +17,10 @@ final class FencedCode {
       " WHEN disk_full OR out_of_memory OR io_error OR data_corrupted OR index_corrupted"
           + " THEN RAISE;";
   private static final Set<String> CONTEXTS = Set.of("pg_context", "pg_exception_context");
+  private static final Pattern MAY_CHANGE_USER =
+      Pattern.compile(
+          "(?i)authorization|set_config|u&|\\b(do|function|procedure|%s|%s)\\b"
+              .formatted(QueryRunners.builtIn(), QueryRunners.ofExtensions()));
 
   private final String text;
   private final Tokens code;
@@ -32,11 +37,7 @@ final class FencedCode {
 
   /** {@code body} is that of the statement. It stays as it is after an earlier rewrite. */
   static String of(Tokens statement, String body) {
-    int word = statement.find(0, Set.of("language"));
-    String language =
-        word < statement.size()
-            ? statement.name(word + 1) + statement.string(word + 1).toLowerCase(Locale.ROOT)
-            : "plpgsql";
+    String language = languageOf(statement);
     if (!language.equals("plpgsql") && !language.equals("sql")) {
       return body;
     }
@@ -53,6 +54,35 @@ final class FencedCode {
     return fenced.edited();
   }
 
+  static String languageOf(Tokens statement) {
+    int word = statement.find(0, Set.of("language"));
+    return word < statement.size()
+        ? statement.name(word + 1) + statement.string(word + 1).toLowerCase(Locale.ROOT)
+        : "plpgsql";
+  }
+
+  /** Whether the code has dynamic SQL that needs the fence, and does not pass it. */
+  static boolean leavesDynamicSql(Tokens code) {
+    return IntStream.rangeClosed(1, code.size())
+        .anyMatch(
+            at ->
+                code.is(at - 1, "execute")
+                    && !code.isAny(at, Set.of("function", "procedure"))
+                    && needsCheck(code, at));
+  }
+
+  private static boolean needsCheck(Tokens code, int at) {
+    if (code.is(at, "reprise", ".", "checked", "(")) {
+      return !code.isAny(at + code.inside(at + 3).size() + 5, GivenCommands.AFTER_TEXT);
+    }
+    if (code.is(at, "on") || !GivenCommands.spellsAll(code, at)) {
+      return !code.is(at, "on");
+    }
+    return MAY_CHANGE_USER
+        .matcher(code.string(code.is(at, Token.Kind.STRING) ? at : at + 2))
+        .find();
+  }
+
   /** No statement that is known to reach such code is replayed, but dynamic SQL may call it. */
   private void refuse(String language) {
     if (language.equals("sql")) {
@@ -67,8 +97,7 @@ final class FencedCode {
 
   private void checkDynamicSql() {
     GivenCommands.starts(code)
-        .filter(at -> !code.is(at, "reprise", ".", "checked") && !code.is(at, "on"))
-        .filter(at -> !GivenCommands.spellsAll(code, at) || mayChangeUser(at))
+        .filter(at -> needsCheck(code, at))
         .forEach(
             at -> {
               int end = code.find(at, GivenCommands.AFTER_TEXT);
@@ -114,11 +143,6 @@ final class FencedCode {
   private boolean isRestored(int end) {
     return code.slice(end + 1, code.find(end + 1, Set.of(";"))).list().stream()
         .anyMatch(it -> it.text().equals(literal(Repeatable.STAND_IN)));
-  }
-
-  private boolean mayChangeUser(int at) {
-    String command = code.string(code.is(at, Token.Kind.STRING) ? at : at + 2);
-    return command.matches("(?is).*(authorization|set_config|\\bdo\\b).*");
   }
 
   private void replaceChangesOfUser() {

@@ -40,6 +40,7 @@ public final class Outside {
               + " pg_shdepend pg_shdescription pg_shseclabel pg_subscription"
               + " pg_replication_origin");
   private static final Set<String> STREAMS = Tokens.words("stdin stdout");
+  private static final Pattern QUOTES = Pattern.compile("['\"`{}]");
 
   private Outside() {}
 
@@ -94,6 +95,11 @@ public final class Outside {
                         || (code.is(i, Token.Kind.STRING)
                             && (dynamic || code.is(i - 1, "do"))
                             && isInCode(code.string(i))));
+  }
+
+  /** As {@link #isInCode}, for a language such as PL/Perl, where any quoted text may be SQL. */
+  public static boolean isInForeignCode(String text) {
+    return QUOTES.splitAsStream(text).anyMatch(Outside::isInCode);
   }
 
   /** {@code outgoing} are the database's own routines that reach outside. */
@@ -184,7 +190,9 @@ public final class Outside {
     }
     return sql.is(index + 1, "(")
         && !sql.isAny(index - 1, Set.of("into", "table", "references"))
-        && (SERVER_ROUTINES.matcher(name).matches() || REMOTE_ROUTINES.matcher(name).matches());
+        && (SERVER_ROUTINES.matcher(name).matches()
+            || REMOTE_ROUTINES.matcher(name).matches()
+            || QueryRunners.stringsAt(sql, index).anyMatch(Outside::isInCode));
   }
 
   private static boolean hasUnsafeLanguage(Tokens sql) {

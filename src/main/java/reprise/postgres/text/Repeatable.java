@@ -92,6 +92,7 @@ public final class Repeatable {
       } else if (readsClock(sql, i)
           || (sql.is(i, "nextval", "(") && !sql.namesRelation(i))
           || database.mayChangeUserByName(sql, i)
+          || (database.known() && QueryRunners.hasStandInAt(sql, i))
           || (database.known() && sql.is(i, "has_database_privilege", "("))) {
         first -= sql.is(i - 2, "pg_catalog", ".") ? 2 : 0;
         String written = text.substring(sql.get(first).start(), token.end());

@@ -14,6 +14,26 @@ CREATE OR REPLACE FUNCTION reprise.refuse_outside() RETURNS boolean LANGUAGE sql
   SELECT reprise.refuse('would act outside the test database')
 $$;
 
+-- Flags that no rollback undoes: a session has the test URL's login, and there is code that no fence can follow.
+-- Each is raised before the other is read, so a run never has both.
+CREATE SEQUENCE IF NOT EXISTS reprise.lowered;
+CREATE SEQUENCE IF NOT EXISTS reprise.unfenced;
+ALTER SEQUENCE reprise.lowered RESTART;
+ALTER SEQUENCE reprise.unfenced RESTART;
+
+CREATE OR REPLACE FUNCTION reprise.admit_unfenced() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+    RETURN;
+  END IF;
+  -- A read-only transaction leaves no code for a later session.
+  PERFORM setval('reprise.unfenced', 1) WHERE NOT current_setting('transaction_read_only')::boolean;
+  IF (SELECT is_called FROM reprise.lowered) THEN
+    RAISE assert_failure USING MESSAGE = {unfenced}, SCHEMA = 'reprise';
+  END IF;
+END $$;
+
 -- A command in runs, each all code or all one string or comment. No regular expression can end a dollar quote.
 CREATE OR REPLACE FUNCTION reprise.runs(command text) RETURNS TABLE (run text, code boolean)
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $body$
@@ -73,7 +93,7 @@ BEGIN
   -- Reading runs takes a second a megabyte, so a glance that sees too much rules most commands out.
   words := replace(CASE WHEN words ~ '[$]\w*[$]' THEN words || ';' || regexp_replace(words, comment, ' ', 'g')
     ELSE regexp_replace(words, '("[^"]*")|' || string || '|' || comment, ' \1', 'g') END, '"', ' ');
-  IF words !~* outside AND words !~* $$\m(do|create|set_config)\M|authorization|/\*|\*/$$ THEN
+  IF words !~* outside AND words !~* $$\m(do|create|set_config|{runners}|{other runners})\M|u&|authorization|/\*|\*/$$ THEN
     RETURN command;
   END IF;
   words := (SELECT string_agg(CASE WHEN code THEN replace(run, '"', ' "') ELSE ' ' END, '' ORDER BY ordinality)
@@ -91,15 +111,38 @@ BEGIN
   ELSIF words ~* $$\m(re)?set\s+(local\s+|session\s+)?session(_|\s+)authorization\M$$
       AND current_setting('reprise.login', true) <> '' THEN
     PERFORM reprise.refuse('would change its user by dynamic SQL');
-  ELSIF words ~* $$\mset_config\s*\($$ AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = 'set_config'
+  ELSIF words ~* $$\m(set_config|{runners})\s*\($$ AND NOT EXISTS (SELECT FROM pg_proc
+      WHERE proname = ANY (string_to_array('set_config|{runners}', '|')::name[])
       AND pronamespace NOT IN ('pg_catalog'::regnamespace, 'reprise'::regnamespace)) THEN
-    RETURN (SELECT string_agg(CASE WHEN code OR has_code THEN regexp_replace(run COLLATE "C",
-        $$(?<![\w."]|\m(?:into|table|exists|references)\s+)(pg_catalog\.)?("set_config"|set_config)(?=\s*\()$$,
-        'reprise.set_config', 'gi') ELSE run END, '' ORDER BY ordinality)
+    command := (SELECT string_agg(CASE WHEN code OR has_code THEN regexp_replace(run COLLATE "C",
+        $$(?<![\w."]|\m(?:as|into|table|exists|references)\s+)(pg_catalog\.)?(?:"(set_config|{runners})"|(set_config|{runners}))(?=\s*\()$$,
+        $$reprise.\2\3$$, 'gi') ELSE run END, '' ORDER BY ordinality)
       FROM reprise.runs(command COLLATE "C") WITH ORDINALITY);
+  END IF;
+  IF has_code OR words ~* $$\mu&|session(_|\s+)authorization|\m({other runners})\M$$
+    OR (words ~* $$\m(set_config|{runners})\M$$ AND command COLLATE "C" ~* $$(?<!\mreprise\.)\m(set_config|{runners})\M$$)
+  THEN
+    PERFORM reprise.admit_unfenced();
   END IF;
   RETURN command;
 END $body$;
+
+-- Stand-ins for the server's functions that run a query. That is their first argument of type text.
+DO $$
+DECLARE
+  command text;
+BEGIN
+  FOR command IN SELECT format('CREATE OR REPLACE FUNCTION reprise.%1$I(%2$s) RETURNS %3$s LANGUAGE sql AS %4$L;'
+      ' GRANT EXECUTE ON FUNCTION reprise.%1$I(%2$s) TO PUBLIC',
+      proname, pg_get_function_arguments(oid), pg_get_function_result(oid),
+      format('SELECT * FROM pg_catalog.%I(%s)', proname, (
+        SELECT string_agg(format(CASE WHEN n = array_position(proargtypes::oid[], 'text'::regtype::oid) + 1
+          THEN 'reprise.checked($%s)' ELSE '$%s' END, n), ', ' ORDER BY n) FROM generate_series(1, pronargs) AS n)))
+    FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace AND proname = ANY (string_to_array('{runners}', '|')::name[])
+  LOOP
+    EXECUTE command;
+  END LOOP;
+END $$;
 
 -- The server checks a change of user against the test URL's, and resets to that one. This takes the
 -- captured user for it. So does dropping a role, in a session that has only borrowed that user's.
@@ -108,13 +151,17 @@ DECLARE
   login text := pg_catalog.current_setting('reprise.login', true);
   borrowed text := pg_catalog.current_setting('reprise.borrowed', true);
 BEGIN
+  IF pg_catalog.lower($1) OPERATOR(pg_catalog.=) 'session_authorization' AND login IS NOT NULL THEN
+    -- The session may have set another. This resets it to what the gateway gave at the login.
+    login := pg_catalog.set_config('reprise.login', NULL, true);
+  END IF;
   IF pg_catalog.lower($1) = 'role' AND $2 = 'none' THEN
     PERFORM pg_catalog.set_config($1, coalesce(borrowed, $2), $3);
     RETURN $2;
-  ELSIF (pg_catalog.lower($1) = 'session_authorization' AND login <> '') IS NOT TRUE THEN
+  ELSIF (pg_catalog.lower($1) OPERATOR(pg_catalog.=) 'session_authorization' AND login OPERATOR(pg_catalog.<>) '') IS NOT TRUE THEN
     RETURN pg_catalog.set_config($1, $2, $3);
-  ELSIF $2 <> login AND EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = $2)
-      AND NOT (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = login) THEN
+  ELSIF $2 OPERATOR(pg_catalog.<>) login AND EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname OPERATOR(pg_catalog.=) $2)
+      AND NOT (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname OPERATOR(pg_catalog.=) login) THEN
     -- The error that this gets is the server's own, as production's was.
     PERFORM FROM pg_catalog.pg_authid;
     RAISE insufficient_privilege;
@@ -130,4 +177,4 @@ $$;
 
 -- The database's default privileges may say otherwise.
 GRANT EXECUTE ON ROUTINE reprise.refuse, reprise.refuse_outside, reprise.runs, reprise.checked, reprise.set_config,
-  reprise.become TO PUBLIC;
+  reprise.become, reprise.admit_unfenced TO PUBLIC;
