@@ -38,6 +38,6 @@ This was real, and on an unchanged server: libpq's client sent four bytes for an
 
 Left: an undescribed statement that is parsed during the capture, and first run after a migration in it.
 
-The same work showed that a session's second capture lacked its statements' described parameters, since the mark "recorded" outlived the first. A start now clears it.
+The same work showed that a session's second capture lacked its statements' described parameters, since the mark "recorded" outlived the first. A widened column was then `consistent` (`judging/second-capture-has-parameter-types`). A start now clears the mark.
 
 **Test.** `judging/aged-parameters-beside-an-upgrade`.
