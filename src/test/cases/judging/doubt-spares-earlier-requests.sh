@@ -6,7 +6,6 @@ role admin
 setup -c 'ALTER DATABASE app OWNER TO admin' -c 'SET ROLE admin' -c 'CREATE TABLE parcel (id int PRIMARY KEY, n int)' \
   -c 'INSERT INTO parcel VALUES (1, 1), (2, 2)' -c "CREATE FUNCTION fee(int) RETURNS int LANGUAGE sql AS 'SELECT \$1 * 2'"
 cluster "${DIRECT/postgres@/admin@}"
-export DIRECT
 clients <<'PY'
 start()
 run(a, 'UPDATE parcel SET n = 5 WHERE id = 1', 'SELECT fee(n) FROM parcel ORDER BY id')

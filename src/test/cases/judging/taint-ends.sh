@@ -13,8 +13,8 @@ INSERT INTO crate VALUES (1, 1), (2, 2);
 CREATE FUNCTION fee(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 2';
 CREATE FUNCTION toll(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 2';
 SQL
-export DIRECT
 clients <<'PY'
+from _wait import until
 start()
 chance = '(random() * 1e8)::int'
 run(a, f'UPDATE parcel SET n = {chance} WHERE id IN (1, 2, 3)', f'UPDATE crate SET n = {chance}', f'INSERT INTO pallet VALUES ({chance}, 1)')
@@ -29,8 +29,8 @@ run(b, 'BEGIN', f'SELECT pg_advisory_xact_lock({chance})', 'COMMIT')
 run(a, 'SELECT fee(1), pg_advisory_xact_lock(1)')
 run(b, f'SELECT pg_advisory_lock({chance})')
 b.connection.close()
-direct = psycopg.connect(os.environ['DIRECT'], autocommit=True)
-while direct.execute("SELECT FROM pg_locks WHERE locktype = 'advisory'").rowcount: time.sleep(0.05)
+# A session's end is dated by when its gateway hears of it.
+until(lambda: b'"sessions: 1"' in subprocess.run([os.environ['REPRISE'], 'status', '--json'], capture_output=True).stdout)
 run(a, 'SELECT fee(1), pg_advisory_xact_lock(1)', 'UPDATE crate SET n = toll(n) WHERE id = 2')
 PY
 change -c "CREATE OR REPLACE FUNCTION fee(int) RETURNS int LANGUAGE sql AS 'SELECT \$1 * 3'"
