@@ -1,5 +1,7 @@
 package reprise.host;
 
+import jdk.net.ExtendedSocketOptions;
+import io.netty.channel.socket.nio.NioChannelOption;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -52,6 +54,8 @@ final class NettyNetwork implements Network {
 
   /** With the probes below, a peer that vanished is noticed within about a minute. */
   private static final int KEEPALIVE_IDLE_SECONDS = 30;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = KEEPALIVE_IDLE_SECONDS / 3;
+  private static final int KEEPALIVE_PROBES = 4;
 
   private final Loop loop;
   private final Credentials credentials;
@@ -215,9 +219,13 @@ final class NettyNetwork implements Network {
         var config = channel.config();
         config.setOption(ChannelOption.TCP_NODELAY, true);
         config.setOption(ChannelOption.SO_KEEPALIVE, true);
-        config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-        config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_IDLE_SECONDS / 3);
-        config.setOption(EpollChannelOption.TCP_KEEPCNT, 4);
+        // Each transport has its own names for these, and ignores the other's.
+config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
+config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_SECONDS);
+config.setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_PROBES);
+config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBES);
         config.setWriteBufferWaterMark(SEND_LIMIT);
         config.setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(1024, 2048, loop.input.length).maxMessagesPerRead(4));

@@ -434,7 +434,10 @@ final class Execution {
 
   /** {@code table} is the name of one to ask about too. */
   void probe(Piece piece, @Nullable String table, Consumer<Probes.Reading> found) {
-    long start = diary.transaction.probing(tap.recording.now());
+    if (tap.recording.hazards.pooled() && diary.transaction.needsFirstProbe()) {
+tap.probes.process(failed(piece), tap::noteProcess);
+}
+long start = diary.transaction.probing(tap.recording.now());
     tap.probes.snapshot(
         tap.recording,
         table,

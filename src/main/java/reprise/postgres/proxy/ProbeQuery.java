@@ -25,7 +25,8 @@ public enum ProbeQuery {
               OR pg_catalog.pg_partition_root(pg_catalog.to_regclass($1)) IS NOT NULL)
             AND NOT pg_catalog.row_security_active(pg_catalog.to_regclass($1)::pg_catalog.oid)
           """),
-  PLANNED(Hazards.PLANNED),
+  PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
+PLANNED(Hazards.PLANNED),
   COMMITTING(Hazards.COMMITTING),
   ANY_RULE_ANSWERS(
       """

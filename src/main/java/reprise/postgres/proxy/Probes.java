@@ -129,7 +129,11 @@ final class Probes {
         });
   }
 
-  /** Asks for {@link Hazards#PLANNED}. */
+  void process(Consumer<Frame> failed, LongConsumer found) {
+ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
+}
+
+/** Asks for {@link Hazards#PLANNED}. */
   void planned(Consumer<Frame> failed, LongConsumer found) {
     ask(ProbeQuery.PLANNED, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
   }

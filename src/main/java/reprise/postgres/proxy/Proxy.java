@@ -235,7 +235,8 @@ public final class Proxy implements FrontDoor.Service {
   private Done survey(Control.Survey next) {
     survey = next;
     if (recording == null) {
-      deallocation.setPossible(next.hazards().deallocatesUnnamed());
+      // Behind a pooler, the next transaction's process may lack the probes' statements.
+deallocation.setPossible(next.hazards().deallocatesUnnamed() || next.hazards().pooled());
       veto.set(null);
       exposures.reset(next.hazards());
     }

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -142,11 +143,7 @@ final class Restatement {
       }
     }
     if (!sql.isAny(0, SimpleQuery.CONTROL)) {
-      boolean needsBlock =
-          !probed
-              || execution.verb() == Verb.SCHEMA
-              || execution.shape.setsConstraints()
-              || sql.isAny(0, NOTICE_A_BLOCK);
+      boolean needsBlock = !probed || noticesABlock(execution.shape);
       if (needsBlock && !query.isSingle() && !tap.diary.inBlock) {
         return own("BEGIN");
       }
@@ -170,7 +167,19 @@ final class Restatement {
     return shape.mayStandAlone() || shape.mayCommit() || shape.verb() == Verb.TWO_PHASE;
   }
 
-  private boolean isRun() {
+  /** Whether a block of the proxy's own may come ahead of any that the query opens itself. */
+static boolean mayNeedOwnBlock(SimpleQuery query, Shapes shapes) {
+return !query.isSingle() && IntStream.range(0, query.parts.size())
+.mapToObj(part -> shapes.of(query.readAhead(part).shapeText()))
+.takeWhile(shape -> !shape.tokens().isAny(0, OPENS))
+.anyMatch(shape -> !shape.verb().isProbed() || noticesABlock(shape));
+}
+
+private static boolean noticesABlock(Shapes.Shape shape) {
+return shape.verb() == Verb.SCHEMA || shape.setsConstraints() || shape.tokens().isAny(0, NOTICE_A_BLOCK);
+}
+
+private boolean isRun() {
     return failed || next == query.parts.size();
   }
 

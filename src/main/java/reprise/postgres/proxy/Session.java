@@ -28,7 +28,10 @@ final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final Frame TERMINATE = Piece.frameOf(Frontend.Signal.TERMINATE);
 
-  private final Worker worker;
+  /** Whether it is a logical replication connection to the captured database. */
+boolean runsUnrecordedSql;
+
+private final Worker worker;
   private final FrontDoor.Client client;
   private final Wire server;
   private final Pipe pipe;
@@ -288,8 +291,7 @@ final class Session {
               pipe,
               probes,
               client.wire(),
-              client.session(),
-              memory,
+              client.session(), login.user(), memory,
               reported,
               cancel,
               this::interrupt);
@@ -405,7 +407,11 @@ final class Session {
       return;
     }
     if (login == null) {
-      server.forward(frame);
+Recording recording = worker.recording();
+if (runsUnrecordedSql && recording != null && Replication.isSql(frame)) {
+recording.gap("a client ran SQL on a replication connection, which cannot be recorded");
+}
+server.forward(frame);
       return;
     }
     memory.checkInterval.used();

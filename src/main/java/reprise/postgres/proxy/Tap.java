@@ -64,6 +64,8 @@ final class Tap {
   long statementsSent;
 
   private final Wire client;
+private final long session;
+private final String user;
   private final SetBacks setBacks;
   private final PendingCancel cancel;
   private final CopySyncs copySyncs;
@@ -74,7 +76,8 @@ final class Tap {
   private @Nullable Frame heldTag;
 
   private Piece lastSync = CLIENT_SYNC;
-  private boolean flushed;
+  private long process;
+private boolean flushed;
   private boolean postponed;
   private boolean timeoutKnown;
   private boolean sawTheEnd;
@@ -90,8 +93,7 @@ final class Tap {
       Pipe pipe,
       Probes probes,
       Wire client,
-      long session,
-      SessionMemory memory,
+      long session, String user, SessionMemory memory,
       ReportedSettings reported,
       PendingCancel cancel,
       Runnable interrupt) {
@@ -99,6 +101,8 @@ final class Tap {
     this.recording = recording;
     this.pipe = pipe;
     this.client = client;
+this.session = session;
+this.user = user;
     early = recording.early;
     diary = new Diary(recording, early ? session | Exchange.EARLY_SESSION : session, () -> running);
     this.memory = memory;
@@ -178,7 +182,20 @@ final class Tap {
     memory.usesTimeout |= inForce;
   }
 
-  void notePrepare(String text) {
+  /** Takes a transaction's server process, behind a pooler. */
+void noteProcess(long now) {
+if (!recording.pooler.keepsProcess(session, process, now)) {
+recording.gap("a pooler shares its server connections between sessions: give Reprise the server's own address");
+}
+process = now;
+}
+
+/** Whether the gateway may open a transaction block of its own. */
+boolean mayOpenBlock() {
+return !recording.hazards.pooled() || recording.pooler.allowsBlocksOf(user);
+}
+
+void notePrepare(String text) {
     setBacks.prepared(Tokens.of(text));
     preparedAnswers |= SimpleQuery.mayWriteTo(text, recording.hazards.answering());
   }
@@ -324,6 +341,9 @@ final class Tap {
     if (frame.type() == 'Z') {
       diary.ready(pipe.status());
       setBacks.ready(pipe.status());
+if (diary.inBlock && !mayOpenBlock()) {
+recording.pooler.sawBlockOf(user);
+}
     }
   }
 
@@ -421,7 +441,9 @@ final class Tap {
       preparedAnswers = true;
       // Only a Query gets the rows of a rule's SELECT.
       passUnrecorded(piece, "a simple query wrote to a table whose rules return rows");
-    } else if (query.canBeSplit) {
+    } else if (!mayOpenBlock() && Restatement.mayNeedOwnBlock(query, recording.shapes)) {
+passUnrecorded(piece, "a query of several statements needed a transaction block, which its user's pooler may forbid: give Reprise the server's own address");
+} else if (query.canBeSplit) {
       restatement = new Restatement(this, query, reported);
       if (!query.isSingle()) {
         client.bufferAsAServer();

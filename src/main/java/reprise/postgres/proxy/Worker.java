@@ -74,7 +74,8 @@ final class Worker {
               } else {
                 var session =
                     new Session(this, client, server, recorded ? login(parameters) : null);
-                sessions.add(session);
+                session.runsUnrecordedSql = recorded && Replication.isLogical(parameters);
+sessions.add(session);
                 session.start(new Startup.Hello(client.hello().version(), parameters));
               }
             });
@@ -213,7 +214,7 @@ final class Worker {
   }
 
   private @Nullable SessionState login(Map<String, String> parameters) {
-    if (!parameters.getOrDefault("replication", "off").matches("(?i)off|false|no|0")) {
+    if (Replication.isAskedFor(parameters)) {
       return null;
     }
     var startup = new TreeMap<>(parameters);

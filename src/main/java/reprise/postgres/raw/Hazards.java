@@ -19,6 +19,7 @@ import reprise.sqltext.Token;
  * @param users for each table, view and routine, those whose code names it
  * @param deallocatesUnnamed whether a statement may reach one of {@link Hints#deallocating} without
  *     naming it, as through a trigger
+ * @param pooled whether a pooler stands between the gateways and the server
  * @param planned what {@link #PLANNED} gave, or 0 if not every user may ask that
  * @param committing the same for {@link #COMMITTING}
  */
@@ -30,7 +31,7 @@ public record Hazards(
     Set<String> answering,
     Map<String, Exposure> exposing,
     Map<String, Set<String>> users,
-    boolean deallocatesUnnamed,
+    boolean deallocatesUnnamed, boolean pooled,
     long planned,
     long committing) {
   /** The settings by which a server reads a query's text. */

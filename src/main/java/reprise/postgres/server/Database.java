@@ -158,7 +158,12 @@ public final class Database implements AutoCloseable {
     return url;
   }
 
-  /** The names of the server's timeouts, which none of Reprise's own work is subject to. */
+  /** Whether a pooler stands in front of the server. */
+public boolean isPooled() {
+try { return Pooling.isPooled(connection); } catch (SQLException error) { throw failure(error); }
+}
+
+/** The names of the server's timeouts, which none of Reprise's own work is subject to. */
   public List<String> timeouts() {
     try {
       return timeouts(connection);

@@ -122,7 +122,7 @@ final class HazardFinder {
         exposing(catalog, users),
         ofObjects(catalog, users),
         database.column(CALLED_UNNAMED).stream().anyMatch(hints.deallocating()::contains),
-        anyoneMayAsk ? database.number(Hazards.PLANNED) : 0,
+        database.isPooled(), anyoneMayAsk ? database.number(Hazards.PLANNED) : 0,
         anyoneMayAsk ? database.number(Hazards.COMMITTING) : 0);
   }
 

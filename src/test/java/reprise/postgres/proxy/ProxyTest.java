@@ -35,9 +35,7 @@ class ProxyTest {
               Set.of(),
               Map.of(),
               Map.of(),
-              false,
-              0,
-              0),
+              false, false, 0, 0),
           START);
 
   private static final Duration LIMIT = Duration.ofMinutes(1);
