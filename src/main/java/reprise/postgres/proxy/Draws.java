@@ -32,7 +32,7 @@ final class Draws {
     setBacks = positions.setBacks();
   }
 
-  /** Call it between the Bind and the Execute. */
+  /** Call it once the statement has been parsed or bound, and before it runs. */
   void probeBefore(
       @Nullable ListedRows listed, Consumer<Frame> failed, Consumer<Probes.Timing> timed) {
     sequences.forEach(sequence -> earlier.put(sequence, positions.of(sequence)));

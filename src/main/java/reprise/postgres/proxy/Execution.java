@@ -17,7 +17,7 @@ import reprise.postgres.text.Verb;
 
 /** Runs one recorded statement between its probes, from its Bind to its last reply. */
 final class Execution {
-  private static final String ABORTED = "25P02";
+  static final String ABORTED = "25P02";
   private static final String MAY_NOT_COMMIT = "2D000";
 
   final Shapes.Shape shape;
@@ -32,8 +32,7 @@ final class Execution {
   private long startedNanos;
   private @Nullable Draws draws;
   private @Nullable Pin pin;
-  private @Nullable Rerun rerun;
-  private boolean mayRunAgain;
+  
   private @Nullable Execution displaced;
 
   /**
@@ -86,10 +85,7 @@ final class Execution {
     return executed;
   }
 
-  /** Ask once it is bound. */
-  Rerun rerun() {
-    return Objects.requireNonNull(rerun);
-  }
+  
 
   /** Whether it has been sent to run, and has not ended. */
   private boolean isUnderWay() {
@@ -111,7 +107,9 @@ final class Execution {
         prepared.template != null
             && !prepared.template.statement().inline()
             && shape.wantsArguments();
-    return !rules.isProbed() || strayParameter;
+    // A Parse may have given any command that name, and such an EXECUTE is a gap.
+boolean unknown = tokens().is(0, "execute") && tap.namesWhatMessagesMade(tokens());
+return !rules.isProbed() || strayParameter || unknown;
   }
 
   /**
@@ -124,7 +122,7 @@ final class Execution {
     }
     boolean takesSnapshot = verb() == Verb.QUERY || shape.tokens().isAny(0, Shapes.ROW_STATEMENTS);
     if (rules.isProbed() && takesSnapshot && diary.transaction.needsFirstProbe()) {
-      if (!diary.inBlock && diary.syncCommitsNothing()) {
+      if (tap.probeWouldBeginPipeline()) {
         diary.transaction.parsing(exchange.start);
       } else {
         probe(piece, _ -> {});
@@ -145,11 +143,9 @@ final class Execution {
     exchange.arguments = bind.arguments();
     transcript.bound(bind);
     boundAfter = tap.statementsSent;
-    rerun = new Rerun(tap, prepared, bind);
+    
     limit.sending();
-    boundUnprobed = piece.audience() == Piece.Audience.PROXY_UNPROBED;
-    // Only once, and never a call, which may have committed before it failed.
-    mayRunAgain = shape.mayStandAlone() && !boundUnprobed;
+    boundUnprobed = tap.bindsForLater;
     if (boundUnprobed) {
       if (rules.isProbed() && !rules.mustComeFirst() && bindTakesASnapshot()) {
         diary.transaction.parsing(exchange.start);
@@ -166,16 +162,15 @@ final class Execution {
       probeBefore(piece);
     }
     pipe.send(piece.frame(), relay(piece, _ -> {}));
-    if (piece.isOfAQuery() && checksRules()) {
-      diary.transaction.parsing(exchange.start);
-      tap.ruleCheck.ask(failed(piece), limit::note);
-    }
+    
   }
 
-  /** Whether its Execute waits for a {@link RuleCheck}, if it is a part of a Query. */
-  boolean checksRules() {
-    return shape.mayMeetRules() && tap.ruleCheck.isPossible();
-  }
+  /**
+ * Whether a part of a Query goes as a Query between its probes. The server sends a rule's rows to nothing else, and a rule may be made at any time.
+ */
+boolean isProbedAsAQuery() {
+return shape.mayMeetRules() && !needsNoProbe() && (diary.inBlock || tap.mayOpenBlock());
+}
 
   void describe(Piece piece) {
     described = true;
@@ -194,13 +189,9 @@ final class Execution {
   }
 
   void execute(Piece sent, String portal) {
-    if (!executed
-        && (rules.mustComeFirst() || shape.standsAloneWithSecrets())
-        && rerun().precludes(sent)) {
-      return;
-    }
+    
     boolean ahead = pin != null && pin.executing();
-    Piece piece = ahead || mayRunAgain ? sent.copy() : sent;
+    Piece piece = ahead ? sent.copy() : sent;
     limit.sending();
     tap.batch.executing();
     if (tap.running != null) {
@@ -217,11 +208,7 @@ final class Execution {
       startedNanos = tap.recording.env.nanoTime();
     } else {
       exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != tap.statementsSent++);
-      if (rules.isProbed()
-          && !diary.transaction.hasOneSnapshot()
-          && (boundUnprobed || !bindTakesASnapshot())) {
-        probeBefore(piece);
-      }
+      if (rules.isProbed() && !diary.transaction.hasOneSnapshot()) { probeAheadOfExecute(piece); }
       if (prepared.columns == null
           && !described
           && verb().isProbed()
@@ -240,7 +227,7 @@ final class Execution {
       tap.recording.plainTables.distrust(tokens());
     }
     boolean probed =
-        rules.isProbed() ? !ahead : (diary.transaction.owesProbe() && shape.keepsTransaction());
+        rules.isProbed() ? !ahead : (diary.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
     boolean closes = piece.isOfAQuery() && verb() != Verb.COPY;
     stepsLeft = 1 + (closes ? 1 : 0) + (probed ? 1 : 0);
     pipe.send(piece.frame(), results(piece, probed));
@@ -297,12 +284,39 @@ final class Execution {
   void query(Piece piece) {
     tap.statementsSent++;
     tap.running = this;
-    stepsLeft = 1;
-    if (diary.inBlock) {
-      probeIfFirstToTakeASnapshot(piece);
-    }
-    pipe.send(piece.frame(), results(piece, false));
+    if (isProbedAsAQuery()) {
+queryBetweenProbes(piece);
+return;
+}
+stepsLeft = 1; if (diary.inBlock) { probeIfFirstToTakeASnapshot(piece); } pipe.send(piece.frame(), results(piece, false)); }
+
+private void queryBetweenProbes(Piece piece) {
+  stepsLeft = 2;
+  diary.transaction.portals.remove("");
+  var block = new WriteBlock(tap);
+  block.begin(failed(piece));
+  if (!shape.sequences().isEmpty()) {
+    lockTables(piece);
   }
+  if (!diary.transaction.hasOneSnapshot()) {
+    probeBefore(piece);
+  }
+  forgetPositions();
+  probeDraws(piece);
+  pipe.send(piece.frame(), results(piece, true));
+  if (shape.mayDeallocate()) {
+    tap.probes.forget();
+  }
+  probeAfter(piece);
+  block.end();
+}
+
+/** A Parse takes the locks that {@link Draws} needs. The Query will repeat its notices. */
+private void lockTables(Piece piece) {
+  diary.transaction.parsing(exchange.start);
+  tap.holdNotices();
+  pipe.send(prepared.sql.parse("", List.of()), listener(piece, _ -> tap.dropNotices()));
+}
 
   /** Takes what the client sends during COPY FROM. */
   void copy(Frame frame) {
@@ -355,8 +369,7 @@ final class Execution {
             displaced = null;
           }
           replies.accept(frame);
-        } else if (executed && mayRunAgain && rerun().takes(piece, frame)) {
-          end();
+        
         } else {
           fail(piece, frame);
         }
@@ -392,7 +405,16 @@ final class Execution {
     return shape.mayBeAnalysed() || !exchange.arguments.isEmpty();
   }
 
-  void probeBefore(Piece piece) {
+  /** Behind an unprobed Bind, only a write is sure to take its snapshot later than this probe. */
+private void probeAheadOfExecute(Piece piece) {
+  if (!bindTakesASnapshot() || (boundUnprobed && tokens().isAny(0, Verb.CHANGES))) {
+    probeBefore(piece);
+  } else if (boundUnprobed && !rules.mustComeFirst()) {
+    probe(piece, _ -> {});
+  }
+}
+
+void probeBefore(Piece piece) {
     if (rules.mustComeFirst()) {
       return;
     }
@@ -474,11 +496,15 @@ long start = diary.transaction.probing(tap.recording.now());
             heldColumns = null;
           }
           switch (frame.type()) {
-            case 'Z' -> tap.ready(piece, frame);
+            case 'Z' -> {
+// Behind a probe, a Sync is still to be answered.
+if (!probed) { tap.ready(piece, frame); } }
             case 'C', 'I', 's' -> completed(piece, frame, probed);
             case 'T' -> {
-              prepared.describe(frame);
-              transcript.noteFormats();
+              if (tokens().isAny(0, Verb.CHANGES) && !tokens().has("returning")) {
+tap.recording.gap(Tap.RULE_ANSWERED);
+}
+prepared.describe(frame); transcript.noteFormats();
               tap.show(piece, frame);
             }
             default -> {
@@ -531,9 +557,8 @@ long start = diary.transaction.probing(tap.recording.now());
     tap.release(this);
   }
 
-  private Consumer<Frame> failed(Piece piece) {
-    return error -> fail(piece, error);
-  }
+  /** The server skips nothing behind a failed Query, so the probe there fails too. */
+private Consumer<Frame> failed(Piece piece) { return error -> { if (!(spoilt && isRestated())) { fail(piece, error); } }; }
 
   void fail(Piece piece, Frame reply) {
     spoilt = true;

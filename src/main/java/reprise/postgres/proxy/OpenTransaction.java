@@ -1,5 +1,7 @@
 package reprise.postgres.proxy;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,7 @@ final class OpenTransaction {
   final Map<String, Execution> portals = new HashMap<>();
 
   /** The portals of statements from PREPARE, which are not recorded. */
-  final Map<String, Rerun> otherPortals = new HashMap<>(0);
+  final Set<String> otherPortals = new HashSet<>(0);
 
   private Probes.@Nullable Reading latest;
   private @Nullable Snapshot unrecorded;
@@ -27,17 +29,7 @@ final class OpenTransaction {
     return latest == null ? null : latest.portal();
   }
 
-  /** The means to bind each of its portals again. */
-  List<Rerun> bound() {
-    var all = new HashMap<>(otherPortals);
-    for (String name : portals.keySet()) {
-      Execution portal = portal(name);
-      if (portal != null) {
-        all.put(name, portal.rerun());
-      }
-    }
-    return List.copyOf(all.values());
-  }
+  
 
   boolean needsFirstProbe() {
     return !probed;

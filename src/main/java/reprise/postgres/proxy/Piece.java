@@ -23,9 +23,7 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
     SIMPLE_MUTED,
     /** The proxy, for work that the server would have done by itself, notices included. */
     PROXY,
-    PROXY_MUTED,
-    /** The proxy, to make a portal again, with no probe that would begin a pipeline. */
-    PROXY_UNPROBED
+    PROXY_MUTED
   }
 
   Piece(Frame frame, Audience audience) {
@@ -51,7 +49,7 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
     return switch (audience) {
       case CLIENT -> true;
       case SIMPLE, SIMPLE_MUTED -> "123nZ".indexOf(reply.type()) < 0;
-      case PROXY, PROXY_MUTED, PROXY_UNPROBED -> false;
+      case PROXY, PROXY_MUTED -> false;
     };
   }
 
@@ -63,7 +61,7 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
   boolean mutesNotices() {
     return audience == Audience.SIMPLE_MUTED
         || audience == Audience.PROXY_MUTED
-        || audience == Audience.PROXY_UNPROBED;
+        ;
   }
 
   /** An error with its position moved from this statement's text to the whole query's. */

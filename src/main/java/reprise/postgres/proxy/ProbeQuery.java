@@ -28,13 +28,7 @@ public enum ProbeQuery {
   PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
 PLANNED(Hazards.PLANNED),
   COMMITTING(Hazards.COMMITTING),
-  ANY_RULE_ANSWERS(
-      """
-      SELECT pg_catalog.clock_timestamp(), pg_catalog.current_setting('statement_timeout'),
-        EXISTS (%s)
-      """
-          .formatted(Hazards.RULES_THAT_ANSWER)),
-  ANSWERING(Hazards.ANSWERING),
+  
   /** Its constant is the start of the transaction in which it was parsed. */
   SAME_TRANSACTION("SELECT 'now'::pg_catalog.timestamptz = pg_catalog.now()"),
   /** It locks each sequence of the table that the name stands for. */
@@ -82,7 +76,9 @@ PLANNED(Hazards.PLANNED),
         WHERE s IS NOT NULL) AS drawn
       """
           .formatted(Texts.noted("reads"), Texts.noted("files"))),
-  /** Under a session's own default, a question could wait for a safe snapshot. */
+  BEGIN("BEGIN"),
+COMMIT("COMMIT"),
+/** Under a session's own default, a question could wait for a safe snapshot. */
   READ_COMMITTED("SET transaction_isolation TO 'read committed'"),
   /** For the rest of such a transaction. {@link #STATE} leaves this setting out. */
   NO_JIT("SELECT pg_catalog.set_config('jit_expressions', 'off', true)"),

@@ -80,7 +80,7 @@ final class Probes {
     }
   }
 
-  final Pipeline pipeline;
+  
   private final Pipe pipe;
   private final Deallocation deallocation;
   private final Set<ProbeQuery> prepared = EnumSet.noneOf(ProbeQuery.class);
@@ -88,7 +88,7 @@ final class Probes {
   Probes(Pipe pipe, Deallocation deallocation) {
     this.pipe = pipe;
     this.deallocation = deallocation;
-    pipeline = new Pipeline(pipe);
+    
   }
 
   /** After the client has deallocated the session's statements. */
@@ -143,23 +143,14 @@ ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFir
     ask(ProbeQuery.COMMITTING, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
   }
 
-  /** Asks whether there are any {@link Hazards#RULES_THAT_ANSWER}. */
-  void anyRuleAnswers(Consumer<Frame> failed, BiConsumer<Timing, Boolean> found) {
-    ask(
-        ProbeQuery.ANY_RULE_ANSWERS,
-        List.of(),
-        failed,
-        row -> found.accept(timing(row), isTrue(row.get(2))));
-  }
+  void begin(Consumer<Frame> failed) {
+ask(ProbeQuery.BEGIN, List.of(), failed, _ -> {});
+}
 
-  /** Asks for {@link Hazards#ANSWERING}. It says nothing if there are none. */
-  void answering(Consumer<Frame> failed, Consumer<List<String>> found) {
-    ask(
-        ProbeQuery.ANSWERING,
-        List.of(),
-        failed,
-        names -> found.accept(names.stream().map(Probes::text).toList()));
-  }
+/** The client gets its notices, which come from deferred triggers. */
+void commit(Consumer<Frame> failed) {
+run(ProbeQuery.COMMIT, List.of(), listener(failed, _ -> {})::reply);
+}
 
   /** Call it first in a transaction of the gateway's own. */
   void readCommitted(Consumer<Frame> failed) {
@@ -260,8 +251,11 @@ ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFir
       List<String> arguments,
       Consumer<Frame> failed,
       Consumer<List<byte @Nullable []>> found) {
-    Pipe.Listener listener = listener(failed, found);
-    prepare(query, listener);
+    run(query, arguments, listener(failed, found));
+}
+
+private void run(ProbeQuery query, List<String> arguments, Pipe.Listener listener) {
+prepare(query, listener);
     var values = new ArrayList<byte @Nullable []>();
     arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
     pipe.send(new Frontend.Bind(PORTAL, query.statement(), List.of(), values, BINARY), listener);
@@ -277,7 +271,7 @@ ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFir
           if (frame.type() == 'D') {
             row.addAll(Fields.values(frame.body()));
           } else if (frame.type() == 'E') {
-            prepared.clear();
+if (!((Backend.Report) Backend.parse(frame)).sqlState().equals(Execution.ABORTED)) { prepared.clear(); }
             failed.accept(frame);
           } else if (frame.type() == '3' && !row.isEmpty()) {
             found.accept(row);

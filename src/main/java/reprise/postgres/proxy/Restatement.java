@@ -14,8 +14,7 @@ import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /**
- * Runs a simple Query one statement at a time, with the same text. Those that need probes between
- * their Bind and their Execute go as extended messages, and the others as Queries of their own.
+ * Runs a simple Query one statement at a time, with the same text. Writes and those that need no probes go as Queries of their own, and the others as extended messages.
  *
  * <p>The server parses all of a Query before it runs any of it, and puts its statements in an
  * implicit block. A {@link SyntaxCheck} stands in for the one, and a block of the proxy's own for
@@ -40,11 +39,7 @@ final class Restatement {
   private boolean failed;
   private boolean ownBlock;
 
-  /** Whether the proxy's Sync has dropped a Bind's snapshot, which the statement would notice. */
-  private boolean owesSnapshot;
-
-  /** Whether the current statement is bound, and waits for its {@link RuleCheck}. */
-  private boolean checking;
+  
 
   /** Whether the last statement was a BEGIN, which makes the proxy's block the client's. */
   private boolean adopted;
@@ -102,13 +97,7 @@ final class Restatement {
     if (isRun()) {
       return ownBlock && pipe.isSettled() ? own("COMMIT") : List.of(Tap.OWN_SYNC);
     }
-    if (owesSnapshot) {
-      owesSnapshot = false;
-      // A Parse takes one and opens no block, so that SET TRANSACTION warns and fails as it would.
-      tap.probes.markTransaction(error -> tap.stray().fail(Tap.OWN_SYNC, error));
-      pipe.flush();
-      return List.of();
-    }
+    
     Frame rejection = check.rejection();
     if (rejection != null) {
       return reject(rejection);
@@ -121,29 +110,17 @@ final class Restatement {
       sentLast();
       return List.of();
     }
-    boolean bound = checking;
-    checking = false;
-    if (bound && !tap.ruleCheck.foundNewRule()) {
-      return ending(List.of(DESCRIBE, EXECUTE), true);
-    }
+    
     current = query.statement(next);
     var execution = new Execution(tap, current);
     boolean probed =
         !execution.needsNoProbe()
-            && !(execution.shape.mayMeetRules() && tap.ruleCheck.foundNewRule());
+            ;
+boolean asQuery = !probed || execution.isProbedAsAQuery();
     Tokens sql = execution.tokens();
-    if (query.isSingle() && !tap.diary.inBlock && tap.probes.pipeline.isOfProbesAlone()) {
-      boolean staysOpen = !probed && settings.isAtLeast(18) && query.mayLeaveABlockOpen();
-      if (staysOpen && execution.verb() == Verb.SESSION && tap.namesWhatMessagesMade(sql)) {
-        // As extended messages, it has the Sync behind it, and still finds the Bind's portal.
-        probed = true;
-      } else if (staysOpen || mustComeFirst(execution.shape)) {
-        owesSnapshot = execution.verb() == Verb.BEGIN && sql.is(0, "set");
-        return List.of(Tap.OWN_SYNC);
-      }
-    }
+    
     if (!sql.isAny(0, SimpleQuery.CONTROL)) {
-      boolean needsBlock = !probed || noticesABlock(execution.shape);
+      boolean needsBlock = asQuery || noticesABlock(execution.shape);
       if (needsBlock && !query.isSingle() && !tap.diary.inBlock) {
         return own("BEGIN");
       }
@@ -153,19 +130,11 @@ final class Restatement {
           execution.verb() == Verb.COMMIT && !execution.shape.chains() ? "COMMIT" : "ROLLBACK");
     }
     adopted = ownBlock && sql.isAny(0, OPENS);
-    if (!probed) {
-      return ending(List.of(current.sql.query()), false);
-    }
-    Frame parse = current.sql.parse("", List.of());
-    checking = execution.checksRules();
-    return checking
-        ? pieces(List.of(parse, BIND), true)
-        : ending(List.of(parse, BIND, DESCRIBE, EXECUTE), true);
-  }
-
-  private static boolean mustComeFirst(Shapes.Shape shape) {
-    return shape.mayStandAlone() || shape.mayCommit() || shape.verb() == Verb.TWO_PHASE;
-  }
+    if (asQuery) { return ending(List.of(current.sql.query()), probed); }
+List<Piece> pieces = ending(List.of(current.sql.parse("", List.of()), BIND, DESCRIBE, EXECUTE), true);
+if (isRun()) { pieces.add(Tap.OWN_SYNC); }
+return pieces;
+}
 
   /** Whether a block of the proxy's own may come ahead of any that the query opens itself. */
 static boolean mayNeedOwnBlock(SimpleQuery query, Shapes shapes) {
@@ -187,9 +156,7 @@ private boolean isRun() {
   private List<Piece> ending(List<Frame> frames, boolean probed) {
     List<Piece> pieces = pieces(frames, probed);
     next++;
-    if (probed && isRun()) {
-      pieces.add(Tap.OWN_SYNC);
-    }
+    
     offset += isRun() ? 0 : settings.characters(current().sql);
     goesOn = !isRun() || (ownBlock && !adopted);
     return pieces;

@@ -306,11 +306,7 @@ private final Worker worker;
     if (tap != null && screening != null) {
       return admitsTapped(tap, screening, next);
     }
-    if (meetsTheProbesBlock(type) && !pipe.isAnswered()) {
-      // An error that is still on its way would make the server skip it.
-      pipe.flush();
-      return false;
-    }
+    
     return !(worker.isHolding() || (worker.recording() != null && worker.recording() != spoilt))
         || pipe.isCopyingIn()
         || "dcf".indexOf(type) >= 0
@@ -365,7 +361,7 @@ private final Worker worker;
       obstacle = "a client sent a simple query or a fast-path call with no Sync behind a pipeline";
     }
     if (obstacle == null || pipe.isCopyingIn()) {
-      return (!tap.isRestating() && tap.batch.admits(next)) || tap.isReadyFor(next.type());
+      return (!tap.isRestating() && tap.batch.admits(next)) || (tap.isReadyFor(next.type()) && knowsSequel(tap, next));
     }
     // As for a Query, all before it must have been answered.
     boolean ready = tap.isReadyFor('Q');
@@ -377,31 +373,27 @@ private final Worker worker;
     return ready;
   }
 
-  /** Whether the tap would end the client's block, or leave that of its probes open. */
-  private boolean meetsAnImplicitBlock(Tap tap, char type, @Nullable SimpleQuery query) {
-    if (!Pipeline.needsNoSync(type)
-        || !reported.isAtLeast(18)
-        || !tap.isReadyFor(type)
-        || pipe.isSkipping()
-        || tap.diary.inBlock) {
-      return false;
-    }
-    if (query == null) {
-      return type == 'F' && !pipe.isSettled();
-    }
-    Pipeline pipeline = probes.pipeline;
-    return (pipeline.isOfTheClient() || (pipeline.isOfProbesAlone() && query.mayGoUnrecorded()))
-        && query.mayLeaveABlockOpen();
+  /**
+ * No probe may begin a {@link Pipeline} that the client would not begin at once. So a Bind waits for the client's next message, without which the server would not answer it either.
+ */
+private boolean knowsSequel(Tap tap, Frame next) {
+  if (next.type() != 'B' || !tap.probeWouldBeginPipeline() || pipe.isCopyingIn()) {
+    return true;
   }
+  Backlog.Sequel sequel = waiting.afterBind();
+  tap.bindsForLater = sequel == Backlog.Sequel.OTHER;
+  return sequel != Backlog.Sequel.UNKNOWN;
+}
 
-  /** A tap may leave in the middle of a pipeline. */
-  private boolean meetsTheProbesBlock(char type) {
-    return probes.pipeline.isOfProbesAlone()
-        && Pipeline.needsNoSync(type)
-        && reported.isAtLeast(18);
+/** Whether the tap would end the client's block. */
+private boolean meetsAnImplicitBlock(Tap tap, char type, @Nullable SimpleQuery query) {
+  if ((type != 'Q' && type != 'F') || !reported.isAtLeast(18) || !tap.isReadyFor(type) || pipe.isSkipping() || tap.diary.inBlock) {
+    return false;
   }
+  return query == null ? type == 'F' && !pipe.isSettled() : tap.pipeline.hasBegun() && query.mayLeaveABlockOpen();
+}
 
-  private void send(Frame frame) {
+private void send(Frame frame) {
     if (!handshake.isOver()) {
       handshake.fromClient(frame);
       return;
@@ -426,7 +418,8 @@ server.forward(frame);
     }
     if (tap != null && screening != null) {
       tap.take(frame, screening.query());
-      screening.taken();
+      tap.bindsForLater = false;
+screening.taken();
       return;
     }
     memory.closeLeftovers(frame, pipe, () -> Pipe.muted(this::showIfError));
@@ -437,12 +430,7 @@ server.forward(frame);
         return;
       }
     }
-    Pipe.Listener listener = memory.listener(frame, toClient);
-    if (meetsTheProbesBlock(frame.type())) {
-      new LeftBlock(pipe, listener).endWith(frame);
-    } else {
-      pipe.send(frame, listener);
-    }
+    pipe.send(frame, memory.listener(frame, toClient));
   }
 
   /**
@@ -613,7 +601,7 @@ server.forward(frame);
             client.wire().close();
           }
         }
-        probes.pipeline.observe(frame, tap != null);
+        if (tap != null) { tap.pipeline.observe(frame); }
         pipe.received(frame);
         if (frame.type() == 'Z' && pipe.status() == 'I' && isBusy()) {
           // The next transaction was sent ahead.

@@ -61,7 +61,7 @@ final class SessionMemory {
   private String lastParsed = "";
 
   private boolean setsByParameter;
-  private int closesDue;
+  
 
   /** Whether the unnamed statement and portal are a restatement's. A Query would leave neither. */
   boolean leftovers;
@@ -238,28 +238,11 @@ final class SessionMemory {
     if (close.portal()) {
       return next;
     }
-    closesDue++;
-    return new Pipe.Listener() {
-      @Override
-      public void reply(Frame frame) {
-        closesDue--;
-        if (frame.type() == '3') {
-          confirmed.remove(close.name());
-        }
-        next.reply(frame);
-      }
-
-      @Override
-      public void skipped() {
-        closesDue--;
-      }
-    };
-  }
-
-  /** Whether the name is sure to stand for that statement, once all so far is answered. */
-  boolean keeps(String name, Prepared prepared) {
-    return closesDue == 0 && statement(name) == prepared;
-  }
+    return frame -> {
+if (frame.type() == '3') { confirmed.remove(close.name()); }
+next.reply(frame);
+};
+}
 
   void noteSettings(String text) {
     checkInterval.note(text);

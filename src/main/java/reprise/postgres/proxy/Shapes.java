@@ -118,10 +118,9 @@ final class Shapes {
       return (verb.commitsUnseen() && !tokens.is(0, "checkpoint")) || tokens.is(0, "discard");
     }
 
-    /** Whether it stands alone, and may hold a connection's password. */
-    boolean standsAloneWithSecrets() {
-      return tokens.is(0, "alter", "system") || tokens.is(0, "create", "subscription");
-    }
+    boolean isEmpty() {
+return tokens.size() == 0 || (tokens.is(0, ";") && tokens.list().stream().allMatch(token -> token.is(";")));
+}
 
     /** Whether it commits as it ends, even in a pipeline. */
     boolean commitsAtOnce() {

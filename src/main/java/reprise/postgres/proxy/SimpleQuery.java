@@ -80,9 +80,7 @@ final class SimpleQuery {
     return (isSingle() || unclear) && !Tokens.of(parts.getFirst()).isAny(0, CONTROL);
   }
 
-  boolean mayGoUnrecorded() {
-    return mayAnswer || mayExecute || !canBeSplit;
-  }
+  
 
   boolean isAscii() {
     return isAscii(whole.text());

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,8 @@ import reprise.postgres.text.Verb;
 final class Tap {
   static final Piece OWN_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.PROXY);
 
-  private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
+  static final String RULE_ANSWERED = "a simple query wrote to a table whose rules return rows";
+private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
   private static final Set<String> USE_A_CURSOR = Tokens.words("fetch move close");
   private static final Piece CLIENT_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.CLIENT);
   private static final Piece FLUSH = new Piece(Frontend.Signal.FLUSH, Piece.Audience.PROXY);
@@ -38,11 +40,12 @@ final class Tap {
 
   final Pipe pipe;
   final Probes probes;
-  final Diary diary;
+  final Pipeline pipeline;
+final Diary diary;
   final SessionMemory memory;
   final Secrets secrets;
   final Batch batch = new Batch(this);
-  final RuleCheck ruleCheck = new RuleCheck(this);
+  
   final TemporaryDraws temporaryDraws = new TemporaryDraws();
   final ReportedSettings reported;
 
@@ -61,7 +64,10 @@ final class Tap {
   /** The last of the statements whose replies are due. */
   @Nullable Execution running;
 
-  long statementsSent;
+  /** Whether the message that is being taken is a Bind whose Execute does not come next. */
+boolean bindsForLater;
+
+long statementsSent;
 
   private final Wire client;
 private final long session;
@@ -74,11 +80,12 @@ private final String user;
   private @Nullable Restatement restatement;
   private @Nullable Execution parsed;
   private @Nullable Frame heldTag;
+private @Nullable List<Frame> heldNotices;
 
   private Piece lastSync = CLIENT_SYNC;
   private long process;
 private boolean flushed;
-  private boolean postponed;
+  
   private boolean timeoutKnown;
   private boolean sawTheEnd;
 
@@ -109,6 +116,7 @@ this.user = user;
     this.reported = reported;
     this.cancel = cancel;
     this.probes = probes;
+pipeline = new Pipeline(pipe);
     setBacks = new SetBacks(recording);
     copySyncs = new CopySyncs(pipe);
     settings = new HeldSettings(reported);
@@ -213,8 +221,8 @@ void notePrepare(String text) {
   /** Takes a message that no request waits for. Returns false if it goes to the client. */
   boolean claims(Frame reply) {
     if (reply.type() == 'N') {
-      diary.noticed(reply);
-    }
+if (heldNotices != null) { return heldNotices.add(reply.copy()); }
+diary.noticed(reply); }
     return copySyncs.claims(reply)
         || (restatement != null && reply.type() == 'S' && settings.holds(reply));
   }
@@ -225,12 +233,9 @@ void notePrepare(String text) {
     pieces.reversed().forEach(restated::addFirst);
   }
 
-  /** Takes a message again, once all before it is answered. */
-  void postpone(Piece piece) {
-    restated.addFirst(piece);
-    postponed = true;
-    pipe.flush();
-  }
+  boolean probeWouldBeginPipeline() {
+return !diary.inBlock && !pipeline.hasBegun() && running == null;
+}
 
   /** {@code query} is set for a Query that can be read. */
   void take(Frame frame, @Nullable SimpleQuery query) {
@@ -272,8 +277,18 @@ void notePrepare(String text) {
     }
   }
 
-  void showError(Frame error) {
-    heldTag = null;
+  /** Keeps notices back from now on. An error brings them out. */
+void holdNotices() { heldNotices = new ArrayList<>(0); }
+
+void dropNotices() { heldNotices = null; }
+
+void showError(Frame error) {
+if (heldNotices != null) {
+heldNotices.forEach(diary::noticed);
+heldNotices.forEach(client::forward);
+dropNotices();
+}
+heldTag = null;
     setBacks.undone();
     // A cancel may also hit the rollback that follows a query's error.
     if (restatement == null || !restatement.hasFailed()) {
@@ -308,7 +323,7 @@ void notePrepare(String text) {
     String cursor = sql.isAny(0, USE_A_CURSOR) ? sql.name(sql.find(0, Set.of(";")) - 1) : "";
     OpenTransaction open = diary.transaction;
     return !cursor.isEmpty()
-        && (open.portal(cursor) != null || open.otherPortals.containsKey(cursor));
+        && (open.portal(cursor) != null || open.otherPortals.contains(cursor));
   }
 
   void release(Execution execution) {
@@ -352,7 +367,7 @@ recording.pooler.sawBlockOf(user);
   }
 
   private boolean mayTake(char type) {
-    if (pipe.awaitsReady() || pipe.isCopyingIn() || (postponed && !pipe.isAnswered())) {
+    if (pipe.awaitsReady() || pipe.isCopyingIn() ) {
       return false;
     }
     if (binding != null) {
@@ -398,7 +413,7 @@ recording.pooler.sawBlockOf(user);
     Execution justParsed = parsed;
     parsed = null;
     flushed = false;
-    postponed = false;
+    
     switch (pipe.isSkipping() && frame.type() != 'S' ? 0 : frame.type()) {
       case 'Q' -> query(piece);
       case 'P' -> parse(piece);
@@ -440,7 +455,7 @@ recording.pooler.sawBlockOf(user);
     } else if (query.mayAnswer || (query.mayExecute && preparedAnswers)) {
       preparedAnswers = true;
       // Only a Query gets the rows of a rule's SELECT.
-      passUnrecorded(piece, "a simple query wrote to a table whose rules return rows");
+      passUnrecorded(piece, RULE_ANSWERED);
     } else if (!mayOpenBlock() && Restatement.mayNeedOwnBlock(query, recording.shapes)) {
 passUnrecorded(piece, "a query of several statements needed a transaction block, which its user's pooler may forbid: give Reprise the server's own address");
 } else if (query.canBeSplit) {
@@ -477,7 +492,7 @@ passUnrecorded(piece, "a query of several statements needed a transaction block,
                   piece,
                   _ -> {
                     diary.transaction.portals.remove(bind.portal());
-                    diary.transaction.otherPortals.put(bind.portal(), new Rerun(this, null, bind));
+                    diary.transaction.otherPortals.add(bind.portal());
                     recording.gap("a client bound a statement that it had made with PREPARE");
                   }));
       return;

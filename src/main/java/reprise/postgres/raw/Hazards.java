@@ -71,7 +71,7 @@ public record Hazards(
    * The relations whose own rules add a query's rows to a write. It reads the stored trees, since
    * printing a rule would lock its table.
    */
-  public static final String RULES_THAT_ANSWER =
+  private static final String RULES_THAT_ANSWER =
       """
       SELECT ev_class FROM pg_catalog.pg_rewrite
       WHERE oid OPERATOR(pg_catalog.>=) '16384' AND ev_type OPERATOR(pg_catalog.<>) '1'

@@ -45,8 +45,6 @@ final class HazardFinder {
       """
       SELECT (has_table_privilege('public', 'pg_inherits', 'SELECT')
         AND has_table_privilege('public', 'pg_class', 'SELECT')
-        AND has_table_privilege('public', 'pg_rewrite', 'SELECT')
-        AND has_table_privilege('public', 'pg_depend', 'SELECT')
         AND has_table_privilege('public', 'pg_proc', 'SELECT'))::text
       """;
 
