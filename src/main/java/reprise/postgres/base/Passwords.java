@@ -1,5 +1,9 @@
 package reprise.postgres.base;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
@@ -15,7 +19,7 @@ import reprise.postgres.text.Outside;
  * Blanks the passwords for other servers in a dump, which pg_dump cannot leave out. Its table of
  * contents is not compressed and has no checksum, so a text can give way to one of equal length.
  */
-final class Passwords {
+public final class Passwords {
   private static final String OPTIONS =
       """
       SELECT quote_ident(option_name) || ' ' || quote_literal(option_value) AS text,
@@ -51,7 +55,20 @@ final class Passwords {
       ) AS others (code) WHERE code IS NOT NULL
       """;
 
-  private final Map<String, String> replacements;
+  /** It takes no lock on a user's table. */
+  private static final String KEPT =
+      """
+      SELECT option_value AS text, CASE WHEN option_name ~* '%s' THEN 'secret' ELSE 'option' END AS kind
+      FROM (SELECT umoptions FROM pg_user_mappings UNION SELECT srvoptions FROM pg_foreign_server
+        UNION SELECT fdwoptions FROM pg_foreign_data_wrapper) AS lists, pg_options_to_table(umoptions)
+      UNION SELECT setting, 'option' FROM pg_settings WHERE name = 'primary_conninfo'
+      UNION SELECT prosrc, lanname::text FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384
+      """
+          .formatted(Credentials.SECRET_OPTION);
+
+private static final Pattern BLANK = Pattern.compile("x+");
+
+private final Map<String, String> replacements;
   private final int longest;
 
   /** The end of what has been read, which may be the start of such a text. */
@@ -70,20 +87,36 @@ final class Passwords {
     var replacements = new HashMap<String, String>();
     // As in the dump's session.
     database.execute("SET quote_all_identifiers = on");
-    List<List<String>> texts =
-        database.rows(
-            "SELECT encode(convert_to(text, getdatabaseencoding()), 'hex'), kind FROM (%s UNION ALL %s) AS texts"
-                .formatted(OPTIONS, CODE));
+    List<Text> texts = texts(database, OPTIONS + " UNION ALL " + CODE);
     database.execute("SET quote_all_identifiers = off");
-    for (List<String> row : texts) {
-      String text = new String(HexFormat.of().parseHex(row.get(0)), ISO_8859_1);
-      String blanked = blanked(text, row.get(1));
-      if (!blanked.equals(text)) {
-        replacements.put(text, blanked);
-      }
-    }
-    return new Passwords(replacements);
-  }
+    for (Text text : texts) {
+String blanked = blanked(text.plain, text.kind);
+if (!blanked.equals(text.plain)) { replacements.put(text.plain, blanked); }
+}
+return new Passwords(replacements); }
+
+/** The passwords for other servers that the user can read, with a character for each byte. */
+public static Set<String> keptBy(Database database) {
+boolean subscriptions = database.text("SELECT has_column_privilege('pg_subscription', 'subconninfo', 'SELECT')::text").equals("true");
+String query = KEPT + (subscriptions ? "UNION SELECT subconninfo, 'option' FROM pg_subscription" : "");
+var found = new HashSet<String>();
+for (Text text : texts(database, query)) {
+if (text.kind.equals("secret")) { found.add(text.plain); continue; }
+for (Matcher blank = BLANK.matcher(blanked(text.plain, text.kind)); blank.find(); ) {
+String was = text.plain.substring(blank.start(), blank.end());
+if (!was.equals(blank.group())) { found.add(was); }
+}
+}
+found.remove("");
+return found;
+}
+
+private record Text(String plain, String kind) {}
+
+private static List<Text> texts(Database database, String query) {
+return database.rows("SELECT encode(convert_to(text, getdatabaseencoding()), 'hex'), kind FROM (%s) AS texts".formatted(query))
+.stream().map(row -> new Text(new String(HexFormat.of().parseHex(row.get(0)), ISO_8859_1), row.get(1))).toList();
+}
 
   /** {@code kind} is that of an option, the code's language, or the code that arguments go to. */
   private static String blanked(String text, String kind) {

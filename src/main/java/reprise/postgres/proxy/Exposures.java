@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import reprise.model.Outcome;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,7 +26,8 @@ final class Exposures {
   private final Function<Map<String, Exposure>, CompletableFuture<Done>> tellPeers;
   private final Map<String, Set<String>> newUsers = new HashMap<>();
   private volatile Map<String, Exposure> byName = new ConcurrentHashMap<>();
-  private Map<String, Set<String>> firstUsers = Map.of();
+  private volatile KnownPasswords passwords = new KnownPasswords(Set.of());
+private Map<String, Set<String>> firstUsers = Map.of();
   private CompletableFuture<Done> announced = Futures.done();
   private int newUses;
 
@@ -35,7 +37,8 @@ final class Exposures {
 
   synchronized void reset(Hazards atStart) {
     byName = new ConcurrentHashMap<>(atStart.exposing());
-    firstUsers = atStart.users();
+    passwords = new KnownPasswords(atStart.passwords());
+firstUsers = atStart.users();
     newUsers.clear();
     newUses = 0;
   }
@@ -44,7 +47,10 @@ final class Exposures {
     return byName.getOrDefault(name, Exposure.NONE);
   }
 
-  Exposure ofNamesIn(Tokens sql) {
+  /** No name tells of code that dynamic SQL has made, or that bypassed this gateway. */
+Exposure ofValuesIn(Outcome outcome) { return passwords.areIn(outcome.sample()) ? Exposure.BARE : Exposure.NONE; }
+
+Exposure ofNamesIn(Tokens sql) {
     Exposure worst = Exposure.NONE;
     for (int i = 0; !byName.isEmpty() && i < sql.size(); i++) {
       worst = worst.or(of(sql.name(i)));

@@ -76,7 +76,7 @@ final class Secrets {
       exposure = exposure.or(exposure(executed, passedBy(sql, values), Exposure.NONE));
     }
     lingering = lingering.or(exposure);
-    return exposure.censor(outcome);
+    return exposure.or(exposures.ofValuesIn(outcome)).censor(outcome);
   }
 
   private void notePrepare(Tokens sql, boolean secret, boolean succeeded) {

@@ -16,6 +16,7 @@ import reprise.sqltext.Token;
  * @param columns those of each table that has {@link Hints#keys}
  * @param answering the tables and views whose rules may add a query's rows to a write
  * @param exposing the names that may lead to a catalog which holds passwords.
+ * @param passwords those for other servers, with a character for each byte. They are never stored.
  * @param users for each table, view and routine, those whose code names it
  * @param deallocatesUnnamed whether a statement may reach one of {@link Hints#deallocating} without
  *     naming it, as through a trigger
@@ -29,7 +30,7 @@ public record Hazards(
     Map<String, Set<String>> columns,
     Sequences sequences,
     Set<String> answering,
-    Map<String, Exposure> exposing,
+    Map<String, Exposure> exposing, Set<String> passwords,
     Map<String, Set<String>> users,
     boolean deallocatesUnnamed, boolean pooled,
     long planned,

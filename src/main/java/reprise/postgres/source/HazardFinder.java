@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import reprise.postgres.base.Passwords;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
@@ -117,7 +118,7 @@ final class HazardFinder {
             serials(database),
             positions(database)),
         Set.copyOf(database.column(ANSWERING)),
-        exposing(catalog, users),
+        exposing(catalog, users), Passwords.keptBy(database),
         ofObjects(catalog, users),
         database.column(CALLED_UNNAMED).stream().anyMatch(hints.deallocating()::contains),
         database.isPooled(), anyoneMayAsk ? database.number(Hazards.PLANNED) : 0,
