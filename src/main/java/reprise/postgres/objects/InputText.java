@@ -1,5 +1,7 @@
 package reprise.postgres.objects;
 
+import reprise.postgres.raw.Exchange;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -11,19 +13,31 @@ import reprise.pgtypes.PgType;
 
 /** Turns what a client got into text that a server reads as the same value. */
 final class InputText {
-  /** The other date styles abbreviate the zone, which may then be read as another. */
-  private static final Pattern ISO_TIME = Pattern.compile("\\d{4,}-.*");
+  
 
-  private InputText() {}
+  /** Beside {@link PgType}'s, these hold no float and no zone's name: json, inet, date, time, interval, timetz, uuid and jsonb. */
+private static final Set<Integer> PLAIN = Set.of(114, 869, 1082, 1083, 1186, 1266, 2950, 3802);
 
-  /** Empty if the type's binary form, the client's encoding or its date style is in the way. */
-  static Optional<String> of(Statement statement, int column, byte[] cell) {
+private static final Set<Integer> FLOATS = Set.of(700, 701);
+
+private InputText() {}
+
+  /** Empty if the type's binary form, the client's encoding or its output style is in the way. */
+  static Optional<String> of(Exchange call, int column, byte[] cell) {
+Statement statement = call.statement;
     int type = statement.columnTypes().get(column);
     if (Statement.isBinary(statement.resultFormats(), column)) {
       return Display.exactly(type, cell);
     }
     return Optional.of(new String(cell, UTF_8))
         .filter(text -> Arrays.equals(text.getBytes(UTF_8), cell))
-        .filter(text -> type != PgType.TIMESTAMPTZ.oid || ISO_TIME.matcher(text).matches());
-  }
+        .filter(_ -> isExact(call, type)); }
+
+/** Any other type, such as an array or a range, may hold both a float and a time. */
+private static boolean isExact(Exchange call, int type) {
+boolean floats = !call.is(Exchange.Flag.ROUNDS_FLOATS);
+boolean times = !call.is(Exchange.Flag.ABBREVIATES_ZONES);
+if (type == PgType.TIMESTAMPTZ.oid) { return times; }
+return (floats && (times || FLOATS.contains(type))) || PLAIN.contains(type) || Arrays.stream(PgType.values()).anyMatch(known -> known.oid == type);
+}
 }

@@ -438,7 +438,7 @@ public final class Values {
     for (var rows = new ByteReader(call.outcome.sample()); index >= 0 && rows.hasMore(); ) {
       byte[] cell = Fields.values(rows).get(index);
       Optional<String> text =
-          cell == null ? Optional.empty() : InputText.of(call.statement, index, cell);
+          cell == null ? Optional.empty() : InputText.of(call, index, cell);
       if (text.isEmpty()) {
         return List.of();
       }

@@ -448,6 +448,8 @@ void probeBefore(Piece piece) {
   void endsAt(Probes.Reading reading) {
     exchange.after = reading.readCommitted() ? reading.snapshot() : null;
     exchange.end = reading.snapshot().clock();
+exchange.set(Exchange.Flag.ROUNDS_FLOATS, reading.style().roundsFloats());
+exchange.set(Exchange.Flag.ABBREVIATES_ZONES, reading.style().abbreviatesZones());
   }
 
   private void probe(Piece piece, Consumer<Probes.Reading> found) {
@@ -461,8 +463,7 @@ tap.probes.process(failed(piece), tap::noteProcess);
 }
 long start = diary.transaction.probing(tap.recording.now());
     tap.probes.snapshot(
-        tap.recording,
-        table,
+        tap.recording, table, shape.mayReturnWrittenRows(),
         failed(piece),
         reading -> {
           requireSameTransaction(diary.transaction.note(reading, start));

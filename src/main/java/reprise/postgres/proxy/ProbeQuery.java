@@ -25,7 +25,9 @@ public enum ProbeQuery {
               OR pg_catalog.pg_partition_root(pg_catalog.to_regclass($1)) IS NOT NULL)
             AND NOT pg_catalog.row_security_active(pg_catalog.to_regclass($1)::pg_catalog.oid)
           """),
-  PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
+  /** Also the settings under which a value's text is not exact. */
+SNAPSHOT_AND_STYLE(Texts.READING + ", pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('DateStyle')"),
+PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
 PLANNED(Hazards.PLANNED),
   COMMITTING(Hazards.COMMITTING),
   

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import reprise.pgwire.Backend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -40,6 +41,7 @@ final class Probes {
    * @param xid 0 if the transaction has none
    * @param logged where the server's log ends, if the transaction has an ID and may be decoded
    * @param plainTable whether it asked about a table, and reading that runs no code
+   * @param style how the session writes values, if it asked
    */
   record Reading(
       Snapshot snapshot,
@@ -48,13 +50,18 @@ final class Probes {
       String isolation,
       long logged,
       Timing timing,
-      boolean plainTable) {
+      boolean plainTable, Style style) {
     boolean readCommitted() {
       return isolation.startsWith("read ");
     }
   }
 
-  /** The server's clock as a probe ran, and the session's {@code statement_timeout}. */
+  /** What keeps a value's text from being exact. */
+record Style(boolean roundsFloats, boolean abbreviatesZones) {
+static final Style EXACT = new Style(false, false);
+}
+
+/** The server's clock as a probe ran, and the session's {@code statement_timeout}. */
   record Timing(long clock, String timeout) {}
 
   /** How many values a statement drew from a sequence, or -1 if that is unknown, and the last. */
@@ -105,12 +112,11 @@ final class Probes {
   /** {@code table} is the name of one to ask about too. */
   void snapshot(
       Recording recording,
-      @Nullable String table,
-      Consumer<Frame> failed,
-      Consumer<Reading> found) {
+      @Nullable String table, boolean withStyle, Consumer<Frame> failed, Consumer<Reading> found) {
+ProbeQuery query = table != null ? ProbeQuery.SNAPSHOT_AND_TABLE : withStyle ? ProbeQuery.SNAPSHOT_AND_STYLE : ProbeQuery.SNAPSHOT;
     long floor = recording.clock.earliest(recording.env.nanoTime());
     ask(
-        table == null ? ProbeQuery.SNAPSHOT : ProbeQuery.SNAPSHOT_AND_TABLE,
+        query,
         table == null ? List.of() : List.of(table),
         failed,
         row -> {
@@ -125,7 +131,7 @@ final class Probes {
                   text(row.get(4)),
                   number(row.get(5), 0),
                   new Timing(clock, text(row.get(6))),
-                  table != null && isTrue(row.get(7))));
+                  table != null && isTrue(row.get(7)), query == ProbeQuery.SNAPSHOT_AND_STYLE ? new Style(Integer.parseInt(text(row.get(7))) < 1, !text(row.get(8)).startsWith("ISO")) : Style.EXACT));
         });
   }
 

@@ -65,8 +65,7 @@ final class Shapes {
       boolean secret,
       Exposure exposure,
       String executes,
-      boolean storesRows,
-      boolean keyLookup) {
+      boolean storesRows, boolean mayReturnWrittenRows, boolean keyLookup) {
     /** Whether it ends a transaction and begins the next. */
     boolean chains() {
       return tokens.has("and", "chain");
@@ -225,7 +224,7 @@ return tokens.size() == 0 || (tokens.is(0, ";") && tokens.list().stream().allMat
                     ? Exposure.IN_TEXT
                     : Exposure.NONE),
         executes(tokens),
-        verb == Verb.DATA && storesRows(tokens),
+        verb == Verb.DATA && storesRows(tokens), tokens.has("returning") || tokens.is(0, "execute"),
         verb == Verb.QUERY && KeyLookup.is(tokens, hints));
   }
 

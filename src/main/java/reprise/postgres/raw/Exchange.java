@@ -101,7 +101,11 @@ public final class Exchange {
     /** It came in the extended protocol, with no name or parameter to show that. */
     EXTENDED,
     /** It got its {@link #keptParameters} before the capture began. */
-    PREPARED_EARLIER
+    PREPARED_EARLIER,
+/** The text of its result may show floats rounded. Only a write that returns rows has this flag. */
+ROUNDS_FLOATS,
+/** Likewise, it may abbreviate time zones, which may then be read as others. */
+ABBREVIATES_ZONES
   }
 
   /**
