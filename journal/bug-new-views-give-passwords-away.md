@@ -17,3 +17,13 @@ before the server gets the command. Harmless code tells nobody. An earlier try m
 so a fix has to ask the server what a name stands for before a row is recorded. That has not been tried.
 
 **Test.** `security/new-views-give-passwords-away`.
+
+## By value
+
+Asking the server what a name stands for would cost a probe, and miss a replaced routine. So the start reads the passwords themselves, and gateways drop the rows
+of any result that has one (`KnownPasswords`). That needs no news, and costs nothing on a server with no such password. Masking in place was not taken,
+since a replay takes generated values from those rows.
+
+A short password would match ordinary data, so it counts only where it stands alone. One that is set during the capture is still found only by names.
+
+**Tests.** `security/unseen-views-give-passwords-away` and `security/unseen-code-gives-passwords-away`.

@@ -13,3 +13,5 @@ A first try sent the Sync alone, and the test showed confirmed writes being lost
 **Left open.** The Sync still goes ahead of a query of over 8 KiB, of one with a `COPY`, and of a write or call whose code fetches from the portal.
 
 **Test.** `proxy/departed-tap-drops-a-portal`.
+
+**Replaced.** Now [no probe begins a pipeline](no-probe-begins-a-pipeline.md).

@@ -8,3 +8,5 @@ A recording gateway called it again and again, even once the client had left. Ea
 **Fix.** An error never makes a call run again, since its Sync goes ahead of it. A command such as `VACUUM` runs again at most once.
 
 **Test.** `replay/failed-call-runs-without-end`.
+
+**Replaced.** Now [no probe begins a pipeline](no-probe-begins-a-pipeline.md).

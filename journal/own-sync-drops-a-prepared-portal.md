@@ -8,3 +8,5 @@ the second portal was gone behind a `DO` that only might commit, and for a simpl
 **Fix.** The transaction keeps those portals' Binds too.
 
 **Test.** `proxy/own-sync-drops-a-prepared-portal`.
+
+**Replaced.** Now [no probe begins a pipeline](no-probe-begins-a-pipeline.md).

@@ -17,3 +17,5 @@ is restated instead, since the Sync would drop that portal. So is `SET TRANSACTI
 **Cost.** One more round trip on those paths. The query runs in a later transaction than the unused Bind.
 
 **Tests.** `proxy/query-behind-probes-is-not-committed` and `proxy/query-behind-a-bind-is-recorded`.
+
+**Replaced.** Now [no probe begins a pipeline](no-probe-begins-a-pipeline.md).

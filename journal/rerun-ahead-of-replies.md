@@ -12,3 +12,5 @@ a cancel that falls on the Execute sends its failing message after that.
 **Cost.** One more round trip for those commands, only behind an unused Bind.
 
 **Test.** `proxy/rerun-commits-an-unanswered-write`.
+
+**Replaced.** Now [no probe begins a pipeline](no-probe-begins-a-pipeline.md).

@@ -12,3 +12,5 @@ add two round trips to every such write. No function shows a table's rules witho
 **Cost.** Three small statements for each simple write in a block, in the same round trip.
 
 **Test.** `proxy/rule-check-locks-the-catalog`.
+
+**Replaced.** [Simple writes now go as they are](simple-writes-go-as-they-are.md), which closes what is left open above.

@@ -28,3 +28,5 @@ These ways to close that were weighed later, and none was built. Each makes all 
 **Cost.** While a gateway records, a round trip and a scan of the user's rules and views for each simple `INSERT`, `UPDATE`, `DELETE` or `EXECUTE`. A simple `UPDATE pg_settings` is a gap.
 
 **Test.** `proxy/direct-rule-loses-rows`.
+
+**Replaced.** [Simple writes now go as they are](simple-writes-go-as-they-are.md), which closes what is left open above.

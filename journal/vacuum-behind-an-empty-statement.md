@@ -10,3 +10,5 @@ Behind an Execute of a statement from `PREPARE` it was the other way round: the 
 For a few commands it still [asked too early](rerun-ahead-of-replies.md).
 
 **Test.** `proxy/query-behind-a-bind-is-recorded`.
+
+**Replaced.** Now [no probe begins a pipeline](no-probe-begins-a-pipeline.md).

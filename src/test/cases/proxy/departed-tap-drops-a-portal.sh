@@ -21,6 +21,9 @@ for sql in add, "SELECT add(1) + add(1)", "SELECT add(NULL) / 0":
     for query in "FETCH p", "MOVE p", "CLOSE p", "SELECT next('p')", "SET work_mem = '8MB'; FETCH p", "VACUUM t":
         scene(sql, simple(query))
 scene(add, simple("SELECT 1; COPY t FROM STDIN") + message(b"d", b"2\n") + message(b"c", b""))
+scene(add, simple("FETCH p; COPY t FROM STDIN") + message(b"d", b"3\n") + message(b"c", b""))
+scene(add, simple("FETCH p -- " + "long" * 3000))
+scene(add, simple("DO $$ BEGIN PERFORM next('p'); END $$"))
 scene(add, simple("FETCH p") + simple(add), b"")
 PY
 same_as_direct <"$W/raw.py"

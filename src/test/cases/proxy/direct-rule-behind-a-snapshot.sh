@@ -1,6 +1,6 @@
 # A client's REPEATABLE READ transaction has its snapshot. A migration that passes no gateway then adds a rule that makes INSERTs return rows.
 # That transaction's simple INSERT gets none of them. Right: it gets them, as on a direct connection. Promise X2.
-# Cause: proxy/RuleCheck reads the catalog under the client's snapshot, and the server applies the rules as they are now.
+# Cause: a check for new rules read the catalog under the client's snapshot, and the server applies the rules as they are now.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 twins -c 'CREATE TABLE a (n int)'

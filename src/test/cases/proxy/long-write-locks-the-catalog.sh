@@ -1,6 +1,6 @@
 # A simple UPDATE outside a transaction block runs for long. An administrator runs VACUUM FULL pg_rewrite, which directly takes a moment.
 # While a capture records it waits for that UPDATE. Right: it does not. Promise: X2. CONTROL=1 records no capture.
-# Cause: proxy/RuleCheck reads pg_rewrite ahead of the statement, and outside a block no savepoint can give that lock back.
+# Cause: a check for new rules read pg_rewrite ahead of the statement, and outside a block no savepoint can give that lock back.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers
 twins -c 'CREATE TABLE t (n int); INSERT INTO t VALUES (0)'

@@ -1,7 +1,7 @@
 # A pipeline has an unused Bind, then an error or a write from PREPARE, and then a command that must come first. Directly, nothing is committed.
 # While a capture records, the write is committed, or the command runs in spite of the error.
 # Right: as on a direct connection, at worst with a gap. Promise: X2, X3.
-# Cause: proxy/Rerun.precludes sends its Sync while replies are still due.
+# Cause: the gateway sent its Sync while replies were still due.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 OLD=$P18 NEW=$P18 PATH=$P18:$PATH
 servers

@@ -1,7 +1,5 @@
 package reprise.host;
 
-import jdk.net.ExtendedSocketOptions;
-import io.netty.channel.socket.nio.NioChannelOption;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -21,6 +19,7 @@ import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
@@ -31,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +54,7 @@ final class NettyNetwork implements Network {
 
   /** With the probes below, a peer that vanished is noticed within about a minute. */
   private static final int KEEPALIVE_IDLE_SECONDS = 30;
+
   private static final int KEEPALIVE_INTERVAL_SECONDS = KEEPALIVE_IDLE_SECONDS / 3;
   private static final int KEEPALIVE_PROBES = 4;
 
@@ -220,12 +221,16 @@ final class NettyNetwork implements Network {
         config.setOption(ChannelOption.TCP_NODELAY, true);
         config.setOption(ChannelOption.SO_KEEPALIVE, true);
         // Each transport has its own names for these, and ignores the other's.
-config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
-config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
-config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_SECONDS);
-config.setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_PROBES);
-config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBES);
+        config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+        config.setOption(
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
+        config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+        config.setOption(
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+            KEEPALIVE_INTERVAL_SECONDS);
+        config.setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_PROBES);
+        config.setOption(
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBES);
         config.setWriteBufferWaterMark(SEND_LIMIT);
         config.setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(1024, 2048, loop.input.length).maxMessagesPerRead(4));

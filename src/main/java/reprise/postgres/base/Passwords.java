@@ -1,16 +1,16 @@
 package reprise.postgres.base;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import reprise.postgres.server.Database;
 import reprise.postgres.text.Credentials;
 import reprise.postgres.text.Outside;
@@ -66,9 +66,9 @@ public final class Passwords {
       """
           .formatted(Credentials.SECRET_OPTION);
 
-private static final Pattern BLANK = Pattern.compile("x+");
+  private static final Pattern BLANK = Pattern.compile("x+");
 
-private final Map<String, String> replacements;
+  private final Map<String, String> replacements;
   private final int longest;
 
   /** The end of what has been read, which may be the start of such a text. */
@@ -90,33 +90,52 @@ private final Map<String, String> replacements;
     List<Text> texts = texts(database, OPTIONS + " UNION ALL " + CODE);
     database.execute("SET quote_all_identifiers = off");
     for (Text text : texts) {
-String blanked = blanked(text.plain, text.kind);
-if (!blanked.equals(text.plain)) { replacements.put(text.plain, blanked); }
-}
-return new Passwords(replacements); }
+      String blanked = blanked(text.plain, text.kind);
+      if (!blanked.equals(text.plain)) {
+        replacements.put(text.plain, blanked);
+      }
+    }
+    return new Passwords(replacements);
+  }
 
-/** The passwords for other servers that the user can read, with a character for each byte. */
-public static Set<String> keptBy(Database database) {
-boolean subscriptions = database.text("SELECT has_column_privilege('pg_subscription', 'subconninfo', 'SELECT')::text").equals("true");
-String query = KEPT + (subscriptions ? "UNION SELECT subconninfo, 'option' FROM pg_subscription" : "");
-var found = new HashSet<String>();
-for (Text text : texts(database, query)) {
-if (text.kind.equals("secret")) { found.add(text.plain); continue; }
-for (Matcher blank = BLANK.matcher(blanked(text.plain, text.kind)); blank.find(); ) {
-String was = text.plain.substring(blank.start(), blank.end());
-if (!was.equals(blank.group())) { found.add(was); }
-}
-}
-found.remove("");
-return found;
-}
+  /** The passwords for other servers that the user can read, with a character for each byte. */
+  public static Set<String> keptBy(Database database) {
+    boolean subscriptions =
+        database
+            .text("SELECT has_column_privilege('pg_subscription', 'subconninfo', 'SELECT')::text")
+            .equals("true");
+    String query =
+        KEPT + (subscriptions ? "UNION SELECT subconninfo, 'option' FROM pg_subscription" : "");
+    var found = new HashSet<String>();
+    for (Text text : texts(database, query)) {
+      if (text.kind.equals("secret")) {
+        found.add(text.plain);
+        continue;
+      }
+      for (Matcher blank = BLANK.matcher(blanked(text.plain, text.kind)); blank.find(); ) {
+        String was = text.plain.substring(blank.start(), blank.end());
+        if (!was.equals(blank.group())) {
+          found.add(was);
+        }
+      }
+    }
+    found.remove("");
+    return found;
+  }
 
-private record Text(String plain, String kind) {}
+  private record Text(String plain, String kind) {}
 
-private static List<Text> texts(Database database, String query) {
-return database.rows("SELECT encode(convert_to(text, getdatabaseencoding()), 'hex'), kind FROM (%s) AS texts".formatted(query))
-.stream().map(row -> new Text(new String(HexFormat.of().parseHex(row.get(0)), ISO_8859_1), row.get(1))).toList();
-}
+  private static List<Text> texts(Database database, String query) {
+    return database
+        .rows(
+            "SELECT encode(convert_to(text, getdatabaseencoding()), 'hex'), kind FROM (%s) AS texts"
+                .formatted(query))
+        .stream()
+        .map(
+            row ->
+                new Text(new String(HexFormat.of().parseHex(row.get(0)), ISO_8859_1), row.get(1)))
+        .toList();
+  }
 
   /** {@code kind} is that of an option, the code's language, or the code that arguments go to. */
   private static String blanked(String text, String kind) {

@@ -437,8 +437,7 @@ public final class Values {
     var values = new ArrayList<String>();
     for (var rows = new ByteReader(call.outcome.sample()); index >= 0 && rows.hasMore(); ) {
       byte[] cell = Fields.values(rows).get(index);
-      Optional<String> text =
-          cell == null ? Optional.empty() : InputText.of(call, index, cell);
+      Optional<String> text = cell == null ? Optional.empty() : InputText.of(call, index, cell);
       if (text.isEmpty()) {
         return List.of();
       }

@@ -1,12 +1,12 @@
 package reprise.postgres.proxy;
 
-import reprise.pgwire.Fields;
-import reprise.model.Failure;
-import java.util.Iterator;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
 import reprise.pgwire.Backend;
+import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 
 /**
@@ -16,8 +16,12 @@ import reprise.pgwire.Frame;
 final class Backlog {
   private static final int MAX_BYTES = 64 << 10;
 
-/** What follows a Bind, past one Describe. */
-enum Sequel { UNKNOWN, ITS_EXECUTE, OTHER }
+  /** What follows a Bind, past one Describe. */
+  enum Sequel {
+    UNKNOWN,
+    ITS_EXECUTE,
+    OTHER
+  }
 
   private final ArrayDeque<Frame> frames = new ArrayDeque<>();
   private int bytes;
@@ -57,22 +61,22 @@ enum Sequel { UNKNOWN, ITS_EXECUTE, OTHER }
   }
 
   /** Ask if the next to leave is a Bind, or none is waiting. */
-Sequel afterBind() {
-  Iterator<Frame> later = frames.iterator();
-  Frame bind = later.hasNext() ? later.next() : null;
-  for (boolean first = true; bind != null && later.hasNext(); first = false) {
-    Frame next = later.next();
-    if (next.missingBytes() > 0) {
-      return Sequel.OTHER;
+  Sequel afterBind() {
+    Iterator<Frame> later = frames.iterator();
+    Frame bind = later.hasNext() ? later.next() : null;
+    for (boolean first = true; bind != null && later.hasNext(); first = false) {
+      Frame next = later.next();
+      if (next.missingBytes() > 0) {
+        return Sequel.OTHER;
+      }
+      if (!first || next.type() != 'D') {
+        return next.type() == 'E' && haveOnePortal(bind, next) ? Sequel.ITS_EXECUTE : Sequel.OTHER;
+      }
     }
-    if (!first || next.type() != 'D') {
-      return next.type() == 'E' && haveOnePortal(bind, next) ? Sequel.ITS_EXECUTE : Sequel.OTHER;
-    }
+    return Sequel.UNKNOWN;
   }
-  return Sequel.UNKNOWN;
-}
 
-Frame remove() {
+  Frame remove() {
     Frame next = frames.removeFirst();
     bytes -= next.length();
     unsent = unsent > 0 ? unsent - next.length() : next.missingBytes();
@@ -94,23 +98,24 @@ Frame remove() {
   }
 
   /** A Bind of any size may wait for what follows it. */
-boolean isFull() {
-  return bytes > MAX_BYTES && !(beginsWithBind() && afterBind() == Sequel.UNKNOWN);
-}
+  boolean isFull() {
+    return bytes > MAX_BYTES && !(beginsWithBind() && afterBind() == Sequel.UNKNOWN);
+  }
 
   void clear() {
-    frames.clear(); }
-
-private boolean beginsWithBind() {
-  Frame first = peek();
-  return first != null && !isAmidMessage() && first.type() == 'B' && first.missingBytes() == 0;
-}
-
-private static boolean haveOnePortal(Frame bind, Frame execute) {
-  try {
-    return Fields.string(bind.body()).equals(Fields.string(execute.body()));
-  } catch (Failure malformed) {
-    return false;
+    frames.clear();
   }
-}
+
+  private boolean beginsWithBind() {
+    Frame first = peek();
+    return first != null && !isAmidMessage() && first.type() == 'B' && first.missingBytes() == 0;
+  }
+
+  private static boolean haveOnePortal(Frame bind, Frame execute) {
+    try {
+      return Fields.string(bind.body()).equals(Fields.string(execute.body()));
+    } catch (Failure malformed) {
+      return false;
+    }
+  }
 }

@@ -1,7 +1,6 @@
 package reprise.postgres.proxy;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
@@ -32,7 +31,7 @@ final class Execution {
   private long startedNanos;
   private @Nullable Draws draws;
   private @Nullable Pin pin;
-  
+
   private @Nullable Execution displaced;
 
   /**
@@ -85,8 +84,6 @@ final class Execution {
     return executed;
   }
 
-  
-
   /** Whether it has been sent to run, and has not ended. */
   private boolean isUnderWay() {
     return stepsLeft > 0;
@@ -108,8 +105,8 @@ final class Execution {
             && !prepared.template.statement().inline()
             && shape.wantsArguments();
     // A Parse may have given any command that name, and such an EXECUTE is a gap.
-boolean unknown = tokens().is(0, "execute") && tap.namesWhatMessagesMade(tokens());
-return !rules.isProbed() || strayParameter || unknown;
+    boolean unknown = tokens().is(0, "execute") && tap.namesWhatMessagesMade(tokens());
+    return !rules.isProbed() || strayParameter || unknown;
   }
 
   /**
@@ -143,7 +140,7 @@ return !rules.isProbed() || strayParameter || unknown;
     exchange.arguments = bind.arguments();
     transcript.bound(bind);
     boundAfter = tap.statementsSent;
-    
+
     limit.sending();
     boundUnprobed = tap.bindsForLater;
     if (boundUnprobed) {
@@ -162,15 +159,15 @@ return !rules.isProbed() || strayParameter || unknown;
       probeBefore(piece);
     }
     pipe.send(piece.frame(), relay(piece, _ -> {}));
-    
   }
 
   /**
- * Whether a part of a Query goes as a Query between its probes. The server sends a rule's rows to nothing else, and a rule may be made at any time.
- */
-boolean isProbedAsAQuery() {
-return shape.mayMeetRules() && !needsNoProbe() && (diary.inBlock || tap.mayOpenBlock());
-}
+   * Whether a part of a Query goes as a Query between its probes. The server sends a rule's rows to
+   * nothing else, and a rule may be made at any time.
+   */
+  boolean isProbedAsAQuery() {
+    return shape.mayMeetRules() && !needsNoProbe() && (diary.inBlock || tap.mayOpenBlock());
+  }
 
   void describe(Piece piece) {
     described = true;
@@ -189,7 +186,7 @@ return shape.mayMeetRules() && !needsNoProbe() && (diary.inBlock || tap.mayOpenB
   }
 
   void execute(Piece sent, String portal) {
-    
+
     boolean ahead = pin != null && pin.executing();
     Piece piece = ahead ? sent.copy() : sent;
     limit.sending();
@@ -208,7 +205,9 @@ return shape.mayMeetRules() && !needsNoProbe() && (diary.inBlock || tap.mayOpenB
       startedNanos = tap.recording.env.nanoTime();
     } else {
       exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != tap.statementsSent++);
-      if (rules.isProbed() && !diary.transaction.hasOneSnapshot()) { probeAheadOfExecute(piece); }
+      if (rules.isProbed() && !diary.transaction.hasOneSnapshot()) {
+        probeAheadOfExecute(piece);
+      }
       if (prepared.columns == null
           && !described
           && verb().isProbed()
@@ -227,7 +226,9 @@ return shape.mayMeetRules() && !needsNoProbe() && (diary.inBlock || tap.mayOpenB
       tap.recording.plainTables.distrust(tokens());
     }
     boolean probed =
-        rules.isProbed() ? !ahead : (diary.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
+        rules.isProbed()
+            ? !ahead
+            : (diary.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
     boolean closes = piece.isOfAQuery() && verb() != Verb.COPY;
     stepsLeft = 1 + (closes ? 1 : 0) + (probed ? 1 : 0);
     pipe.send(piece.frame(), results(piece, probed));
@@ -285,38 +286,43 @@ return shape.mayMeetRules() && !needsNoProbe() && (diary.inBlock || tap.mayOpenB
     tap.statementsSent++;
     tap.running = this;
     if (isProbedAsAQuery()) {
-queryBetweenProbes(piece);
-return;
-}
-stepsLeft = 1; if (diary.inBlock) { probeIfFirstToTakeASnapshot(piece); } pipe.send(piece.frame(), results(piece, false)); }
+      queryBetweenProbes(piece);
+      return;
+    }
+    stepsLeft = 1;
+    if (diary.inBlock) {
+      probeIfFirstToTakeASnapshot(piece);
+    }
+    pipe.send(piece.frame(), results(piece, false));
+  }
 
-private void queryBetweenProbes(Piece piece) {
-  stepsLeft = 2;
-  diary.transaction.portals.remove("");
-  var block = new WriteBlock(tap);
-  block.begin(failed(piece));
-  if (!shape.sequences().isEmpty()) {
-    lockTables(piece);
+  private void queryBetweenProbes(Piece piece) {
+    stepsLeft = 2;
+    diary.transaction.portals.remove("");
+    var block = new WriteBlock(tap);
+    block.begin(failed(piece));
+    if (!shape.sequences().isEmpty()) {
+      lockTables(piece);
+    }
+    if (!diary.transaction.hasOneSnapshot()) {
+      probeBefore(piece);
+    }
+    forgetPositions();
+    probeDraws(piece);
+    pipe.send(piece.frame(), results(piece, true));
+    if (shape.mayDeallocate()) {
+      tap.probes.forget();
+    }
+    probeAfter(piece);
+    block.end();
   }
-  if (!diary.transaction.hasOneSnapshot()) {
-    probeBefore(piece);
-  }
-  forgetPositions();
-  probeDraws(piece);
-  pipe.send(piece.frame(), results(piece, true));
-  if (shape.mayDeallocate()) {
-    tap.probes.forget();
-  }
-  probeAfter(piece);
-  block.end();
-}
 
-/** A Parse takes the locks that {@link Draws} needs. The Query will repeat its notices. */
-private void lockTables(Piece piece) {
-  diary.transaction.parsing(exchange.start);
-  tap.holdNotices();
-  pipe.send(prepared.sql.parse("", List.of()), listener(piece, _ -> tap.dropNotices()));
-}
+  /** A Parse takes the locks that {@link Draws} needs. The Query will repeat its notices. */
+  private void lockTables(Piece piece) {
+    diary.transaction.parsing(exchange.start);
+    tap.holdNotices();
+    pipe.send(prepared.sql.parse("", List.of()), listener(piece, _ -> tap.dropNotices()));
+  }
 
   /** Takes what the client sends during COPY FROM. */
   void copy(Frame frame) {
@@ -369,7 +375,7 @@ private void lockTables(Piece piece) {
             displaced = null;
           }
           replies.accept(frame);
-        
+
         } else {
           fail(piece, frame);
         }
@@ -406,15 +412,15 @@ private void lockTables(Piece piece) {
   }
 
   /** Behind an unprobed Bind, only a write is sure to take its snapshot later than this probe. */
-private void probeAheadOfExecute(Piece piece) {
-  if (!bindTakesASnapshot() || (boundUnprobed && tokens().isAny(0, Verb.CHANGES))) {
-    probeBefore(piece);
-  } else if (boundUnprobed && !rules.mustComeFirst()) {
-    probe(piece, _ -> {});
+  private void probeAheadOfExecute(Piece piece) {
+    if (!bindTakesASnapshot() || (boundUnprobed && tokens().isAny(0, Verb.CHANGES))) {
+      probeBefore(piece);
+    } else if (boundUnprobed && !rules.mustComeFirst()) {
+      probe(piece, _ -> {});
+    }
   }
-}
 
-void probeBefore(Piece piece) {
+  void probeBefore(Piece piece) {
     if (rules.mustComeFirst()) {
       return;
     }
@@ -448,8 +454,8 @@ void probeBefore(Piece piece) {
   void endsAt(Probes.Reading reading) {
     exchange.after = reading.readCommitted() ? reading.snapshot() : null;
     exchange.end = reading.snapshot().clock();
-exchange.set(Exchange.Flag.ROUNDS_FLOATS, reading.style().roundsFloats());
-exchange.set(Exchange.Flag.ABBREVIATES_ZONES, reading.style().abbreviatesZones());
+    exchange.set(Exchange.Flag.ROUNDS_FLOATS, reading.style().roundsFloats());
+    exchange.set(Exchange.Flag.ABBREVIATES_ZONES, reading.style().abbreviatesZones());
   }
 
   private void probe(Piece piece, Consumer<Probes.Reading> found) {
@@ -459,11 +465,13 @@ exchange.set(Exchange.Flag.ABBREVIATES_ZONES, reading.style().abbreviatesZones()
   /** {@code table} is the name of one to ask about too. */
   void probe(Piece piece, @Nullable String table, Consumer<Probes.Reading> found) {
     if (tap.recording.hazards.pooled() && diary.transaction.needsFirstProbe()) {
-tap.probes.process(failed(piece), tap::noteProcess);
-}
-long start = diary.transaction.probing(tap.recording.now());
+      tap.probes.process(failed(piece), tap::noteProcess);
+    }
+    long start = diary.transaction.probing(tap.recording.now());
     tap.probes.snapshot(
-        tap.recording, table, shape.mayReturnWrittenRows(),
+        tap.recording,
+        table,
+        shape.mayReturnWrittenRows(),
         failed(piece),
         reading -> {
           requireSameTransaction(diary.transaction.note(reading, start));
@@ -498,14 +506,18 @@ long start = diary.transaction.probing(tap.recording.now());
           }
           switch (frame.type()) {
             case 'Z' -> {
-// Behind a probe, a Sync is still to be answered.
-if (!probed) { tap.ready(piece, frame); } }
+              // Behind a probe, a Sync is still to be answered.
+              if (!probed) {
+                tap.ready(piece, frame);
+              }
+            }
             case 'C', 'I', 's' -> completed(piece, frame, probed);
             case 'T' -> {
               if (tokens().isAny(0, Verb.CHANGES) && !tokens().has("returning")) {
-tap.recording.gap(Tap.RULE_ANSWERED);
-}
-prepared.describe(frame); transcript.noteFormats();
+                tap.recording.gap(Tap.RULE_ANSWERED);
+              }
+              prepared.describe(frame);
+              transcript.noteFormats();
               tap.show(piece, frame);
             }
             default -> {
@@ -559,7 +571,13 @@ prepared.describe(frame); transcript.noteFormats();
   }
 
   /** The server skips nothing behind a failed Query, so the probe there fails too. */
-private Consumer<Frame> failed(Piece piece) { return error -> { if (!(spoilt && isRestated())) { fail(piece, error); } }; }
+  private Consumer<Frame> failed(Piece piece) {
+    return error -> {
+      if (!(spoilt && isRestated())) {
+        fail(piece, error);
+      }
+    };
+  }
 
   void fail(Piece piece, Frame reply) {
     spoilt = true;

@@ -1,6 +1,5 @@
 package reprise.postgres.proxy;
 
-import reprise.model.Outcome;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import reprise.model.Done;
+import reprise.model.Outcome;
 import reprise.postgres.raw.Exposure;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.text.Tokens;
@@ -27,7 +27,7 @@ final class Exposures {
   private final Map<String, Set<String>> newUsers = new HashMap<>();
   private volatile Map<String, Exposure> byName = new ConcurrentHashMap<>();
   private volatile KnownPasswords passwords = new KnownPasswords(Set.of());
-private Map<String, Set<String>> firstUsers = Map.of();
+  private Map<String, Set<String>> firstUsers = Map.of();
   private CompletableFuture<Done> announced = Futures.done();
   private int newUses;
 
@@ -38,7 +38,7 @@ private Map<String, Set<String>> firstUsers = Map.of();
   synchronized void reset(Hazards atStart) {
     byName = new ConcurrentHashMap<>(atStart.exposing());
     passwords = new KnownPasswords(atStart.passwords());
-firstUsers = atStart.users();
+    firstUsers = atStart.users();
     newUsers.clear();
     newUses = 0;
   }
@@ -48,9 +48,11 @@ firstUsers = atStart.users();
   }
 
   /** No name tells of code that dynamic SQL has made, or that bypassed this gateway. */
-Exposure ofValuesIn(Outcome outcome) { return passwords.areIn(outcome.sample()) ? Exposure.BARE : Exposure.NONE; }
+  Exposure ofValuesIn(Outcome outcome) {
+    return passwords.areIn(outcome.sample()) ? Exposure.BARE : Exposure.NONE;
+  }
 
-Exposure ofNamesIn(Tokens sql) {
+  Exposure ofNamesIn(Tokens sql) {
     Exposure worst = Exposure.NONE;
     for (int i = 0; !byName.isEmpty() && i < sql.size(); i++) {
       worst = worst.or(of(sql.name(i)));

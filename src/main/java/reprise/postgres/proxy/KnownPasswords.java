@@ -24,12 +24,19 @@ final class KnownPasswords {
     return !signs.isEmpty() && signs.stream().anyMatch(new String(sample, ISO_8859_1)::contains);
   }
 
-  /** A short one counts only as a whole cell or line, in quotes, or as an option's or URL's part. */
+  /**
+   * A short one counts only as a whole cell or line, in quotes, or as an option's or URL's part.
+   */
   private static List<String> signsOf(String password) {
     List<String> telling = TELLING.matcher(password).results().map(MatchResult::group).toList();
     return !telling.isEmpty()
         ? telling
-        : List.of(cell(password), cell(password + "\n"), '"' + password + '"', "=" + password, ":" + password + "@");
+        : List.of(
+            cell(password),
+            cell(password + "\n"),
+            '"' + password + '"',
+            "=" + password,
+            ":" + password + "@");
   }
 
   private static String cell(String value) {

@@ -1,10 +1,9 @@
 package reprise.postgres.proxy;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
@@ -28,8 +27,6 @@ final class OpenTransaction {
     Execution latest = portals.get(name);
     return latest == null ? null : latest.portal();
   }
-
-  
 
   boolean needsFirstProbe() {
     return !probed;

@@ -59,9 +59,7 @@ record Piece(Frame frame, Audience audience, int offset, boolean last) {
   }
 
   boolean mutesNotices() {
-    return audience == Audience.SIMPLE_MUTED
-        || audience == Audience.PROXY_MUTED
-        ;
+    return audience == Audience.SIMPLE_MUTED || audience == Audience.PROXY_MUTED;
   }
 
   /** An error with its position moved from this statement's text to the whole query's. */

@@ -50,8 +50,8 @@ final class Pin {
   void start(Piece bind) {
     if (execution.shape.keyLookup()
         && tap.diary.syncCommitsNothing()
-// Behind its Sync, the statement's name may be another client's.
-&& !tap.recording.hazards.pooled()
+        // Behind its Sync, the statement's name may be another client's.
+        && !tap.recording.hazards.pooled()
         && bind.audience() != again.audience()) {
       lookedUp = tap.recording.plainTables.readBy(execution.tokens());
     }

@@ -6,9 +6,11 @@ import reprise.pgwire.Frame;
 import reprise.postgres.server.Pipe;
 
 /**
- * Whether a statement of the client's has run in the server's transaction since the last Sync. Ask once all is answered.
+ * Whether a statement of the client's has run in the server's transaction since the last Sync. Ask
+ * once all is answered.
  *
- * <p>Commands such as VACUUM then fail. From PostgreSQL 18 on, an implicit block is open too, which a Query of one statement or a fast-path call leaves open.
+ * <p>Commands such as VACUUM then fail. From PostgreSQL 18 on, an implicit block is open too, which
+ * a Query of one statement or a fast-path call leaves open.
  */
 final class Pipeline {
   /** The tags behind which the server ends its transaction at once. */
@@ -34,14 +36,16 @@ final class Pipeline {
   }
 
   /** Looks at a reply before the pipe takes it. An empty statement counts for nothing. */
-void observe(Frame reply) {
-  char type = reply.type();
-  if (type == 'Z') {
-    begun = false;
-  } else if ((type == 'C' || type == 's' || type == 'G') && !pipe.awaitsOwnReply()) {
-    begun = type != 'C' || !ENDS.contains(Fields.string(reply.body()));
+  void observe(Frame reply) {
+    char type = reply.type();
+    if (type == 'Z') {
+      begun = false;
+    } else if ((type == 'C' || type == 's' || type == 'G') && !pipe.awaitsOwnReply()) {
+      begun = type != 'C' || !ENDS.contains(Fields.string(reply.body()));
+    }
   }
-}
 
-boolean hasBegun() { return begun; }
+  boolean hasBegun() {
+    return begun;
+  }
 }

@@ -26,11 +26,14 @@ public enum ProbeQuery {
             AND NOT pg_catalog.row_security_active(pg_catalog.to_regclass($1)::pg_catalog.oid)
           """),
   /** Also the settings under which a value's text is not exact. */
-SNAPSHOT_AND_STYLE(Texts.READING + ", pg_catalog.current_setting('extra_float_digits'), pg_catalog.current_setting('DateStyle')"),
-PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
-PLANNED(Hazards.PLANNED),
+  SNAPSHOT_AND_STYLE(
+      Texts.READING
+          + ", pg_catalog.current_setting('extra_float_digits'),"
+          + " pg_catalog.current_setting('DateStyle')"),
+  PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
+  PLANNED(Hazards.PLANNED),
   COMMITTING(Hazards.COMMITTING),
-  
+
   /** Its constant is the start of the transaction in which it was parsed. */
   SAME_TRANSACTION("SELECT 'now'::pg_catalog.timestamptz = pg_catalog.now()"),
   /** It locks each sequence of the table that the name stands for. */
@@ -79,8 +82,8 @@ PLANNED(Hazards.PLANNED),
       """
           .formatted(Texts.noted("reads"), Texts.noted("files"))),
   BEGIN("BEGIN"),
-COMMIT("COMMIT"),
-/** Under a session's own default, a question could wait for a safe snapshot. */
+  COMMIT("COMMIT"),
+  /** Under a session's own default, a question could wait for a safe snapshot. */
   READ_COMMITTED("SET transaction_isolation TO 'read committed'"),
   /** For the rest of such a transaction. {@link #STATE} leaves this setting out. */
   NO_JIT("SELECT pg_catalog.set_config('jit_expressions', 'off', true)"),

@@ -9,7 +9,8 @@ record ProbeRules(Shapes.Shape shape, Diary diary, ReportedSettings reported) {
             || (shape.verb() == Verb.MAINTENANCE && diary.inBlock)
             || (shape.setsConstraints() && diary.transaction.hasWritten()))
         && !diary.transaction.isAborted()
-        && !shape.isEmpty() && !isStrayCursor();
+        && !shape.isEmpty()
+        && !isStrayCursor();
   }
 
   /** Some commands read nothing, and still fix a REPEATABLE READ transaction's snapshot. */

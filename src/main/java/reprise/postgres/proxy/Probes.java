@@ -1,6 +1,5 @@
 package reprise.postgres.proxy;
 
-import reprise.pgwire.Backend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,6 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.Json;
+import reprise.pgwire.Backend;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
@@ -50,18 +50,19 @@ final class Probes {
       String isolation,
       long logged,
       Timing timing,
-      boolean plainTable, Style style) {
+      boolean plainTable,
+      Style style) {
     boolean readCommitted() {
       return isolation.startsWith("read ");
     }
   }
 
   /** What keeps a value's text from being exact. */
-record Style(boolean roundsFloats, boolean abbreviatesZones) {
-static final Style EXACT = new Style(false, false);
-}
+  record Style(boolean roundsFloats, boolean abbreviatesZones) {
+    static final Style EXACT = new Style(false, false);
+  }
 
-/** The server's clock as a probe ran, and the session's {@code statement_timeout}. */
+  /** The server's clock as a probe ran, and the session's {@code statement_timeout}. */
   record Timing(long clock, String timeout) {}
 
   /** How many values a statement drew from a sequence, or -1 if that is unknown, and the last. */
@@ -87,7 +88,6 @@ static final Style EXACT = new Style(false, false);
     }
   }
 
-  
   private final Pipe pipe;
   private final Deallocation deallocation;
   private final Set<ProbeQuery> prepared = EnumSet.noneOf(ProbeQuery.class);
@@ -95,7 +95,6 @@ static final Style EXACT = new Style(false, false);
   Probes(Pipe pipe, Deallocation deallocation) {
     this.pipe = pipe;
     this.deallocation = deallocation;
-    
   }
 
   /** After the client has deallocated the session's statements. */
@@ -112,8 +111,14 @@ static final Style EXACT = new Style(false, false);
   /** {@code table} is the name of one to ask about too. */
   void snapshot(
       Recording recording,
-      @Nullable String table, boolean withStyle, Consumer<Frame> failed, Consumer<Reading> found) {
-ProbeQuery query = table != null ? ProbeQuery.SNAPSHOT_AND_TABLE : withStyle ? ProbeQuery.SNAPSHOT_AND_STYLE : ProbeQuery.SNAPSHOT;
+      @Nullable String table,
+      boolean withStyle,
+      Consumer<Frame> failed,
+      Consumer<Reading> found) {
+    ProbeQuery query =
+        table != null
+            ? ProbeQuery.SNAPSHOT_AND_TABLE
+            : withStyle ? ProbeQuery.SNAPSHOT_AND_STYLE : ProbeQuery.SNAPSHOT;
     long floor = recording.clock.earliest(recording.env.nanoTime());
     ask(
         query,
@@ -131,15 +136,20 @@ ProbeQuery query = table != null ? ProbeQuery.SNAPSHOT_AND_TABLE : withStyle ? P
                   text(row.get(4)),
                   number(row.get(5), 0),
                   new Timing(clock, text(row.get(6))),
-                  table != null && isTrue(row.get(7)), query == ProbeQuery.SNAPSHOT_AND_STYLE ? new Style(Integer.parseInt(text(row.get(7))) < 1, !text(row.get(8)).startsWith("ISO")) : Style.EXACT));
+                  table != null && isTrue(row.get(7)),
+                  query == ProbeQuery.SNAPSHOT_AND_STYLE
+                      ? new Style(
+                          Integer.parseInt(text(row.get(7))) < 1,
+                          !text(row.get(8)).startsWith("ISO"))
+                      : Style.EXACT));
         });
   }
 
   void process(Consumer<Frame> failed, LongConsumer found) {
-ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
-}
+    ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
+  }
 
-/** Asks for {@link Hazards#PLANNED}. */
+  /** Asks for {@link Hazards#PLANNED}. */
   void planned(Consumer<Frame> failed, LongConsumer found) {
     ask(ProbeQuery.PLANNED, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
   }
@@ -150,13 +160,13 @@ ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFir
   }
 
   void begin(Consumer<Frame> failed) {
-ask(ProbeQuery.BEGIN, List.of(), failed, _ -> {});
-}
+    ask(ProbeQuery.BEGIN, List.of(), failed, _ -> {});
+  }
 
-/** The client gets its notices, which come from deferred triggers. */
-void commit(Consumer<Frame> failed) {
-run(ProbeQuery.COMMIT, List.of(), listener(failed, _ -> {})::reply);
-}
+  /** The client gets its notices, which come from deferred triggers. */
+  void commit(Consumer<Frame> failed) {
+    run(ProbeQuery.COMMIT, List.of(), listener(failed, _ -> {})::reply);
+  }
 
   /** Call it first in a transaction of the gateway's own. */
   void readCommitted(Consumer<Frame> failed) {
@@ -258,10 +268,10 @@ run(ProbeQuery.COMMIT, List.of(), listener(failed, _ -> {})::reply);
       Consumer<Frame> failed,
       Consumer<List<byte @Nullable []>> found) {
     run(query, arguments, listener(failed, found));
-}
+  }
 
-private void run(ProbeQuery query, List<String> arguments, Pipe.Listener listener) {
-prepare(query, listener);
+  private void run(ProbeQuery query, List<String> arguments, Pipe.Listener listener) {
+    prepare(query, listener);
     var values = new ArrayList<byte @Nullable []>();
     arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
     pipe.send(new Frontend.Bind(PORTAL, query.statement(), List.of(), values, BINARY), listener);
@@ -277,7 +287,9 @@ prepare(query, listener);
           if (frame.type() == 'D') {
             row.addAll(Fields.values(frame.body()));
           } else if (frame.type() == 'E') {
-if (!((Backend.Report) Backend.parse(frame)).sqlState().equals(Execution.ABORTED)) { prepared.clear(); }
+            if (!((Backend.Report) Backend.parse(frame)).sqlState().equals(Execution.ABORTED)) {
+              prepared.clear();
+            }
             failed.accept(frame);
           } else if (frame.type() == '3' && !row.isEmpty()) {
             found.accept(row);

@@ -236,7 +236,7 @@ public final class Proxy implements FrontDoor.Service {
     survey = next;
     if (recording == null) {
       // Behind a pooler, the next transaction's process may lack the probes' statements.
-deallocation.setPossible(next.hazards().deallocatesUnnamed() || next.hazards().pooled());
+      deallocation.setPossible(next.hazards().deallocatesUnnamed() || next.hazards().pooled());
       veto.set(null);
       exposures.reset(next.hazards());
     }

@@ -29,13 +29,18 @@ final class Recording {
 
   /** What all of a gateway's workers have in common. */
   record Shared(
-      Control.Survey survey, ServerClock clock, PlainTables plainTables, Positions positions, Pooler pooler) {
+      Control.Survey survey,
+      ServerClock clock,
+      PlainTables plainTables,
+      Positions positions,
+      Pooler pooler) {
     Shared(Control.Survey survey, ServerClock clock) {
       this(
           survey,
           clock,
           new PlainTables(survey.hazards().columns()),
-          new Positions(survey.hazards().sequences().positions()), new Pooler());
+          new Positions(survey.hazards().sequences().positions()),
+          new Pooler());
     }
   }
 
@@ -46,7 +51,7 @@ final class Recording {
   final Heard heard;
   final PlainTables plainTables;
   final Positions positions;
-final Pooler pooler;
+  final Pooler pooler;
   final Hazards hazards;
   final Exposures exposures;
   Set<Integer> advisoryLockers = Set.of();
@@ -77,7 +82,7 @@ final Pooler pooler;
     shapes = new Shapes(shared.survey);
     plainTables = shared.plainTables;
     positions = shared.positions;
-pooler = shared.pooler;
+    pooler = shared.pooler;
     hazards = shared.survey.hazards();
     planned = hazards.planned();
     keepHandingOver();

@@ -1,10 +1,10 @@
 package reprise.postgres.proxy;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
@@ -14,7 +14,8 @@ import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /**
- * Runs a simple Query one statement at a time, with the same text. Writes and those that need no probes go as Queries of their own, and the others as extended messages.
+ * Runs a simple Query one statement at a time, with the same text. Writes and those that need no
+ * probes go as Queries of their own, and the others as extended messages.
  *
  * <p>The server parses all of a Query before it runs any of it, and puts its statements in an
  * implicit block. A {@link SyntaxCheck} stands in for the one, and a block of the proxy's own for
@@ -38,8 +39,6 @@ final class Restatement {
   private int offset;
   private boolean failed;
   private boolean ownBlock;
-
-  
 
   /** Whether the last statement was a BEGIN, which makes the proxy's block the client's. */
   private boolean adopted;
@@ -97,7 +96,7 @@ final class Restatement {
     if (isRun()) {
       return ownBlock && pipe.isSettled() ? own("COMMIT") : List.of(Tap.OWN_SYNC);
     }
-    
+
     Frame rejection = check.rejection();
     if (rejection != null) {
       return reject(rejection);
@@ -110,15 +109,13 @@ final class Restatement {
       sentLast();
       return List.of();
     }
-    
+
     current = query.statement(next);
     var execution = new Execution(tap, current);
-    boolean probed =
-        !execution.needsNoProbe()
-            ;
-boolean asQuery = !probed || execution.isProbedAsAQuery();
+    boolean probed = !execution.needsNoProbe();
+    boolean asQuery = !probed || execution.isProbedAsAQuery();
     Tokens sql = execution.tokens();
-    
+
     if (!sql.isAny(0, SimpleQuery.CONTROL)) {
       boolean needsBlock = asQuery || noticesABlock(execution.shape);
       if (needsBlock && !query.isSingle() && !tap.diary.inBlock) {
@@ -130,25 +127,33 @@ boolean asQuery = !probed || execution.isProbedAsAQuery();
           execution.verb() == Verb.COMMIT && !execution.shape.chains() ? "COMMIT" : "ROLLBACK");
     }
     adopted = ownBlock && sql.isAny(0, OPENS);
-    if (asQuery) { return ending(List.of(current.sql.query()), probed); }
-List<Piece> pieces = ending(List.of(current.sql.parse("", List.of()), BIND, DESCRIBE, EXECUTE), true);
-if (isRun()) { pieces.add(Tap.OWN_SYNC); }
-return pieces;
-}
+    if (asQuery) {
+      return ending(List.of(current.sql.query()), probed);
+    }
+    List<Piece> pieces =
+        ending(List.of(current.sql.parse("", List.of()), BIND, DESCRIBE, EXECUTE), true);
+    if (isRun()) {
+      pieces.add(Tap.OWN_SYNC);
+    }
+    return pieces;
+  }
 
   /** Whether a block of the proxy's own may come ahead of any that the query opens itself. */
-static boolean mayNeedOwnBlock(SimpleQuery query, Shapes shapes) {
-return !query.isSingle() && IntStream.range(0, query.parts.size())
-.mapToObj(part -> shapes.of(query.readAhead(part).shapeText()))
-.takeWhile(shape -> !shape.tokens().isAny(0, OPENS))
-.anyMatch(shape -> !shape.verb().isProbed() || noticesABlock(shape));
-}
+  static boolean mayNeedOwnBlock(SimpleQuery query, Shapes shapes) {
+    return !query.isSingle()
+        && IntStream.range(0, query.parts.size())
+            .mapToObj(part -> shapes.of(query.readAhead(part).shapeText()))
+            .takeWhile(shape -> !shape.tokens().isAny(0, OPENS))
+            .anyMatch(shape -> !shape.verb().isProbed() || noticesABlock(shape));
+  }
 
-private static boolean noticesABlock(Shapes.Shape shape) {
-return shape.verb() == Verb.SCHEMA || shape.setsConstraints() || shape.tokens().isAny(0, NOTICE_A_BLOCK);
-}
+  private static boolean noticesABlock(Shapes.Shape shape) {
+    return shape.verb() == Verb.SCHEMA
+        || shape.setsConstraints()
+        || shape.tokens().isAny(0, NOTICE_A_BLOCK);
+  }
 
-private boolean isRun() {
+  private boolean isRun() {
     return failed || next == query.parts.size();
   }
 
@@ -156,7 +161,7 @@ private boolean isRun() {
   private List<Piece> ending(List<Frame> frames, boolean probed) {
     List<Piece> pieces = pieces(frames, probed);
     next++;
-    
+
     offset += isRun() ? 0 : settings.characters(current().sql);
     goesOn = !isRun() || (ownBlock && !adopted);
     return pieces;

@@ -29,9 +29,9 @@ final class Session {
   private static final Frame TERMINATE = Piece.frameOf(Frontend.Signal.TERMINATE);
 
   /** Whether it is a logical replication connection to the captured database. */
-boolean runsUnrecordedSql;
+  boolean runsUnrecordedSql;
 
-private final Worker worker;
+  private final Worker worker;
   private final FrontDoor.Client client;
   private final Wire server;
   private final Pipe pipe;
@@ -291,7 +291,9 @@ private final Worker worker;
               pipe,
               probes,
               client.wire(),
-              client.session(), login.user(), memory,
+              client.session(),
+              login.user(),
+              memory,
               reported,
               cancel,
               this::interrupt);
@@ -306,7 +308,7 @@ private final Worker worker;
     if (tap != null && screening != null) {
       return admitsTapped(tap, screening, next);
     }
-    
+
     return !(worker.isHolding() || (worker.recording() != null && worker.recording() != spoilt))
         || pipe.isCopyingIn()
         || "dcf".indexOf(type) >= 0
@@ -361,7 +363,8 @@ private final Worker worker;
       obstacle = "a client sent a simple query or a fast-path call with no Sync behind a pipeline";
     }
     if (obstacle == null || pipe.isCopyingIn()) {
-      return (!tap.isRestating() && tap.batch.admits(next)) || (tap.isReadyFor(next.type()) && knowsSequel(tap, next));
+      return (!tap.isRestating() && tap.batch.admits(next))
+          || (tap.isReadyFor(next.type()) && knowsSequel(tap, next));
     }
     // As for a Query, all before it must have been answered.
     boolean ready = tap.isReadyFor('Q');
@@ -374,36 +377,43 @@ private final Worker worker;
   }
 
   /**
- * No probe may begin a {@link Pipeline} that the client would not begin at once. So a Bind waits for the client's next message, without which the server would not answer it either.
- */
-private boolean knowsSequel(Tap tap, Frame next) {
-  if (next.type() != 'B' || !tap.probeWouldBeginPipeline() || pipe.isCopyingIn()) {
-    return true;
+   * No probe may begin a {@link Pipeline} that the client would not begin at once. So a Bind waits
+   * for the client's next message, without which the server would not answer it either.
+   */
+  private boolean knowsSequel(Tap tap, Frame next) {
+    if (next.type() != 'B' || !tap.probeWouldBeginPipeline() || pipe.isCopyingIn()) {
+      return true;
+    }
+    Backlog.Sequel sequel = waiting.afterBind();
+    tap.bindsForLater = sequel == Backlog.Sequel.OTHER;
+    return sequel != Backlog.Sequel.UNKNOWN;
   }
-  Backlog.Sequel sequel = waiting.afterBind();
-  tap.bindsForLater = sequel == Backlog.Sequel.OTHER;
-  return sequel != Backlog.Sequel.UNKNOWN;
-}
 
-/** Whether the tap would end the client's block. */
-private boolean meetsAnImplicitBlock(Tap tap, char type, @Nullable SimpleQuery query) {
-  if ((type != 'Q' && type != 'F') || !reported.isAtLeast(18) || !tap.isReadyFor(type) || pipe.isSkipping() || tap.diary.inBlock) {
-    return false;
+  /** Whether the tap would end the client's block. */
+  private boolean meetsAnImplicitBlock(Tap tap, char type, @Nullable SimpleQuery query) {
+    if ((type != 'Q' && type != 'F')
+        || !reported.isAtLeast(18)
+        || !tap.isReadyFor(type)
+        || pipe.isSkipping()
+        || tap.diary.inBlock) {
+      return false;
+    }
+    return query == null
+        ? type == 'F' && !pipe.isSettled()
+        : tap.pipeline.hasBegun() && query.mayLeaveABlockOpen();
   }
-  return query == null ? type == 'F' && !pipe.isSettled() : tap.pipeline.hasBegun() && query.mayLeaveABlockOpen();
-}
 
-private void send(Frame frame) {
+  private void send(Frame frame) {
     if (!handshake.isOver()) {
       handshake.fromClient(frame);
       return;
     }
     if (login == null) {
-Recording recording = worker.recording();
-if (runsUnrecordedSql && recording != null && Replication.isSql(frame)) {
-recording.gap("a client ran SQL on a replication connection, which cannot be recorded");
-}
-server.forward(frame);
+      Recording recording = worker.recording();
+      if (runsUnrecordedSql && recording != null && Replication.isSql(frame)) {
+        recording.gap("a client ran SQL on a replication connection, which cannot be recorded");
+      }
+      server.forward(frame);
       return;
     }
     memory.checkInterval.used();
@@ -419,7 +429,7 @@ server.forward(frame);
     if (tap != null && screening != null) {
       tap.take(frame, screening.query());
       tap.bindsForLater = false;
-screening.taken();
+      screening.taken();
       return;
     }
     memory.closeLeftovers(frame, pipe, () -> Pipe.muted(this::showIfError));
@@ -601,7 +611,9 @@ screening.taken();
             client.wire().close();
           }
         }
-        if (tap != null) { tap.pipeline.observe(frame); }
+        if (tap != null) {
+          tap.pipeline.observe(frame);
+        }
         pipe.received(frame);
         if (frame.type() == 'Z' && pipe.status() == 'I' && isBusy()) {
           // The next transaction was sent ahead.

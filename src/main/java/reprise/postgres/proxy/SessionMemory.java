@@ -61,7 +61,6 @@ final class SessionMemory {
   private String lastParsed = "";
 
   private boolean setsByParameter;
-  
 
   /** Whether the unnamed statement and portal are a restatement's. A Query would leave neither. */
   boolean leftovers;
@@ -239,10 +238,12 @@ final class SessionMemory {
       return next;
     }
     return frame -> {
-if (frame.type() == '3') { confirmed.remove(close.name()); }
-next.reply(frame);
-};
-}
+      if (frame.type() == '3') {
+        confirmed.remove(close.name());
+      }
+      next.reply(frame);
+    };
+  }
 
   void noteSettings(String text) {
     checkInterval.note(text);

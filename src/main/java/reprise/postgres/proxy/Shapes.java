@@ -65,7 +65,9 @@ final class Shapes {
       boolean secret,
       Exposure exposure,
       String executes,
-      boolean storesRows, boolean mayReturnWrittenRows, boolean keyLookup) {
+      boolean storesRows,
+      boolean mayReturnWrittenRows,
+      boolean keyLookup) {
     /** Whether it ends a transaction and begins the next. */
     boolean chains() {
       return tokens.has("and", "chain");
@@ -118,8 +120,9 @@ final class Shapes {
     }
 
     boolean isEmpty() {
-return tokens.size() == 0 || (tokens.is(0, ";") && tokens.list().stream().allMatch(token -> token.is(";")));
-}
+      return tokens.size() == 0
+          || (tokens.is(0, ";") && tokens.list().stream().allMatch(token -> token.is(";")));
+    }
 
     /** Whether it commits as it ends, even in a pipeline. */
     boolean commitsAtOnce() {
@@ -224,7 +227,8 @@ return tokens.size() == 0 || (tokens.is(0, ";") && tokens.list().stream().allMat
                     ? Exposure.IN_TEXT
                     : Exposure.NONE),
         executes(tokens),
-        verb == Verb.DATA && storesRows(tokens), tokens.has("returning") || tokens.is(0, "execute"),
+        verb == Verb.DATA && storesRows(tokens),
+        tokens.has("returning") || tokens.is(0, "execute"),
         verb == Verb.QUERY && KeyLookup.is(tokens, hints));
   }
 

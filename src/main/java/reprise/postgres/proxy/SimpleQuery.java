@@ -80,8 +80,6 @@ final class SimpleQuery {
     return (isSingle() || unclear) && !Tokens.of(parts.getFirst()).isAny(0, CONTROL);
   }
 
-  
-
   boolean isAscii() {
     return isAscii(whole.text());
   }

@@ -1,7 +1,7 @@
 package reprise.postgres.proxy;
 
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,7 @@ final class Tap {
   static final Piece OWN_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.PROXY);
 
   static final String RULE_ANSWERED = "a simple query wrote to a table whose rules return rows";
-private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
+  private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), List.of(), false);
   private static final Set<String> USE_A_CURSOR = Tokens.words("fetch move close");
   private static final Piece CLIENT_SYNC = new Piece(Frontend.Signal.SYNC, Piece.Audience.CLIENT);
   private static final Piece FLUSH = new Piece(Frontend.Signal.FLUSH, Piece.Audience.PROXY);
@@ -41,11 +41,11 @@ private static final Prepared UNKNOWN_TEXT = new Prepared(new Sql("", false), Li
   final Pipe pipe;
   final Probes probes;
   final Pipeline pipeline;
-final Diary diary;
+  final Diary diary;
   final SessionMemory memory;
   final Secrets secrets;
   final Batch batch = new Batch(this);
-  
+
   final TemporaryDraws temporaryDraws = new TemporaryDraws();
   final ReportedSettings reported;
 
@@ -65,13 +65,13 @@ final Diary diary;
   @Nullable Execution running;
 
   /** Whether the message that is being taken is a Bind whose Execute does not come next. */
-boolean bindsForLater;
+  boolean bindsForLater;
 
-long statementsSent;
+  long statementsSent;
 
   private final Wire client;
-private final long session;
-private final String user;
+  private final long session;
+  private final String user;
   private final SetBacks setBacks;
   private final PendingCancel cancel;
   private final CopySyncs copySyncs;
@@ -80,12 +80,12 @@ private final String user;
   private @Nullable Restatement restatement;
   private @Nullable Execution parsed;
   private @Nullable Frame heldTag;
-private @Nullable List<Frame> heldNotices;
+  private @Nullable List<Frame> heldNotices;
 
   private Piece lastSync = CLIENT_SYNC;
   private long process;
-private boolean flushed;
-  
+  private boolean flushed;
+
   private boolean timeoutKnown;
   private boolean sawTheEnd;
 
@@ -100,7 +100,9 @@ private boolean flushed;
       Pipe pipe,
       Probes probes,
       Wire client,
-      long session, String user, SessionMemory memory,
+      long session,
+      String user,
+      SessionMemory memory,
       ReportedSettings reported,
       PendingCancel cancel,
       Runnable interrupt) {
@@ -108,15 +110,15 @@ private boolean flushed;
     this.recording = recording;
     this.pipe = pipe;
     this.client = client;
-this.session = session;
-this.user = user;
+    this.session = session;
+    this.user = user;
     early = recording.early;
     diary = new Diary(recording, early ? session | Exchange.EARLY_SESSION : session, () -> running);
     this.memory = memory;
     this.reported = reported;
     this.cancel = cancel;
     this.probes = probes;
-pipeline = new Pipeline(pipe);
+    pipeline = new Pipeline(pipe);
     setBacks = new SetBacks(recording);
     copySyncs = new CopySyncs(pipe);
     settings = new HeldSettings(reported);
@@ -191,19 +193,21 @@ pipeline = new Pipeline(pipe);
   }
 
   /** Takes a transaction's server process, behind a pooler. */
-void noteProcess(long now) {
-if (!recording.pooler.keepsProcess(session, process, now)) {
-recording.gap("a pooler shares its server connections between sessions: give Reprise the server's own address");
-}
-process = now;
-}
+  void noteProcess(long now) {
+    if (!recording.pooler.keepsProcess(session, process, now)) {
+      recording.gap(
+          "a pooler shares its server connections between sessions: give Reprise the server's own"
+              + " address");
+    }
+    process = now;
+  }
 
-/** Whether the gateway may open a transaction block of its own. */
-boolean mayOpenBlock() {
-return !recording.hazards.pooled() || recording.pooler.allowsBlocksOf(user);
-}
+  /** Whether the gateway may open a transaction block of its own. */
+  boolean mayOpenBlock() {
+    return !recording.hazards.pooled() || recording.pooler.allowsBlocksOf(user);
+  }
 
-void notePrepare(String text) {
+  void notePrepare(String text) {
     setBacks.prepared(Tokens.of(text));
     preparedAnswers |= SimpleQuery.mayWriteTo(text, recording.hazards.answering());
   }
@@ -221,8 +225,11 @@ void notePrepare(String text) {
   /** Takes a message that no request waits for. Returns false if it goes to the client. */
   boolean claims(Frame reply) {
     if (reply.type() == 'N') {
-if (heldNotices != null) { return heldNotices.add(reply.copy()); }
-diary.noticed(reply); }
+      if (heldNotices != null) {
+        return heldNotices.add(reply.copy());
+      }
+      diary.noticed(reply);
+    }
     return copySyncs.claims(reply)
         || (restatement != null && reply.type() == 'S' && settings.holds(reply));
   }
@@ -234,8 +241,8 @@ diary.noticed(reply); }
   }
 
   boolean probeWouldBeginPipeline() {
-return !diary.inBlock && !pipeline.hasBegun() && running == null;
-}
+    return !diary.inBlock && !pipeline.hasBegun() && running == null;
+  }
 
   /** {@code query} is set for a Query that can be read. */
   void take(Frame frame, @Nullable SimpleQuery query) {
@@ -278,17 +285,21 @@ return !diary.inBlock && !pipeline.hasBegun() && running == null;
   }
 
   /** Keeps notices back from now on. An error brings them out. */
-void holdNotices() { heldNotices = new ArrayList<>(0); }
+  void holdNotices() {
+    heldNotices = new ArrayList<>(0);
+  }
 
-void dropNotices() { heldNotices = null; }
+  void dropNotices() {
+    heldNotices = null;
+  }
 
-void showError(Frame error) {
-if (heldNotices != null) {
-heldNotices.forEach(diary::noticed);
-heldNotices.forEach(client::forward);
-dropNotices();
-}
-heldTag = null;
+  void showError(Frame error) {
+    if (heldNotices != null) {
+      heldNotices.forEach(diary::noticed);
+      heldNotices.forEach(client::forward);
+      dropNotices();
+    }
+    heldTag = null;
     setBacks.undone();
     // A cancel may also hit the rollback that follows a query's error.
     if (restatement == null || !restatement.hasFailed()) {
@@ -322,8 +333,7 @@ heldTag = null;
     }
     String cursor = sql.isAny(0, USE_A_CURSOR) ? sql.name(sql.find(0, Set.of(";")) - 1) : "";
     OpenTransaction open = diary.transaction;
-    return !cursor.isEmpty()
-        && (open.portal(cursor) != null || open.otherPortals.contains(cursor));
+    return !cursor.isEmpty() && (open.portal(cursor) != null || open.otherPortals.contains(cursor));
   }
 
   void release(Execution execution) {
@@ -356,9 +366,9 @@ heldTag = null;
     if (frame.type() == 'Z') {
       diary.ready(pipe.status());
       setBacks.ready(pipe.status());
-if (diary.inBlock && !mayOpenBlock()) {
-recording.pooler.sawBlockOf(user);
-}
+      if (diary.inBlock && !mayOpenBlock()) {
+        recording.pooler.sawBlockOf(user);
+      }
     }
   }
 
@@ -367,7 +377,7 @@ recording.pooler.sawBlockOf(user);
   }
 
   private boolean mayTake(char type) {
-    if (pipe.awaitsReady() || pipe.isCopyingIn() ) {
+    if (pipe.awaitsReady() || pipe.isCopyingIn()) {
       return false;
     }
     if (binding != null) {
@@ -413,7 +423,7 @@ recording.pooler.sawBlockOf(user);
     Execution justParsed = parsed;
     parsed = null;
     flushed = false;
-    
+
     switch (pipe.isSkipping() && frame.type() != 'S' ? 0 : frame.type()) {
       case 'Q' -> query(piece);
       case 'P' -> parse(piece);
@@ -457,8 +467,11 @@ recording.pooler.sawBlockOf(user);
       // Only a Query gets the rows of a rule's SELECT.
       passUnrecorded(piece, RULE_ANSWERED);
     } else if (!mayOpenBlock() && Restatement.mayNeedOwnBlock(query, recording.shapes)) {
-passUnrecorded(piece, "a query of several statements needed a transaction block, which its user's pooler may forbid: give Reprise the server's own address");
-} else if (query.canBeSplit) {
+      passUnrecorded(
+          piece,
+          "a query of several statements needed a transaction block, which its user's pooler may"
+              + " forbid: give Reprise the server's own address");
+    } else if (query.canBeSplit) {
       restatement = new Restatement(this, query, reported);
       if (!query.isSingle()) {
         client.bufferAsAServer();

@@ -75,7 +75,7 @@ final class Worker {
                 var session =
                     new Session(this, client, server, recorded ? login(parameters) : null);
                 session.runsUnrecordedSql = recorded && Replication.isLogical(parameters);
-sessions.add(session);
+                sessions.add(session);
                 session.start(new Startup.Hello(client.hello().version(), parameters));
               }
             });

@@ -6,7 +6,8 @@ import reprise.pgwire.Frontend;
 
 /**
  * Keeps a write that goes as a Query in one transaction with its probes, all in one round trip.
- * Outside a block that takes a block of the gateway's own, which neither the client nor the capture sees.
+ * Outside a block that takes a block of the gateway's own, which neither the client nor the capture
+ * sees.
  */
 final class WriteBlock {
   private static final Frontend ROLLBACK = new Frontend.Query("ROLLBACK");

@@ -102,10 +102,12 @@ public final class Exchange {
     EXTENDED,
     /** It got its {@link #keptParameters} before the capture began. */
     PREPARED_EARLIER,
-/** The text of its result may show floats rounded. Only a write that returns rows has this flag. */
-ROUNDS_FLOATS,
-/** Likewise, it may abbreviate time zones, which may then be read as others. */
-ABBREVIATES_ZONES
+    /**
+     * The text of its result may show floats rounded. Only a write that returns rows has this flag.
+     */
+    ROUNDS_FLOATS,
+    /** Likewise, it may abbreviate time zones, which may then be read as others. */
+    ABBREVIATES_ZONES
   }
 
   /**

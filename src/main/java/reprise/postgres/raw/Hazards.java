@@ -30,9 +30,11 @@ public record Hazards(
     Map<String, Set<String>> columns,
     Sequences sequences,
     Set<String> answering,
-    Map<String, Exposure> exposing, Set<String> passwords,
+    Map<String, Exposure> exposing,
+    Set<String> passwords,
     Map<String, Set<String>> users,
-    boolean deallocatesUnnamed, boolean pooled,
+    boolean deallocatesUnnamed,
+    boolean pooled,
     long planned,
     long committing) {
   /** The settings by which a server reads a query's text. */

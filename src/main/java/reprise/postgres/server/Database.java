@@ -159,11 +159,15 @@ public final class Database implements AutoCloseable {
   }
 
   /** Whether a pooler stands in front of the server. */
-public boolean isPooled() {
-try { return Pooling.isPooled(connection); } catch (SQLException error) { throw failure(error); }
-}
+  public boolean isPooled() {
+    try {
+      return Pooling.isPooled(connection);
+    } catch (SQLException error) {
+      throw failure(error);
+    }
+  }
 
-/** The names of the server's timeouts, which none of Reprise's own work is subject to. */
+  /** The names of the server's timeouts, which none of Reprise's own work is subject to. */
   public List<String> timeouts() {
     try {
       return timeouts(connection);

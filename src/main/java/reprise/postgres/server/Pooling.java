@@ -24,8 +24,10 @@ final class Pooling {
   /** Comes before anything else on the connection, and leaves nothing on the server. */
   static void requireOwnProcess(Connection connection, String target, Properties properties)
       throws SQLException {
-    if (!isPooled(connection) || BY_SESSION.contains(target)) { return; }
-int process = processOf(connection);
+    if (!isPooled(connection) || BY_SESSION.contains(target)) {
+      return;
+    }
+    int process = processOf(connection);
     try (Connection other = DriverManager.getConnection(target, properties)) {
       for (int i = 0; i < TRIALS; i++) {
         if (processOf(other) == process || processOf(connection) != process) {
@@ -40,11 +42,11 @@ int process = processOf(connection);
   }
 
   /** A pooler gives out cancel keys of its own. */
-static boolean isPooled(Connection connection) throws SQLException {
-return processOf(connection) != connection.unwrap(PGConnection.class).getBackendPID();
-}
+  static boolean isPooled(Connection connection) throws SQLException {
+    return processOf(connection) != connection.unwrap(PGConnection.class).getBackendPID();
+  }
 
-static int processOf(Connection connection) throws SQLException {
+  static int processOf(Connection connection) throws SQLException {
     try (var statement = connection.createStatement();
         ResultSet row = statement.executeQuery("SELECT pg_catalog.pg_backend_pid()")) {
       row.next();

@@ -1,6 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.postgres.base.Passwords;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import reprise.model.Failure;
+import reprise.postgres.base.Passwords;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.proxy.ProbeQuery;
 import reprise.postgres.raw.Exposure;
@@ -118,10 +118,12 @@ final class HazardFinder {
             serials(database),
             positions(database)),
         Set.copyOf(database.column(ANSWERING)),
-        exposing(catalog, users), Passwords.keptBy(database),
+        exposing(catalog, users),
+        Passwords.keptBy(database),
         ofObjects(catalog, users),
         database.column(CALLED_UNNAMED).stream().anyMatch(hints.deallocating()::contains),
-        database.isPooled(), anyoneMayAsk ? database.number(Hazards.PLANNED) : 0,
+        database.isPooled(),
+        anyoneMayAsk ? database.number(Hazards.PLANNED) : 0,
         anyoneMayAsk ? database.number(Hazards.COMMITTING) : 0);
   }
 

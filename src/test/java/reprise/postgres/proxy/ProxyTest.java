@@ -32,7 +32,14 @@ class ProxyTest {
               Set.of(),
               Map.of(),
               new Hazards.Sequences(true, Set.of(), Map.of(), Map.of(), Map.of()),
-              Set.of(), Map.of(), Set.of(), Map.of(), false, false, 0, 0),
+              Set.of(),
+              Map.of(),
+              Set.of(),
+              Map.of(),
+              false,
+              false,
+              0,
+              0),
           START);
 
   private static final Duration LIMIT = Duration.ofMinutes(1);
