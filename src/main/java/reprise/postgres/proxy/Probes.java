@@ -165,7 +165,7 @@ final class Probes {
 
   /** The client gets its notices, which come from deferred triggers. */
   void commit(Consumer<Frame> failed) {
-    run(ProbeQuery.COMMIT, List.of(), listener(failed, _ -> {})::reply);
+    run(ProbeQuery.COMMIT, List.of(), replies(failed, _ -> {})::accept);
   }
 
   /** Call it first in a transaction of the gateway's own. */
@@ -279,22 +279,25 @@ final class Probes {
     pipe.send(CLOSE, listener);
   }
 
-  /** The values of all its rows are passed on once the whole probe has succeeded. */
   private Pipe.Listener listener(Consumer<Frame> failed, Consumer<List<byte @Nullable []>> found) {
+    return Pipe.muted(replies(failed, found));
+  }
+
+  /** The values of all its rows are passed on once the whole probe has succeeded. */
+  private Consumer<Frame> replies(Consumer<Frame> failed, Consumer<List<byte @Nullable []>> found) {
     var row = new ArrayList<byte @Nullable []>();
-    return Pipe.muted(
-        frame -> {
-          if (frame.type() == 'D') {
-            row.addAll(Fields.values(frame.body()));
-          } else if (frame.type() == 'E') {
-            if (!((Backend.Report) Backend.parse(frame)).sqlState().equals(Execution.ABORTED)) {
-              prepared.clear();
-            }
-            failed.accept(frame);
-          } else if (frame.type() == '3' && !row.isEmpty()) {
-            found.accept(row);
-          }
-        });
+    return frame -> {
+      if (frame.type() == 'D') {
+        row.addAll(Fields.values(frame.body()));
+      } else if (frame.type() == 'E') {
+        if (!((Backend.Report) Backend.parse(frame)).sqlState().equals(Execution.ABORTED)) {
+          prepared.clear();
+        }
+        failed.accept(frame);
+      } else if (frame.type() == '3' && !row.isEmpty()) {
+        found.accept(row);
+      }
+    };
   }
 
   private void prepare(ProbeQuery query, Pipe.Listener listener) {
