@@ -6,6 +6,8 @@ Found by an independent model-run test of recording and replay.
 
 **Cause.** `RollForward.flush` makes such updates with `reprise.apply`, which assigns every column, before `StandIns` has replaced the identity.
 
-**Fix.** An applied update leaves out an `ALWAYS` identity that keeps its value. One that sets such a column to its default is an untested lead.
+**First fix.** An applied update left out an `ALWAYS` identity that kept its value. One that set the column to its default still failed (`slices/renumbered-identity-cannot-be-cut`).
+
+**Fix.** `RollForward` makes each such identity `BY DEFAULT` while it applies rows, which replaces that special case.
 
 **Test.** `src/test/cases/slices/full-identity-table-cannot-be-cut.sh`.

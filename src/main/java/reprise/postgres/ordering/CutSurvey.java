@@ -34,7 +34,6 @@ import reprise.postgres.text.Verb;
  */
 final class CutSurvey {
   private static final String SEQUENCE_EXHAUSTED = "2200H";
-  private static final String SERIALIZATION_FAILURE = "40001";
   private static final String IN_FAILED_TRANSACTION = "25P02";
   private static final String ROW_LOCK = "a row lock that made another transaction fail";
   private static final String UNREPEATABLE =
@@ -263,6 +262,9 @@ final class CutSurvey {
       } else if (effects.isOpaque()) {
         hold("run code that cannot be followed");
       }
+      if (!action.isSkipped() && SerializationFailures.mayHaveMetConflict(action) && residue.sharesRows()) {
+        keepLockersBetween(first, last);
+      }
       if (action.failed() && !action.isSkipped()) {
         followFailure(action, residue);
       }
@@ -320,9 +322,6 @@ final class CutSurvey {
     /** A custom setting stays defined, even if the statement that set it fails. */
     private void followFailure(Action action, Residue residue) {
       String state = action.call.outcome.sqlState();
-      if (state.equals(SERIALIZATION_FAILURE) && residue.sharesRows()) {
-        keepLockersBetween(first, last);
-      }
       if (action.verb != Verb.SESSION
           && action.footprint.effects.changesSession()
           && !state.equals(IN_FAILED_TRANSACTION)) {

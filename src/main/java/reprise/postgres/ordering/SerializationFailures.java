@@ -80,7 +80,7 @@ final class SerializationFailures {
     return failed && new Residue(action.footprint).sharesRows();
   }
 
-  private static boolean mayHaveMetConflict(Action action) {
+  static boolean mayHaveMetConflict(Action action) {
     return action.metConflict()
         || (action.transaction.oneSnapshot && action.footprint.effects.catchesConflicts());
   }

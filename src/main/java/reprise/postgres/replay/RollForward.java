@@ -20,6 +20,15 @@ final class RollForward {
   /** A batch ends between transactions, where no two rows share a unique key. */
   private static final int BATCH_CHARACTERS = 8 << 20;
 
+  /** From 17 on, a partition's identity is its parent's. */
+  private static final String ALTER_ALWAYS_IDENTITIES =
+      """
+      SELECT format('ALTER TABLE %s ALTER %I SET GENERATED ', attrelid::regclass, attname)
+      FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+      WHERE attidentity = 'a' AND NOT attisdropped AND relkind IN ('r', 'p')
+        AND NOT (relispartition AND current_setting('server_version_num')::int >= 170000)
+      """;
+
   /** How many transactions it has applied. */
   long commits;
 
@@ -54,8 +63,12 @@ final class RollForward {
   void to(long cut) {
     var owners = new OwnersRights(database);
     owners.lend();
+    // No update can give an ALWAYS identity production's value.
+    List<String> identities = database.column(ALTER_ALWAYS_IDENTITIES);
+    identities.forEach(alter -> database.execute(alter + "BY DEFAULT"));
     index.commits(position, cut).forEachOrdered(this::take);
     flush();
+    identities.forEach(alter -> database.execute(alter + "ALWAYS"));
     owners.takeBack();
     position = cut;
   }

@@ -189,22 +189,20 @@ BEGIN
 END $$;
 
 -- The columns that an update need not assign, and must not. Under a BEFORE UPDATE row trigger, even one that
--- is off, the server locks out foreign keys' checks for any unique column that is assigned. An ALWAYS
--- identity takes no value, and has no stand-in yet on the way to a cut.
+-- is off, the server locks out foreign keys' checks for any unique column that is assigned.
 CREATE OR REPLACE FUNCTION reprise.unchanged_keys(edit jsonb, columns text[]) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
   relation regclass := edit->>'table';
   before_update_of_row CONSTANT int := 19;
   old jsonb := edit->'key';
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & before_update_of_row = before_update_of_row)
-    AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attidentity = 'a') THEN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & before_update_of_row = before_update_of_row) THEN
     RETURN '{}';
   ELSIF (edit->'unique')::boolean THEN
     old := (reprise.find(relation, edit->'key', true, columns)).cells;
   END IF;
   RETURN ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND old->attname::text = edit->'row'->attname::text
-    AND (attidentity = 'a' OR EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND indisunique AND attnum = ANY (indkey))));
+    AND EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND indisunique AND attnum = ANY (indkey)));
 END $$;
 
 -- The place is that of the row to update or delete, if it has no unique key.
