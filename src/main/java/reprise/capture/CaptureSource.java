@@ -52,9 +52,9 @@ public interface CaptureSource {
     return Optional.empty();
   }
 
-  /** The gaps that it has seen so far in a recording, besides those in the streams' notes. */
-  default CompletableFuture<List<Gap>> gapsSoFar(Manifest capture) {
-    return CompletableFuture.completedFuture(List.of());
+  /** Adds what it knows of a recording, besides that which is in the capture's own streams. */
+  default CompletableFuture<CaptureStatus> soFar(Manifest capture) {
+    return CompletableFuture.completedFuture(new CaptureStatus(capture));
   }
 
   /** The folders that are being recorded into, as far as it can tell without the recorders. */

@@ -1,6 +1,7 @@
 package reprise.capture;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,5 +29,33 @@ public record Manifest(
     RECORDING,
     COMPLETE,
     GAP
+  }
+
+  public Manifest plusGaps(List<Gap> more) {
+    return new Manifest(
+        name,
+        folder,
+        state,
+        opening,
+        closing,
+        requests,
+        sessions,
+        bytes,
+        rowBytes,
+        Stream.concat(gaps.stream(), more.stream()).toList());
+  }
+
+  Manifest plusCounts(Note note) {
+    return new Manifest(
+        name,
+        folder,
+        state,
+        opening,
+        closing,
+        requests + note.requests(),
+        sessions + note.sessions(),
+        bytes + note.bytes(),
+        rowBytes + note.rowBytes(),
+        gaps);
   }
 }

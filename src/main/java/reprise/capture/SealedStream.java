@@ -46,6 +46,13 @@ public record SealedStream(List<String> blocks, List<Gap> gaps) {
                     .orElse(whole));
   }
 
+  /** Adds what is confirmed of a stream to the counts of a capture that is recording. */
+  public static CompletableFuture<Manifest> countInto(
+      Manifest capture, Vault vault, String folder, String name) {
+    return latestNote(vault, folder, name)
+        .thenApply(note -> note.map(capture::plusCounts).orElse(capture));
+  }
+
   private static CompletableFuture<Optional<Note>> latestNote(
       Vault vault, String folder, String name) {
     return vault

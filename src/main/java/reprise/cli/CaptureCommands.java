@@ -9,14 +9,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.CaptureSource;
+import reprise.capture.CaptureStatus;
 import reprise.capture.Captures;
-import reprise.capture.Gap;
 import reprise.capture.Manifest;
 import reprise.capture.lines.Export;
 import reprise.capture.lines.Import;
@@ -24,6 +23,7 @@ import reprise.model.Failure;
 import reprise.node.Roles;
 import reprise.replay.coordinator.TestGateways;
 import reprise.run.Reservation;
+import reprise.runtime.Futures;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 import tools.jackson.databind.node.ObjectNode;
@@ -136,6 +136,12 @@ final class CaptureCommands {
       Captures captures = captures(context);
       return captures
           .list()
+          .thenCompose(
+              all ->
+                  Futures.all(
+                      all.stream()
+                          .map(it -> statusOf(context, it).thenApply(CaptureStatus::capture))
+                          .toList()))
           .thenCombine(
               captures.unfinished(),
               (all, unfinished) ->
@@ -150,7 +156,10 @@ final class CaptureCommands {
   static final class Show extends OnOneCapture {
     @Override
     CompletableFuture<Reply> run(Context context) {
-      return captures(context).get(name).thenApply(capture -> summary(false, capture));
+      return captures(context)
+          .get(name)
+          .thenCompose(capture -> statusOf(context, capture))
+          .thenApply(it -> new Reply(0, CaptureText.json(it), CaptureText.details(it)));
     }
   }
 
@@ -266,16 +275,20 @@ final class CaptureCommands {
             recording ->
                 recording.isEmpty()
                     ? CompletableFuture.completedFuture(new BaseCommand.Reply(0, recording, ""))
-                    : source(context)
-                        .gapsSoFar(recording.get())
-                        .exceptionally(_ -> List.of())
-                        .thenApply(seen -> soFar(recording.get(), seen)));
+                    : statusOf(context, recording.get())
+                        .thenApply(
+                            it ->
+                                new BaseCommand.Reply(
+                                    0, CaptureText.json(it), CaptureText.soFar(it))));
   }
 
-  private static BaseCommand.Reply soFar(Manifest capture, List<Gap> seen) {
-    List<Gap> gaps = Stream.concat(capture.gaps().stream(), seen.stream()).toList();
-    return new BaseCommand.Reply(
-        0, CaptureText.json(capture).putPOJO("gaps", gaps), CaptureText.soFar(capture, gaps));
+  /** If the source cannot be asked, it is what the recorders know. */
+  private static CompletableFuture<CaptureStatus> statusOf(
+      ClusterCommand.Context context, Manifest capture) {
+    var stored = new CaptureStatus(capture);
+    return capture.state() == Manifest.State.RECORDING
+        ? source(context).soFar(capture).exceptionally(_ -> stored)
+        : CompletableFuture.completedFuture(stored);
   }
 
   private static BaseCommand.Reply made(Manifest capture, String whyEmpty) {

@@ -4,9 +4,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
-import reprise.capture.Gap;
+import reprise.capture.CaptureStatus;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Json;
@@ -81,7 +83,24 @@ final class CaptureText {
     return String.join("\n", lines);
   }
 
-  static String soFar(Manifest capture, List<Gap> gaps) {
+  static ObjectNode json(CaptureStatus status) {
+    ObjectNode json = json(status.capture());
+    return status.capture().state() == Manifest.State.RECORDING
+        ? json.put("row_changes_lost", status.rowChangesLost())
+        : json;
+  }
+
+  static String details(CaptureStatus status) {
+    return details(status.capture()) + loss(status).map(it -> "\n  warning   " + it).orElse("");
+  }
+
+  private static Optional<String> loss(CaptureStatus status) {
+    return Optional.ofNullable(status.rowChangesLost())
+        .map(why -> "its row changes were lost, so it cannot be sliced or mended: " + why);
+  }
+
+  static String soFar(CaptureStatus status) {
+    Manifest capture = status.capture();
     return String.format(
         Locale.ROOT,
         "recording %s since %s: %,d requests, %,d bytes a copy%n%s",
@@ -89,8 +108,9 @@ final class CaptureText {
         time(capture.opening().wallMicros()),
         capture.requests(),
         capture.bytes(),
-        gaps.stream()
-            .map(gap -> "warning: it has a gap " + gap + "\n")
+        Stream.concat(
+                capture.gaps().stream().map(gap -> "it has a gap " + gap), loss(status).stream())
+            .map(it -> "warning: " + it + "\n")
             .collect(Collectors.joining()));
   }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import reprise.capture.CaptureSource;
 import reprise.gateway.FrontDoor;
+import reprise.gateway.GatewayPeers;
 import reprise.gateway.Incarnation;
 import reprise.gateway.Seat;
 import reprise.postgres.proxy.Proxy;
@@ -61,9 +62,8 @@ public final class PostgresBackend {
                     ? CompletableFuture.completedFuture(url.database())
                     : env.offload(() -> testDatabaseName(cluster, url)));
     if (production) {
-      List<Node> others =
-          cluster.nodes(Node.Role.GATEWAY, side).stream().filter(it -> !it.equals(node)).toList();
-      proxy.answer(control, others);
+      var peers = new GatewayPeers(env, cluster, node, control);
+      proxy.answer(control, peers::clients);
       Target.answer(env, url, control);
       var rows = new RowRecorder(env, url, vault);
       var alarm =
@@ -71,7 +71,7 @@ public final class PostgresBackend {
               env,
               vault,
               control,
-              others,
+              peers::clients,
               (folder, it) ->
                   proxy.accountsFor(folder, it) || (it.onlyRows() && rows.isRecording(folder)));
       rows.answer(control, alarm::check);

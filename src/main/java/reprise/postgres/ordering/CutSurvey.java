@@ -262,11 +262,13 @@ final class CutSurvey {
       } else if (effects.isOpaque()) {
         hold("run code that cannot be followed");
       }
-      if (!action.isSkipped() && SerializationFailures.mayHaveMetConflict(action) && residue.sharesRows()) {
+      if (!action.isSkipped()
+          && SerializationFailures.mayHaveMetConflict(action)
+          && residue.sharesRows()) {
         keepLockersBetween(first, last);
       }
       if (action.failed() && !action.isSkipped()) {
-        followFailure(action, residue);
+        followFailure(action);
       }
       if (action.failed() || action.isSkipped()) {
         return;
@@ -320,7 +322,7 @@ final class CutSurvey {
     }
 
     /** A custom setting stays defined, even if the statement that set it fails. */
-    private void followFailure(Action action, Residue residue) {
+    private void followFailure(Action action) {
       String state = action.call.outcome.sqlState();
       if (action.verb != Verb.SESSION
           && action.footprint.effects.changesSession()

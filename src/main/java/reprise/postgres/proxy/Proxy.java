@@ -30,7 +30,6 @@ import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
-import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
@@ -65,7 +64,7 @@ public final class Proxy implements FrontDoor.Service {
   /** How many recordings into each folder were abandoned. */
   private final Map<String, Integer> abandoned = new HashMap<>();
 
-  private List<RpcClient> peers = List.of();
+  private Supplier<List<RpcClient>> peers = List::of;
   private Control.@Nullable Survey survey;
   private @Nullable Hold hold;
   private @Nullable RawWriter recording;
@@ -108,8 +107,8 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   /** Lets captures be started here. {@code others} are production's other gateways. */
-  public void answer(RpcServer control, List<Node> others) {
-    peers = others.stream().map(other -> new RpcClient(env, other.control())).toList();
+  public void answer(RpcServer control, Supplier<List<RpcClient>> others) {
+    peers = others;
     env.metrics().gauge("gateway_recording", "1 during a capture", () -> recording == null ? 0 : 1);
     env.metrics()
         .counter(
@@ -184,7 +183,9 @@ public final class Proxy implements FrontDoor.Service {
     return cancelHere(request)
         .thenCompose(
             here ->
-                here ? CompletableFuture.completedFuture(true) : Cancels.toPeers(peers, request))
+                here
+                    ? CompletableFuture.completedFuture(true)
+                    : Cancels.toPeers(peers.get(), request))
         .thenCompose(taken -> taken ? Futures.done() : Cancels.toServer(dialer, request));
   }
 
@@ -215,7 +216,7 @@ public final class Proxy implements FrontDoor.Service {
         .start(
             () ->
                 Futures.all(
-                    peers.stream()
+                    peers.get().stream()
                         .map(peer -> peer.call(news, body, Cancels.TIMEOUT))
                         .map(answer -> answer.exceptionally(_ -> Done.DONE))
                         .toList()))
@@ -356,7 +357,7 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private void keepTellingDraws(RawWriter mine) {
-    if (mine.equals(recording) && !peers.isEmpty()) {
+    if (mine.equals(recording) && !peers.get().isEmpty()) {
       Map<Long, Long> news = positions.takeNews();
       Futures.detach(
           env,

@@ -275,7 +275,8 @@ public final class Exchange {
     return new Request(
         new OrderKey(place, 0),
         session,
-        Request.Kind.AUXILIARY,
+        // The kind serves only the stream's counts. Ordering finds the true one.
+        type == Type.STATEMENT ? Request.Kind.READ : Request.Kind.AUXILIARY,
         false,
         false,
         start,

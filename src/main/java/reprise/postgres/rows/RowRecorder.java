@@ -27,6 +27,13 @@ public final class RowRecorder {
   static final Method<String, Sealing> SEAL =
       Method.of("postgres.rows.seal", Codec.STRING, Codec.json(Sealing.class));
 
+  /** Answers as {@link #SEAL} does, at once, and ends nothing. */
+  static final Method<String, Sealing> INQUIRE =
+      Method.of("postgres.rows.inquire", Codec.STRING, Codec.json(Sealing.class));
+
+  private static final Sealing RESTARTED =
+      new Sealing(RowLog.Seal.lost("the gateway that recorded them was restarted"));
+
   record Start(String folder, long patienceMillis) {}
 
   record Sealing(RowLog.@Nullable Seal seal) {}
@@ -54,6 +61,7 @@ public final class RowRecorder {
     control
         .on(START, start -> start(start, new Lookout(it -> alarm.accept(start.folder, it))))
         .on(SEAL, this::seal)
+        .answer(INQUIRE, this::inquire)
         .answer(
             Drain.OBSTACLE,
             _ ->
@@ -75,11 +83,15 @@ public final class RowRecorder {
         .thenApplyAsync(why -> why, env);
   }
 
+  private Sealing inquire(String folder) {
+    Slot slot = slots.get(folder);
+    return slot == null ? RESTARTED : new Sealing(slot.sealed.isDone() ? slot.sealed.join() : null);
+  }
+
   private CompletableFuture<Sealing> seal(String folder) {
     Slot slot = slots.get(folder);
     if (slot == null) {
-      return CompletableFuture.completedFuture(
-          new Sealing(RowLog.Seal.lost("the gateway that recorded them was restarted")));
+      return CompletableFuture.completedFuture(RESTARTED);
     }
     slot.seal();
     return slot.sealed

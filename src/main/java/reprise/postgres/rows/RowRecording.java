@@ -2,6 +2,7 @@ package reprise.postgres.rows;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
@@ -16,6 +17,7 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
   private static final Logger LOG = LoggerFactory.getLogger(RowRecording.class);
   private static final String BEGUN = "postgres/rows/begun";
   private static final Duration FOR_WRITERS = Duration.ofSeconds(20);
+  private static final Duration GLANCE = Duration.ofSeconds(1);
   private static final Duration ANSWER = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
 
   /** Comes before the capture's first snapshot, and holds up no client. */
@@ -49,6 +51,22 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
       }
     }
     return RowLog.open(loop, vault, folder);
+  }
+
+  /** Why those that it began to record are lost by now. A silent gateway may still have them. */
+  public CompletableFuture<Optional<String>> whyLost() {
+    if (!has(BEGUN) || has(RowLog.SEAL)) {
+      return CompletableFuture.completedFuture(RowLog.whyLost(loop, vault, folder));
+    }
+    return loop.start(() -> gateway.call(RowRecorder.INQUIRE, folder, GLANCE))
+        .thenApply(
+            it ->
+                Optional.ofNullable(it.seal()).map(RowLog.Seal::lost).filter(why -> !why.isEmpty()))
+        .exceptionally(
+            error ->
+                RpcClient.isRefusal(error)
+                    ? Optional.of("the gateway that recorded them has stopped")
+                    : Optional.empty());
   }
 
   private RowLog.Seal verifiedSeal() {

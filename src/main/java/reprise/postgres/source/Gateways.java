@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import reprise.capture.CaptureSource;
 import reprise.gateway.FrontDoor;
+import reprise.gateway.GatewayPeers;
 import reprise.gateway.Incarnation;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -40,11 +41,13 @@ final class Gateways {
 
   private final OffLoop loop;
   private final Lives lives;
+  private final GatewayPeers.Members members;
   private final Map<String, RpcClient> clients = new LinkedHashMap<>();
   private Duration patience = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
 
   Gateways(Env env, Cluster cluster, Vault vault) {
     lives = new Lives(vault);
+    members = GatewayPeers.Members.of(cluster);
     loop = new OffLoop(env);
     for (Node node : cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION)) {
       clients.put(node.name(), new RpcClient(env, node.control()));
@@ -56,10 +59,10 @@ final class Gateways {
     patience = time.compareTo(PATIENCE) > 0 ? time : PATIENCE;
   }
 
-  /** Returns once each has answered. */
+  /** Returns once each has answered, and knows of the others. */
   void callRoll() {
     requireAllKnown();
-    all(Control.FOLDER, Done.DONE);
+    all(GatewayPeers.UPDATE, members);
   }
 
   /** A base from one database and requests to another would make no capture. */

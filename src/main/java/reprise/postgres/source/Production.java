@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
+import reprise.capture.CaptureStatus;
 import reprise.capture.Captures;
-import reprise.capture.Gap;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -123,17 +123,19 @@ public final class Production implements CaptureSource {
   }
 
   @Override
-  public CompletableFuture<List<Gap>> gapsSoFar(Manifest capture) {
+  public CompletableFuture<CaptureStatus> soFar(Manifest capture) {
     String folder = capture.folder();
     long now = env.wallMicros();
     return env.offload(
         () -> {
+          CompletableFuture<Optional<String>> lost = gateways.rowChanges(vault, folder).whyLost();
           Beginning beginning = Beginning.read(loop, vault, folder);
           var gaps =
               new ArrayList<>(Alarm.gaps(loop, vault, folder, () -> beginning.moment().snapshot()));
-          new Roster(loop, vault, gateways, folder, beginning.roster())
-              .gapsSoFar(capture.opening(), now, gaps::add);
-          return gaps;
+          var roster = new Roster(loop, vault, gateways, folder, beginning.roster());
+          roster.gapsSoFar(capture.opening(), now, gaps::add);
+          return new CaptureStatus(
+              roster.countInto(capture).plusGaps(gaps), OffLoop.await(lost).orElse(null));
         });
   }
 

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource.Opening;
 import reprise.capture.Gap;
+import reprise.capture.Manifest;
 import reprise.capture.SealedStream;
 import reprise.capture.StreamWriter;
 import reprise.capture.Uncertainty.Cause;
@@ -87,6 +88,17 @@ record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<
     Gap whole = Gap.since(opening, end, Cause.UNSEALED, Incarnation.gatewayOf(stream) + UNSEALED);
     return loop.call(
         () -> SealedStream.unconfirmed(vault, Control.rawFolder(folder), stream, whole));
+  }
+
+  /** Counts the raw streams, until a stop begins to write the capture's own from them. */
+  Manifest countInto(Manifest capture) {
+    Manifest counted = capture;
+    for (String stream : capture.requests() == 0 ? streams : List.<String>of()) {
+      Manifest before = counted;
+      counted =
+          loop.call(() -> SealedStream.countInto(before, vault, Control.rawFolder(folder), stream));
+    }
+    return counted;
   }
 
   private String lateness(String gateway) {

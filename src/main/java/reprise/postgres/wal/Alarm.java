@@ -24,7 +24,6 @@ import reprise.postgres.server.OffLoop;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
-import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
@@ -56,7 +55,7 @@ public final class Alarm {
 
   private final Env env;
   private final Vault vault;
-  private final List<RpcClient> peers;
+  private final Supplier<List<RpcClient>> peers;
   private final BiPredicate<String, Suspect> accountsFor;
   private final Map<String, Integer> raised = new HashMap<>();
 
@@ -65,12 +64,12 @@ public final class Alarm {
       Env env,
       Vault vault,
       RpcServer control,
-      List<Node> others,
+      Supplier<List<RpcClient>> peers,
       BiPredicate<String, Suspect> accountsFor) {
     this.env = env;
     this.vault = vault;
     this.accountsFor = accountsFor;
-    peers = others.stream().map(other -> new RpcClient(env, other.control())).toList();
+    this.peers = peers;
     control.answer(UNACCOUNTED, question -> unaccounted(question.folder, question.suspects));
   }
 
@@ -120,7 +119,7 @@ public final class Alarm {
 
   private CompletableFuture<List<Suspect>> askPeers(String folder, List<Suspect> suspects) {
     CompletableFuture<List<Suspect>> left = completedFuture(suspects);
-    for (RpcClient peer : peers) {
+    for (RpcClient peer : peers.get()) {
       left =
           left.thenCompose(
               rest ->

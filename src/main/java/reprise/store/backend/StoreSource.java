@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
+import reprise.capture.CaptureStatus;
 import reprise.capture.Captures;
 import reprise.capture.Gap;
 import reprise.capture.Manifest;
@@ -142,7 +143,11 @@ public final class StoreSource implements CaptureSource {
   }
 
   @Override
-  public CompletableFuture<List<Gap>> gapsSoFar(Manifest capture) {
+  public CompletableFuture<CaptureStatus> soFar(Manifest capture) {
+    return gapsSoFar(capture).thenApply(gaps -> new CaptureStatus(capture.plusGaps(gaps)));
+  }
+
+  private CompletableFuture<List<Gap>> gapsSoFar(Manifest capture) {
     String folder = capture.folder();
     var captures = new Captures(env, vault);
     CompletableFuture<Boolean> undated =
