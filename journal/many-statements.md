@@ -18,6 +18,15 @@ The limit came from the histograms: a plain one takes 2 KiB, and 1 KiB more for 
 Later ones, and all that a report reads, are HdrHistogram's packed kind. Timings are saved 30 s less often for each 4,000 statements, so the vault grows as before. The comparison searched all statements for each one's
 longest pause, and now keeps the two longest.
 
+One run of 10,000 made-up statements with 20 requests each, on three cores of a busy machine:
+
+| Histograms | Bytes a statement | Filling | Comparing | A report's summary |
+|---|---|---|---|---|
+| plain | 11,297 | 0.45 s | 6.0 s | 0.4 s |
+| packed | 2,211 | 0.53 s | 6.1 s | 1.9 s |
+
+The largest whole job that was checked has 5,000 statements. One of 60,000 twice ran out of its five minutes there before the comparison. Starting the cluster and capturing took three, and the first replay 71 s with its restore.
+
 A limit stays, at 100,000 statements or 50 million characters, since the timings are one message. Past it `compare` counts the requests that it left out, and cannot pass. That holds for earlier releases' runs too.
 
 ## What a statement lost
