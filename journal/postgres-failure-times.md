@@ -45,3 +45,35 @@ A commit that failed on a deferred constraint was always in doubt. Now it is so 
 
 A `GRANT` to a role that was made in the capture failed in a replay, and was a mismatch. Making the role on the test server would be exact, but changes what that server's databases share. Tainting everything after any
 such command would let one password rotation blind a two-hour capture. A capture keeps only the commands' first words, so they fall into three classes (`UnreplayedCommands`), and one that is not known to do less taints everything.
+
+## Causes that go away
+
+Under REPEATABLE READ, twelve sessions claimed and freed three keys, and an unchanged server gave `regressions`. An `INSERT … ON CONFLICT DO NOTHING` had got 40001, and succeeded in the replay.
+
+A 40001 on one row had no tries and no doubt, on the ground that a lost row stays lost. That holds for a row that the snapshot sees. An insert conflicts with one that it does not see, and a third session can
+delete that before the failure's upper bound.
+
+| Option | Why not |
+|---|---|
+| Fail it without running it, as for SERIALIZABLE | A change that removes the conflict would pass. |
+| Doubt it where it is | Each such failure would be undecidable, though the data fixes it. |
+| Give every 40001 tries | Tries are the slowest steps, and would put the commonest failure in doubt. |
+| Give it tries if a check of the newest rows may have caused it | Chosen. Only this was built. |
+
+The case is `consistent` in its three captures, and `OrderingTest` has a saved stream of it.
+
+### Foreign keys
+
+Asking what else ignores the snapshot found more of the kind, by reading. A foreign key looks for children among the newest rows, and for a parent too if its table is partitioned. If it waits there for a
+deleter, it gets 40001. After that deleter's commit it finds no row, and passes. So no state of the database repeats this failure.
+
+Where the order saw the wait, that was already a doubt. But only a transaction's first statement has a snapshot of its own, and a commit goes where it was sent. A later statement that began during the commit
+seemed to follow it undisturbed. The script `key-check-beside-a-commit` holds a commit up, and gave two false mismatches. With syncs on, the window is a whole flush.
+
+| Option | Why not |
+|---|---|
+| Move the statement's start ahead of the commit | A try there waits for the lock, and one after it passes. |
+| Doubt every failed check under one snapshot | A constraint's failure with nobody near would no longer be compared. |
+| Doubt it if a commit on its tables is not known to have ended when it began | Chosen. Only this was built. |
+
+A wrong guess: that the commit's answer always bounds it. An autocommit's answer has no recorded time, so the next snapshot's clock is the bound there.

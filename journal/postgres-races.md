@@ -50,6 +50,14 @@ A wrong guess: that `SET CONSTRAINTS ALL IMMEDIATE` could be dated by the gatewa
 one. `deferred-keys` lost two races in about 2,650 requests, each after a lock timeout of 3 s. The statement now gets probes once its transaction has
 written. Before that a probe could fix the snapshot ahead of a `SET TRANSACTION`, and there is nothing to check.
 
+### Behind a rollback
+
+"After whatever it waited for" was not true, as the fifth [generated workload](generated-workloads.md) showed. A snapshot's event has its statement's start for a time. One that saw the commit had started 60 µs before
+the holder's end was sent, and was taken 1 ms later. So the commit came before the rollback that had let it go, and timed out on its lock.
+
+Dating that snapshot by its own clock was rejected on paper: the clock is read after the snapshot, so the end of a waiter could be pulled ahead of a later commit. Instead, at a snapshot that first sees such a commit, all
+events before its clock fire, except those that a later snapshot or an upper bound dates. `OrderingTest` has that capture's streams.
+
 ## Taints that reached too far
 
 | Pattern | It tainted | Now |

@@ -56,7 +56,11 @@ final class GeneratedSession implements AutoCloseable {
   static boolean attempt(Connection connection, String sql, Object... arguments)
       throws SQLException {
     try {
-      Rig.run(connection, sql, arguments);
+      if (arguments.length == 0) {
+        Rig.execute(connection, sql);
+      } else {
+        Rig.run(connection, sql, arguments);
+      }
       return true;
     } catch (SQLException error) {
       if (!EXPECTED.matcher(error.getSQLState()).matches()) {

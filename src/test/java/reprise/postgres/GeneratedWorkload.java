@@ -58,6 +58,13 @@ record GeneratedWorkload(
   static GeneratedWorkload of(long seed) {
     var random = new SplittableRandom(seed);
     var grammar = new Grammar(Database.script(GeneratedWorkload.class, "workload-grammar.txt"));
+    List<String> inPlay = List.of(grammar.expand("<in-play>", random).split(" ", 0));
+    grammar.redefine("table", inPlay);
+    List<String> children =
+        grammar.alternatives("child").stream().filter(inPlay::contains).toList();
+    if (!children.isEmpty()) {
+      grammar.redefine("child", children);
+    }
     String schema =
         grammar.alternatives("schema").stream()
             .map(line -> grammar.expand(line, random) + ";\n")
@@ -67,9 +74,6 @@ record GeneratedWorkload(
     if (inTurns) {
       grammar.redefine("catching", List.of("<upsert>"));
     }
-    var tables = new ArrayList<>(grammar.alternatives("table"));
-    Collections.shuffle(tables, random);
-    List<String> inPlay = tables.subList(0, random.nextInt(1, 4));
     var statements = new ArrayList<List<String>>();
     for (String table : inPlay) {
       grammar.redefine("table", List.of(table));
@@ -114,13 +118,22 @@ record GeneratedWorkload(
     }
   }
 
-  /** Mostly a few statements, since each further one adds edges that may hide a missing one. */
+  /**
+   * Mostly a few statements, since each further write adds edges that may hide a missing one. The
+   * two that watch a table add none.
+   */
   private List<String> episode(SplittableRandom random) {
     List<String> all = statements.stream().flatMap(List::stream).toList();
-    List<String> related = random.nextInt(3) == 0 ? all : Grammar.any(statements, random);
-    return random.nextInt(5) == 0
-        ? all
-        : Stream.generate(() -> Grammar.any(related, random)).limit(random.nextInt(2, 6)).toList();
+    if (random.nextInt(5) == 0) {
+      return all;
+    }
+    List<String> ofOneTable = Grammar.any(statements, random);
+    List<String> related = random.nextBoolean() ? all : ofOneTable;
+    var few = new ArrayList<>(ofOneTable.subList(0, 2));
+    for (int left = random.nextInt(1, 6); left > 0; left--) {
+      few.add(Grammar.any(related, random));
+    }
+    return few;
   }
 
   private void runSideBySide(List<GeneratedSession> all, Supplier<List<String>> inUse)
