@@ -14,4 +14,4 @@ before a Flush or a Sync, so no client waits for that. Empty statements, which b
 **Cost.** A query that is sent as Bind, Flush and Execute outside a block is placed by the clock, so a commit beside it can put it in doubt. A write loses nothing,
 as its Execute takes the snapshot. Such a Bind and its Execute are copied once in the gateway.
 
-**Tests.** `proxy/execute-behind-a-bind-is-in-a-block`, `proxy/departed-tap-leaves-its-pipeline`, and the earlier fixes' cases.
+**Tests.** `proxy/execute-behind-a-bind-is-in-a-block`, `proxy/departed-tap-leaves-its-pipeline`, `proxy/commit-between-a-bind-and-its-execute`, and the earlier fixes' cases.
