@@ -28,6 +28,8 @@ An aspect that changed in the run and not on production puts differences in doub
 
 A table that the run makes is now guarded beside the database's own event triggers too, which are muted for that one command.
 
+**Cost.** For 4,000 tables, 0.23 s and 0.7 MB at each end, in one run. The catalog itself is 2.7 MB.
+
 **Left.** Work on the same aspect of the same object as production's cannot be told from the run's own without event triggers. Types have no versions.
 
 **Tests.** `judging/foreign-revoke-beside-captured-grants`, `foreign-work-that-no-trigger-sees`, `foreign-write-beside-event-triggers`.
