@@ -12,7 +12,7 @@ from .supervise import TIMED_OUT
 
 CASE_LIMIT_SECONDS = 400
 # Classes have limits of their own for each step. This one only ends a run that hangs.
-OTHER_LIMIT_SECONDS = 3600
+OTHER_LIMIT_SECONDS = 2 * 3600
 # From four cores on, a JVM starts a second thread for the optimising compiler, whose work a short command never uses.
 CORES_FOR_COMMANDS = 3
 # Some bugs show in only every other run, so a few passes do not show that one is gone.

@@ -11,7 +11,8 @@ from . import machine, suite
 NEEDS_ITS_OWN = re.compile(
     r"""\b(up|down|drain|status|node|heap|all_running|store|old_release|kill|trap|ulimit|faketime)\b | \bexport\ [A-Z]
       | \b(pg_ctl|start_server|before_start|before_finish|after_finish|PORT|GATEWAYS|REPRISE_\w+)\b
-      | \b(DIRECT|SERVER|OLD|PP|TP|W|PATH|REPRISE)= | /cluster\b | \bcluster\ +["'$\w]""",
+      | \b(DIRECT|SERVER|OLD|PP|TP|W|PATH|REPRISE)= | \bcluster\ +["'$\w]
+      | /cluster\b | /proc/ | \bgrep\ -\w*r | \b(find|du)\ ["$-]""",
     re.X,
 )
 STARTS_A_CLUSTER = re.compile(r"\b(cluster|capture)\b")
