@@ -102,7 +102,7 @@ So a case is mostly JVMs that warm up. The two compilers' threads took two third
 
 | Option | Result |
 |---|---|
-| Leasing a running cluster | Chosen, for about 350 cases. It saves `up` and `down`, 22 s. A sample of 45 took 22 s each, and the pool about 9 s more for its nodes' work and for emptying them. |
+| Leasing a running cluster | Chosen, for about 330 cases. It saves `up` and `down`, 22 s. A sample of 45 took 22 s each, and the pool about 9 s more for its nodes' work and for emptying them. |
 | Taking the URLs from `up --json` | Chosen. It saves two commands, 4.6 s. |
 | Letting picocli read only the named subcommand | Chosen, and users gain too. A command that ends at once took 0.81 s in place of 1.14 (four runs each). |
 | Pinning each test to four cores, and a leased case's commands to three | Chosen. The case took 66 s on two cores and 77 on four, where a JVM has a second optimising thread. We did not time it on 32. |
@@ -121,7 +121,7 @@ only the nodes stay. A pattern over a case and the helper functions that it reac
 environment again, and starts cold if they differ. That check first failed the case instead, which was too brittle: `CONTROL=1 recording` tripped it.
 
 A cluster goes back to the pool only if its processes, settings and files are those of its start, but for the marks of deleted folders and of a gateway's life. We cannot show the same of
-the nodes' memory. A bug that only a new node has now shows in the 270 other cases, and not in these. In return, nodes now live through
+the nodes' memory. A bug that only a new node has now shows in the other half of the cases, and not in these. In return, nodes now live through
 dozens of captures of different schemas, as users' do. At first 9 of 45 cases ended while they recorded, and each cost a cluster. They now abort their capture.
 
 ### The queue
@@ -137,3 +137,18 @@ dozens of captures of different schemas, as users' do. At first 9 of 45 cases en
 
 The price of pinning: on four cores a gateway has two loops in place of eight, and the store does not poll. So eight classes with real load see 12 or 16 cores.
 `ReplayFaultsIT` has six of its own, and its store no longer polls.
+
+### What the samples predicted
+
+Before any full run, extrapolated from samples on that busy machine:
+
+| Tests | Sample | Core-seconds of all |
+|---|---|---|
+| 333 leased cases | 45, at 31 s with the pool's share | 12,000 with the pool's starts |
+| 288 cold cases | 11, at 94 s | 27,000 |
+| 36 exclusive cases, and two exclusive fault classes | `ReplayFaultsIT` held six cores for 420 s, and used 1,163 s. We guessed 50 s for a case. | 12,000, much of it idle |
+| Linters and unit tests | All | 2,000 |
+| 66 other classes, with the scripts | Nine, at 6 to 191 s. We guessed the largest from the figures above. | 15,000 |
+
+That is about 40 minutes on 32 such cores, which misses the target of 25. What is left is mostly the warm-up of JVMs with users' flags.
+The next step would be a cheaper start for the product itself, measured on a quiet machine beside its cost in speed.
