@@ -1,0 +1,39 @@
+# Generating concurrent workloads for PostgreSQL
+
+## The problem
+
+Ordinary contended SQL gave a [false regression](postgres-failure-times.md#causes-that-go-away) within seconds, and no test saw it. The random tests had fixed schemas and statements, and their upserts
+never met a table with only a primary key. Narrower objects will also need a test that fails when an edge is missing.
+
+## What was tried
+
+A grammar makes the schema and the statements, so a new shape is one line. The test stops each capture itself and keeps the raw streams, so a race that fails once becomes a unit test of 50 to 80 KB.
+
+| First version | What happened | Now |
+|---|---|---|
+| Replay from 15 on 18 | 3 of 50 seeds had mismatches that were real: 18 reports RESTRICT as 23001, and 15 as 23503. | One version. |
+| Bound every seed's undecidable requests | SQL that is in doubt by design broke it: a caught error under `lock_timeout`, a computed key for many rows, a skipped row with a generated key. | The grammar avoids those. Untainted seeds in turns must be exact, and the others print their counts. |
+| One mix of statements for a whole seed | A mutant that dropped unique values' edges survived 24 seeds. Probably failed inserts hid it, since each orders a whole table. | Episodes of 60 requests, mostly of a few statements. |
+| Episodes of any few statements | The upsert's mutant survived 9 seeds that had such a statement. | Each episode has two plain reads of one table, and each table an upsert. Then 2 of 3 such seeds caught it. The two changes were not tried apart. |
+| Sessions closed only after all had finished | One that ended in a transaction hung the others. | Each closes as it finishes. |
+
+## Mutants
+
+These ran behind a switch, in turns, and on seeds that have the SQL in question. The first three imitate objects for values, with one kind of write forgotten.
+
+| Mutant | Seeds that caught it | Those seeds pass without it |
+|---|---|---|
+| `deleted-value` | 1 of 3 | yes |
+| `inserted-value`, `updated-value`, `upsert` | 2 of 3 each | yes |
+| `moved-row` | 1 of 5 | yes |
+| `key-check` | 1 of 3, on an earlier grammar | not run |
+| `trigger`, `cascade` | 3 of 3 each, on an earlier grammar | not run |
+| `freed-unique-value` | 1 of 12 unselected seeds, on an earlier grammar, by one undecidable request | not run, so this catch is unproved |
+
+## Results
+
+The final generator ran 63 seeds and 119073 requests, with no mismatch in either order. 143 requests were undecidable: none in 52 seeds, and at most 38 in one. 11 seeds were tainted.
+The planted change gave `regressions` in 60, and `inconclusive` in the others. A seed takes about 9 s on four cores. Hundreds of seeds have not been run.
+
+Earlier versions ran about 100 seeds, and found one fault: [a commit ahead of the rollback that it waited for](postgres-races.md#behind-a-rollback). They did not find the bug above in their 50 seeds before its fix.
+The hostile replay also took its own sessions for strangers when one waited for a lock, and ended where a real replay goes on.
