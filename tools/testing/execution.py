@@ -66,11 +66,12 @@ def judge_class(code, lines):
     if code == TIMED_OUT:
         return judge(code, lines)
     failures = summary["tests failed"] + summary["containers failed"]
-    if not failures and (code or not summary["tests found"]):
-        return failed(f"exit {code}, with {summary['tests found']} tests reported")
+    if not failures and (code or not summary["tests successful"]):
+        return failed(f"exit {code}, and {summary['tests successful']} of {summary['tests found']} tests passed")
     skipped = summary["tests found"] - summary["tests successful"] - summary["tests failed"]
+    skipped += summary["containers skipped"] + summary["containers aborted"]
     counts = Counter(passed=summary["tests successful"], failed=failures, skipped=skipped)
-    return Result(counts, "; ".join(filter(None, map(failure_in, lines))))
+    return Result(counts, "; ".join(filter(None, map(failure_in, lines))) or (f"{skipped} skipped" if skipped else ""))
 
 
 class Executor:

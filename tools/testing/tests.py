@@ -28,8 +28,12 @@ class Judging(unittest.TestCase):
     def test_a_class_passes_only_if_its_tests_ran_and_passed(self):
         ran = ["[   2 tests found   ]", "[   2 tests successful   ]"]
         self.assertEqual(+execution.judge_class(0, ran).counts, {"passed": 2})
-        for code, lines in [(0, []), (137, ran), (TIMED_OUT, ran), (1, [*ran, "[   1 containers failed   ]"])]:
+        for code, lines in [(0, []), (0, ran[:1]), (137, ran), (TIMED_OUT, ran), (1, [*ran, "[   1 containers failed   ]"])]:
             self.assertEqual(execution.judge_class(code, lines).counts["failed"], 1)
+
+    def test_a_skipped_factory_is_told(self):
+        lines = ["[   1 tests found   ]", "[   1 tests successful   ]", "[   1 containers aborted   ]"]
+        self.assertEqual(execution.judge_class(0, lines).message, "1 skipped")
 
 
 class Scheduling(unittest.TestCase):
