@@ -1,0 +1,50 @@
+# Workloads that look like applications
+
+## Problem
+
+The reference workloads read and write by primary key, under REPEATABLE READ, and Reprise met its targets on them. Three ORM-like loads then replayed 1.5 to 4.7 times slower than they
+were recorded. Nothing in the repository could show that, so nothing could show a gain either.
+
+## Choices
+
+| Question | Chosen | The other way |
+|---|---|---|
+| How are they written? | Java methods over a small session class, and a SQL file for the schema | pgbench scripts cannot loop over a result, and an ORM's next statement comes from the last one's rows: `= ANY` of a page's IDs, a line for each item. The benchmark still takes such scripts. |
+| How are literals sent? | Our own substitution, as simple queries | The driver's simple mode writes `('1'::int8)`, which no ORM sends. |
+| Who sends literals? | Sessions whose number has an odd count of bits | Odd numbers alone would give each of two gateways one style. |
+| What paces a session? | A pause in proportion to the requests that it just made | A fixed mean needs the mix's mean length, which depends on the data. |
+| Pauses inside a transaction? | None | They would cap a hot row's rate by the pause, and so measure the pause. |
+| Where do client-made keys come from? | Not from the seed | A second load on the same database would repeat them, and fail. |
+| Are reports and the outbox drawn like requests? | No: jobs with a period | Flat out, a fixed share of 100 ms reports would be the whole load. |
+
+Every query has a total order, and locks are taken in one order. So the data fixes every answer, and any undecidable request is Reprise's own failing.
+
+**Counting requests took three tries.** The load first left out `BEGIN`, and the capture had 12% more requests. I guessed that a capture counts `BEGIN`, and 4% were still missing. The report's own list
+showed the truth: `BEGIN` is none, and an autocommit write is two. `OrmWorkloadsIT` now holds the two counts together, and `OrmTrafficIT` takes the shares of writes and of the hot object from `pg_stat_statements`.
+The weights were set to reach those shares, and not by any replay's speed.
+
+## Where a14b607 stands on them
+
+`bench/postgres-job shop depot --seconds 6 --warm-up 8`: 64 sessions flat out, 32 idle cores, syncs and row changes on, three runs. The first run's host took a third of its processor time away.
+
+| | `shop` | `depot` |
+|---|---|---|
+| Direct, requests/s | 69,700; 94,800; 96,500 | 6,800; 13,400; 13,100 |
+| Recording | 12,200; 29,900; 30,600 | 6,400; 13,100; 12,900 |
+| Server's µs a request, direct → recording (last run) | 158 → 341, and 284 in the gateways | 439 → 651, and 351 |
+| Stop | 12.1 s for 74,000; 14.3 for 180,000; 14.6 for 184,000 | 11.2 s for 39,000; 11.9 for 79,000; 12.7 for 78,000 |
+| Critical path | 15.0; 16.5; 16.5% | 13.7; 16.6; 16.4% |
+| Replay, requests/s | 3,200; 6,800; 7,100 | 2,800; 2,400; 2,700 |
+| Verdict | `consistent` | `inconclusive`, with 5% undecidable |
+
+They show the same failings as the loads that were held back. What the path waits for:
+
+- **`shop`:** all of `cart_items` for 68 to 71% of its steps. One upsert by a second unique key counts as the whole table, and so do the reads by customer. No true row conflict reaches 1%.
+- **`depot`:** all of `pick_tasks` for 43 to 46%, and all of `movements`, `stock` and `shipment_lines` for 7 to 13% each. The warehouses' rows, which are its true chain, have 1%.
+
+**A surprise:** `depot` ran as fast recorded as direct, and in three more runs 15 to 49% faster. It is bound by its hot rows, and I did not find out whether the gateways ease a convoy or the
+first load after the warm-up is just slow. The benchmark now measures the direct rate before and after the capture, and takes the better. Judge recording's cost by `shop`.
+
+At this size the stop is mostly fixed work, so its seconds a million say little.
+
+Naming the path's statements costs `plan` about 1 s here (3.0 to 4.2 s), since a capture this small is read whole once more.
