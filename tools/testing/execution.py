@@ -39,8 +39,14 @@ def judge(code, lines):
     return failed(lines[-1] if lines else f"exit {code}") if code else Result(Counter(passed=1))
 
 
+def admissions():
+    """The README's known issues, and the manual, which states the limits."""
+    pages = (page.read_text() for page in Path("docs").rglob("*.md"))
+    return "\n".join([Path("README.md").read_text().partition("## Known issues")[2], *pages])
+
+
 def judge_open_case(code, lines, marker, known_issues):
-    """The marker has the words of the README's known issue, and then a pattern for the case's last line."""
+    """The marker has the words that admit the bug, and then a pattern for the case's last line."""
     issue, _, pattern = marker.strip().partition("\n")
     result = judge(code, lines)
     if code == 0:
@@ -50,7 +56,7 @@ def judge_open_case(code, lines, marker, known_issues):
     if not pattern or not re.search(pattern, result.message):
         return failed(f"its marker's second line does not match: {result.message}")
     if issue not in known_issues:
-        return failed(f"the README's known issues lack: {issue}")
+        return failed(f"the known issues and the docs lack: {issue}")
     return Result(Counter(known=1), issue)
 
 
@@ -102,7 +108,7 @@ class Executor:
             code, lines = self.run_case(test, cores)
             if code:
                 break
-        return judge_open_case(code, lines, marker.read_text(), Path("README.md").read_text().partition("## Known issues")[2])
+        return judge_open_case(code, lines, marker.read_text(), admissions())
 
     def run_case(self, test, cores):
         command = ["env", "CONTROL=1" if self.options.controls else "--unset=CONTROL"]
