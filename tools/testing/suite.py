@@ -78,7 +78,7 @@ def has_control(test):
 
 def cases():
     for path in sorted(CASES.rglob("*")):
-        if path.is_dir() or path == CASES / "lib.sh" or path == CASES / "run" or any(part.startswith("_") for part in path.parts):
+        if path.is_dir() or path == CASES / "lib.sh" or any(part.startswith("_") for part in path.parts):
             continue
         if path.suffix == ".sh":
             text = "".join(file.read_text() for file in [path, *helpers_of(path)])
