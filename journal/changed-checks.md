@@ -261,3 +261,20 @@ was asked. The function now stays, and reads a setting that only the session tha
 
 This change and that of `StoreMemoryTest` were each read by a model that did not write it, and found as strict. So was this one: `BypassIT` and the three scripts with `SKIP LOCKED` past the gateways pinned a doubt on the whole capture, which is deleted.
 They now demand no mismatch and exactly one undecidable request, which is stricter.
+
+## The review of a14b607 to 5d6339ad
+
+A model that wrote none of these changes read every changed test and the new runner. No class, script, case or linter was dropped. Nobody else has read its own repairs.
+
+| Change | As strict? |
+|---|---|
+| `sliced-run-forgets-mismatches` pauses an agent | It was not. On a busy machine `status` outlasted the capture's pause, so the run ended before the kill, and the case passed. It now reads the replay's progress, and demands the equal final state that only the sound database gives. Our first demand, more attempts than slices, was wrong: both courses report two. |
+| `behind` and eight cases wait for a lock or a sleep to begin, where they slept up to 2 s | They were not the same tests. A long wait became one of a few polls, and the product has thresholds at 20 and 100 ms (`Pin`, `LateCauses`, `Ledger`). The old times are back, counted from the condition. We did not show a bug that only they catch. |
+| `another-schemas-sequence` looks for a lock wait | It was not, since a wait of up to 60 s in the gateway passed. It has its 2 s limit as well again. |
+| The other waits for conditions, and the bounds on undecidable requests | Yes, or stricter. |
+| `no-superuser-doubt-is-settled.sql` analyses first | Yes. It has the same expectations, and `doubt-spares-earlier-requests` holds the other order. |
+| `ChangesTest` | Stricter. |
+| `HostileReplay` returns its counts | Yes. Its one earlier caller makes the same assertion. |
+| The runner passed a class whose tests were all skipped, as Maven had | Such a class now fails, and any other's line tells of its skips. Planted classes that are empty, exit with 0, fail or fail afterwards, and cases that fail or are killed, each failed the run. |
+| Tests are pinned | **No.** Most nodes have two loops in place of eight or twelve, and `ReplayFaultsIT`'s store does not poll. |
+| Half of the cases lease a cluster | They no longer meet new nodes, or an `up` against their own server. We found none whose point that is, by a search of their text and not by reading each. |

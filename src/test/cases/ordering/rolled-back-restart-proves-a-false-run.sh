@@ -10,7 +10,6 @@ def load(depot, pause): return f"INSERT INTO staging (depot, n) SELECT '{depot}'
 start()
 run(a, 'BEGIN', 'TRUNCATE staging' + ' RESTART IDENTITY' * TRIGGER, load('trial', 0), 'ROLLBACK')
 first = behind(a, load('north', 0.3))
-time.sleep(0.7)  # So that the first load ends within the second.
 run(b, load('south', 0.3))
 first.join()
 run(a, 'SELECT * FROM staging ORDER BY id')
