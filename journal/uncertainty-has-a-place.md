@@ -43,6 +43,7 @@ A write in no doubt that replaces tainted cells makes them known again. Each con
 | The tainting transactions had ended before it began | An update of all rows misses a row that another is inserting. |
 | Its row count shows that it found each key | `WHERE id = 3 AND false` replaces nothing. |
 | The key is one integer or uuid | `'a'` and `'aé'` share a point on the key line. |
+| Each key's value is known | `WHERE id = (SELECT 1)` stands for the whole table, which is safe for edges and wrong here. The first version missed this, and gave 3 false mismatches in `judging/taint-outlasts-a-partial-overwrite`. |
 | No trigger, rule or policy; generated columns stay tainted | The footprint lists what may change, not what must. |
 
 Doubts about advisory locks end in the same way, with their last holder. Objects that a replay lacks never come back. They now widen only the doubts of requests that can

@@ -15,8 +15,9 @@ public final class Overwrite {
     var cells = new ArrayList<Cells>();
     for (Effects.Access access : footprint.effects.accesses) {
       Table table = access.table();
+      boolean ofAllRows = footprint.effects.unconditional.contains(access);
       boolean sure =
-          footprint.effects.unconditional.contains(access)
+          ofAllRows
               || (access.mode() != Effects.Mode.INSERT
                   && footprint.hitAllKeys(access)
                   && hasExactKey(table));
@@ -24,9 +25,9 @@ public final class Overwrite {
         // A generated column is computed from others, which may still be tainted.
         long kept =
             access.mode() == Effects.Mode.UPDATE ? table.maskWhere(Catalog.Column::derived) : 0;
-        footprint
-            .values
-            .rows(table, access.rows())
+        // A key whose value is not known stands for the whole table.
+        footprint.values.rows(table, access.rows()).stream()
+            .filter(rows -> ofAllRows || rows.isRow())
             .forEach(rows -> cells.add(new Cells(rows, access.changes() & ~kept)));
       }
     }
