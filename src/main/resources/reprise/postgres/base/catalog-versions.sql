@@ -1,4 +1,5 @@
 -- For CatalogVersions.java. A catalog row's xmin changes with any change to it, even one that is undone later.
+-- NOT NULL counts as a part of its column, since only PostgreSQL 18 and later list it as a constraint too.
 WITH spaces AS (
   SELECT oid, xmin, nspname, nspowner, nspacl FROM pg_namespace WHERE nspname !~ '^(pg_|(reprise|information_schema)$)'
 ), objects (name, versions, acl) AS (
@@ -6,7 +7,7 @@ WITH spaces AS (
       (c.oid, relowner, reloptions, relrowsecurity, relforcerowsecurity, relreplident)::text,
       ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid ORDER BY attnum)::text,
       (c.oid, ARRAY(SELECT xmin FROM pg_attrdef WHERE adrelid = c.oid ORDER BY oid))::text,
-      (c.oid, ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = c.oid ORDER BY oid))::text,
+      (c.oid, ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = c.oid AND contype <> 'n' ORDER BY oid))::text,
       (c.oid, ARRAY(SELECT xmin FROM pg_index WHERE indrelid = c.oid ORDER BY indexrelid))::text,
       (c.oid, ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = c.oid AND tgname <> 'reprise_guard' ORDER BY oid))::text,
       (c.oid, ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY oid))::text,
