@@ -276,6 +276,6 @@ A model that wrote none of these changes read every changed test and the new run
 | `ChangesTest` | Stricter. |
 | `HostileReplay` returns its counts | Yes. Its one earlier caller makes the same assertion. |
 | The runner passed a class whose tests were all skipped, as Maven had | Such a class now fails, and any other's line tells of its skips. Planted classes that are empty, exit with 0, fail or fail afterwards, and cases that fail or are killed, each failed the run. |
-| Tests are pinned | **No.** Most nodes have two loops in place of eight or twelve, and `ReplayFaultsIT`'s store does not poll. |
+| Tests are pinned | **No.** Most nodes have two loops in place of eight or twelve. `ReplayFaultsIT`'s store did not poll, so that class now has twelve cores. |
 | Half of the cases lease a cluster | They no longer meet new nodes, or an `up` against their own server. We found none whose point that is, by a search of their text and not by reading each. |
 | A later change lets a marker quote the manual, and not only the known issues | Looser about where a bug is admitted, and four markers use that. Each marker is stricter about the failure, whose last line must now match. |

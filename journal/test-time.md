@@ -136,7 +136,7 @@ dozens of captures of different schemas, as users' do. At first 9 of 45 cases en
 | Each class has a JVM of its own, under JUnit's console | Maven would cost a start for each, and has one queue for each plugin. |
 
 The price of pinning: on four cores a gateway has two loops in place of eight, and the store does not poll. So eight classes with real load see 12 or 16 cores.
-`ReplayFaultsIT` has six of its own, and its store no longer polls.
+`ReplayFaultsIT` has twelve of its own, the fewest with which its store polls.
 
 ### What the samples predicted
 

@@ -10,7 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Replays on the store, while each role fails. */
-// Cores: 6, exclusive
+// With fewer cores, the six nodes of the test side would not poll.
+// Cores: 12, exclusive
 // Memory: 10 GB
 class ReplayFaultsIT extends OnOneRig {
   ReplayFaultsIT() {
