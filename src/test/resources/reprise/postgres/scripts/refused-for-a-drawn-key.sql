@@ -20,5 +20,5 @@ COMMIT
 TABLE seat
 \test
 CREATE INDEX ON seat (id DESC)
-\expect inconclusive QM001 25P02
+\expect quiet QM001 25P02
 \counts mismatches=0 undecidable=4
