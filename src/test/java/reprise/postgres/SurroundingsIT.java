@@ -269,7 +269,12 @@ class SurroundingsIT {
     rig.expectConsistent(capture);
     try (Connection leftover = rig.cluster.connect(Rig.TEST_GATEWAY);
         Connection watcher = rig.test.connect()) {
-      Rig.execute(leftover, "SET reprise.run = earlier; BEGIN; INSERT INTO t VALUES (1)");
+      // The guards still admit the earlier run's token, and end a session that has any other.
+      String takeToken =
+          "SELECT set_config('reprise.run', split_part(pg_get_triggerdef(oid), '''', 4), false)"
+              + " FROM pg_trigger WHERE tgname = 'reprise_guard' AND tgrelid = 't'::regclass";
+      assertThat(Rig.run(leftover, takeToken)).singleElement().asString().isNotEmpty();
+      Rig.execute(leftover, "BEGIN; INSERT INTO t VALUES (1)");
       Running replay = rig.cluster.start("replay", capture, "--no-restore");
       LocalCluster.awaitUntil("the replay waits", () -> !replay.isAlive() || isBlocked(watcher));
       Rig.execute(leftover, "COMMIT");
