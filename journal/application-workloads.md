@@ -48,3 +48,19 @@ first load after the warm-up is just slow. The benchmark now measures the direct
 At this size the stop is mostly fixed work, so its seconds a million say little.
 
 Naming the path's statements costs `plan` about 1 s here (3.0 to 4.2 s), since a capture this small is read whole once more.
+
+## What this release's fixes cost
+
+a14b607 and c54d754 took three turns at `--seconds 8`. The host again took a third of the old build's first run. The fixes were not timed one by one.
+
+| | a14b607 | c54d754 |
+|---|---|---|
+| `shop`, recorded requests/s | 5,900; 30,500; 30,600 | 30,800; 29,600; 29,300 |
+| Its stop, s a million | 296; 67; 76 | 78; 79; 87 |
+| Its replay, requests/s | 4,100; 7,600; 7,300 | 7,100; 7,700; 6,800 |
+| Its p99 lateness at 25,000/s | 9.2; 8.9; 8.1 s | 8.5; 8.0; 9.8 s |
+| `depot`, recorded requests/s | 16,300; 13,300; 15,100 | 13,200; 12,100; 11,700 |
+| Its replay, requests/s | 2,900; 2,600; 2,550 | 2,620; 2,650; 2,590 |
+
+The stop is about a tenth slower. Saving a round trip in each simple write gained nothing that shows, and recorded `depot` even fell towards its direct rate, of 11,000 to 12,400.
+Direct runs on both sides of the capture agree, so the first load was not just slow. My guess is that `depot` is past the peak of its contention curve at 64 sessions, so that delay ahead of the locks helps it. A sweep over sessions would tell.
