@@ -21,10 +21,15 @@ import reprise.model.Failure;
  * @param hire opens one more. If it fails, the others do its share.
  */
 public record Crew<S>(S own, int size, Supplier<S> hire, Consumer<S> dismiss) {
-  /** A quarter of the connections that are left, so that none is taken from anyone. */
+  /**
+   * A quarter of the connections that are left, so that none is taken from anyone. Each also needs
+   * room in the lock table for a hundred partitions and their indexes.
+   */
   private static final String ROOM =
       """
-      SELECT least(current_setting('max_parallel_workers')::int / ?, 1 + least(
+      SELECT least(current_setting('max_parallel_workers')::int / ?,
+        current_setting('max_locks_per_transaction')::bigint * current_setting('max_connections')::int / 500,
+        1 + least(
           current_setting('max_connections')::int
             - current_setting('superuser_reserved_connections')::int - count(*),
           nullif(min(rolconnlimit), -1) - count(*) FILTER (WHERE usename = session_user),
