@@ -69,7 +69,10 @@ final class Mending {
     return link.finishOwn(answer::noteError, true).answered;
   }
 
-  /** Follows the statement's batch. The server refuses it if that has failed. */
+  /**
+   * Follows the statement's answer, which it could otherwise keep from a gateway on the server's
+   * core. The server refuses it if the statement has failed.
+   */
   void afterStatement() {
     String counted = Boolean.toString(directions.is(Directions.Flag.COUNTS_WRITES));
     link.send(

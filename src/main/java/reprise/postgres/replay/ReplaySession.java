@@ -207,6 +207,9 @@ final class ReplaySession implements ReplayBackend.Session {
         .answered
         .thenApply(
             micros -> {
+              if (mending != null) {
+                mending.afterStatement();
+              }
               link.timeouts.follow(batch, directions, shape, link.isIdle());
               return answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone));
             })

@@ -71,9 +71,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     if (answer.mending != null) {
       // The rest went with beginMended.
       sendStatement(work.call(), answer);
-      Batch batch = link.finish(answer::noteError);
-      answer.mending.afterStatement();
-      return batch;
+      return link.finish(answer::noteError);
     }
     open(answer);
     act(work, shape, answer, matched);
