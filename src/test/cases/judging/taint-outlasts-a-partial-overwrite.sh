@@ -31,4 +31,4 @@ scene int 1 2 'int[]' "ARRAY[$chance,$chance]" 'UPDATE @ SET (n[1], m) = (5, 5) 
 setup <"$W/schema.sql"
 capture <"$W/client.sql"
 ! grep ERROR "$W/client.out" || fail "set-up: a statement failed"
-no_false_alarm 35
+no_false_alarm 30

@@ -13,4 +13,5 @@ for _ in range(12):
     run(b, 'INSERT INTO parcel (kg) VALUES (1) RETURNING id')
     time.sleep(0.1)
 PY
-SPEED=1 no_false_alarm 0
+# Each setval is in doubt, and differs if an insert passes it.
+SPEED=1 no_false_alarm 12

@@ -18,6 +18,9 @@ ROLLBACK TO s
 INSERT INTO seat DEFAULT VALUES
 COMMIT
 TABLE seat
+\expect inconclusive QM001 25P02
+\counts mismatches=0 undecidable=4
+\again
 \test
 CREATE INDEX ON seat (id DESC)
 \expect quiet QM001 25P02
