@@ -30,7 +30,7 @@ So a write only notes which text columns it read and which columns it changed, o
 | **Follow the parts as the words are followed** | Chosen. |
 
 The search of the base and of the arguments now also notes values that are a part of a word. A write notes the operands of its `||`, `concat` and `concat_ws`, and a cast asks whether they can spell a word in their order.
-In the script `time-words-from-parts` six casts are in doubt, and a change to a query on joined dates is still a mismatch.
+In `judging/time-words-from-parts` six casts are in doubt, and a change to a query on joined dates is still a mismatch.
 Still open: any other function, as in `left('nowhere', 3)` (`judging/time-word-from-a-function-is-cast`), and parts that pass through a variable, a subquery or a `COPY`.
 
 **Tests.** `judging/stored-now-is-cast` and `stored-time-words-are-cast`.

@@ -1,13 +1,13 @@
 package reprise.postgres.base;
 
-import reprise.postgres.text.TimeWordParts;
-import reprise.postgres.objects.StoredTimes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import reprise.postgres.objects.StoredTimes;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.text.CopiedTimes;
+import reprise.postgres.text.TimeWordParts;
 import reprise.postgres.text.Tokens;
 
 /** Searches a base for words such as {@code now}, and for their parts. */

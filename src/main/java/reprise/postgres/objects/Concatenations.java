@@ -2,8 +2,8 @@ package reprise.postgres.objects;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -54,8 +54,8 @@ final class Concatenations {
 
   void noteCastToTime(Term value) {
     if (all.containsKey(value.expr())) {
- castToTime.add(value.expr());
- }
+      castToTime.add(value.expr());
+    }
   }
 
   /** With that execution's arguments as text. */
@@ -65,11 +65,15 @@ final class Concatenations {
 
   /** Likewise, those that it casts to a time. */
   List<List<Part>> castIn(Exchange call) {
-    return castToTime.isEmpty() ? List.of() : castToTime.stream().map(it -> bind(all.getOrDefault(it, List.of()), call)).toList();
+    return castToTime.isEmpty()
+        ? List.of()
+        : castToTime.stream().map(it -> bind(all.getOrDefault(it, List.of()), call)).toList();
   }
 
   private static List<Part> bind(List<Part> parts, Exchange call) {
-    return parts.stream().map(it -> it instanceof Argument(int index) ? argument(call, index) : it).toList();
+    return parts.stream()
+        .map(it -> it instanceof Argument(int index) ? argument(call, index) : it)
+        .toList();
   }
 
   private List<Part> take(Term value, Scope scope) {
@@ -87,7 +91,8 @@ final class Concatenations {
       parts.add(new Text(constant.string()));
     } else if (value.expr() instanceof Expr.Parameter(int number) && !scope.context.nested()) {
       parts.add(new Argument(number - 1));
-    } else if (value.field() instanceof Term.Field(Source source, String column) && source.table != null) {
+    } else if (value.field() instanceof Term.Field(Source source, String column)
+        && source.table != null) {
       parts.add(new Stored(source.table, source.table.maskOrAll(List.of(column))));
     }
     return parts;

@@ -60,7 +60,8 @@ final class FalseRuns {
 
     void add(long start, Run run) {
       byDuration
-          .computeIfAbsent(2 * Long.highestOneBit(Math.max(1, run.end - start)), _ -> new TreeMap<>())
+          .computeIfAbsent(
+              2 * Long.highestOneBit(Math.max(1, run.end - start)), _ -> new TreeMap<>())
           .computeIfAbsent(start, _ -> new ArrayList<>(1))
           .add(run);
     }
@@ -96,7 +97,9 @@ final class FalseRuns {
         (record, draw) -> {
           long step = steps.getOrDefault(draw.sequence(), 1L);
           if (mayBeOne(record, draw) && draw.last() - draw.before() == draw.count() * step) {
-            bySequence.computeIfAbsent(draw.sequence(), _ -> new Runs()).add(record.start, new Run(record, draw, step));
+            bySequence
+                .computeIfAbsent(draw.sequence(), _ -> new Runs())
+                .add(record.start, new Run(record, draw, step));
           }
         });
     var refuted = new HashSet<Exchange.Draw>();
@@ -114,16 +117,21 @@ final class FalseRuns {
 
   /** Whether only a value that a gateway remembered could prove these draws to be a run. */
   static boolean mayBeOne(Exchange record, Exchange.Draw draw) {
-    return draw.count() > 1 && draw.before() != Long.MIN_VALUE && !record.is(Exchange.Flag.PROBED_BOUNDS);
+    return draw.count() > 1
+        && draw.before() != Long.MIN_VALUE
+        && !record.is(Exchange.Flag.PROBED_BOUNDS);
   }
 
   private void forEachDraw(BiConsumer<Exchange, Exchange.Draw> action) {
-    records.get().forEachOrdered(record -> {
-      for (Exchange.Draw draw : record.draws) {
-        if (draw.count() > 0) {
-          action.accept(record, draw);
-        }
-      }
-    });
+    records
+        .get()
+        .forEachOrdered(
+            record -> {
+              for (Exchange.Draw draw : record.draws) {
+                if (draw.count() > 0) {
+                  action.accept(record, draw);
+                }
+              }
+            });
   }
 }

@@ -2,7 +2,6 @@ package reprise.postgres.objects;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import reprise.postgres.text.TimeWordParts;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -19,6 +18,7 @@ import reprise.postgres.server.Raised;
 import reprise.postgres.server.Warnings;
 import reprise.postgres.text.CopiedTimes;
 import reprise.postgres.text.Sums;
+import reprise.postgres.text.TimeWordParts;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 

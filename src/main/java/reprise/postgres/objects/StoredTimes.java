@@ -1,23 +1,23 @@
 package reprise.postgres.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.BitSet;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import reprise.postgres.text.TimeWordParts;
-import reprise.postgres.text.CopiedTimes;
-import reprise.postgres.objects.Concatenations.Part;
-import reprise.postgres.objects.Concatenations.Text;
-import reprise.postgres.objects.Concatenations.Stored;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reprise.postgres.objects.Concatenations.Part;
+import reprise.postgres.objects.Concatenations.Stored;
+import reprise.postgres.objects.Concatenations.Text;
+import reprise.postgres.text.CopiedTimes;
+import reprise.postgres.text.TimeWordParts;
 
 /**
  * Finds the casts to a time that may meet a stored word such as {@code now}, which reads the clock.
@@ -77,8 +77,13 @@ public final class StoredTimes {
     if (!footprint.changes.isEmpty() && copiers.add(effects)) {
       noteCopies(effects);
     }
-    for (List<Part> parts : effects.castsAnyToTime ? effects.concatenations.in(footprint.call) : effects.concatenations.castIn(footprint.call)) {
-      if (isWord(parts) || (mayBeInWord(parts) && TimeWordParts.WORDS.stream().anyMatch(word -> spell(parts, word, this::holds)))) {
+    for (List<Part> parts :
+        effects.castsAnyToTime
+            ? effects.concatenations.in(footprint.call)
+            : effects.concatenations.castIn(footprint.call)) {
+      if (isWord(parts)
+          || (mayBeInWord(parts)
+              && TimeWordParts.WORDS.stream().anyMatch(word -> spell(parts, word, this::holds)))) {
         return true;
       }
     }
@@ -97,7 +102,10 @@ public final class StoredTimes {
       noteWritten(footprint, TimeWordParts.WHOLE);
     } else if (mayBeInWord(parts)) {
       for (Footprint.Cells cells : footprint.changes) {
-        add(joined.computeIfAbsent(cells.rows().table(), _ -> new HashMap<>()), parts, cells.columns());
+        add(
+            joined.computeIfAbsent(cells.rows().table(), _ -> new HashMap<>()),
+            parts,
+            cells.columns());
       }
     }
   }
@@ -156,9 +164,12 @@ public final class StoredTimes {
     }
     boolean found =
         (written.getOrDefault(new Held(table, sought.text), 0L) & mask) != 0
-            || (ofBase.computeIfAbsent(table, this::search).getOrDefault(sought.text, 0L) & mask) != 0
-            || sources(copied, sought.columns).anyMatch(it -> reaches(new Sought(it, sought.text), seen))
-            || sources(joined, sought.columns).anyMatch(parts -> spell(parts, sought.text, it -> reaches(it, seen)));
+            || (ofBase.computeIfAbsent(table, this::search).getOrDefault(sought.text, 0L) & mask)
+                != 0
+            || sources(copied, sought.columns)
+                .anyMatch(it -> reaches(new Sought(it, sought.text), seen))
+            || sources(joined, sought.columns)
+                .anyMatch(parts -> spell(parts, sought.text, it -> reaches(it, seen)));
     seen.put(sought, found);
     return found;
   }
@@ -206,6 +217,7 @@ public final class StoredTimes {
     Table table = schema.table(name);
     return table.qualifiedNames().stream()
         .flatMap(it -> inBase.apply(it).stream())
-        .collect(Collectors.toMap(Found::text, it -> table.mask(List.of(it.column)), (a, b) -> a | b));
+        .collect(
+            Collectors.toMap(Found::text, it -> table.mask(List.of(it.column)), (a, b) -> a | b));
   }
 }

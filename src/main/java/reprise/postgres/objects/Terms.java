@@ -2,7 +2,6 @@ package reprise.postgres.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import reprise.postgres.text.TimeWordParts;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -10,6 +9,7 @@ import reprise.postgres.objects.ValueType.Trait;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Expr;
 import reprise.postgres.text.CopiedTimes;
+import reprise.postgres.text.TimeWordParts;
 import reprise.postgres.text.Tokens;
 
 /** Follows an expression: resolves it, and notes what it reads, calls and may fail on. */

@@ -1,11 +1,11 @@
 package reprise.postgres.objects;
 
-import java.util.LongSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -247,8 +247,8 @@ public final class Values {
   }
 
   /**
-   * Whether a row has a value outside this run, or else others' draws leave it no room. A gateway's bound proves a false one if it has not
-   * heard that the sequence was set back.
+   * Whether a row has a value outside this run, or else others' draws leave it no room. A gateway's
+   * bound proves a false one if it has not heard that the sequence was set back.
    */
   private boolean refutes(Effects.Generated value, long first, Exchange.Draw draw) {
     Table table = value.table();
@@ -262,7 +262,9 @@ public final class Values {
     LongSummaryStatistics seen = shown.mapToLong(Long::parseLong).summaryStatistics();
     return seen.getMin() < Math.min(first, draw.last())
         || seen.getMax() > Math.max(first, draw.last())
-        || (seen.getCount() < draw.count() && FalseRuns.mayBeOne(call, draw) && writer.survivors.falseRuns.has(draw));
+        || (seen.getCount() < draw.count()
+            && FalseRuns.mayBeOne(call, draw)
+            && writer.survivors.falseRuns.has(draw));
   }
 
   /** An upsert also returns the rows that it updates. */

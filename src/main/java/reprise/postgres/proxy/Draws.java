@@ -45,9 +45,9 @@ final class Draws {
           listed.serials(),
           failed,
           (sequence, value) -> {
- earlier.put(sequence, List.of(value));
- probed++;
- });
+            earlier.put(sequence, List.of(value));
+            probed++;
+          });
     }
     tap.probes.beforeDraws(sequences, failed, timed);
   }
@@ -75,7 +75,9 @@ final class Draws {
         values.add(own.value);
       }
       before = positions.before(sequence, drawn, values);
-      metSetBack |= (before == Positions.UNKNOWN || before == drawn.last()) && values.stream().anyMatch(it -> it != Positions.UNKNOWN);
+      metSetBack |=
+          (before == Positions.UNKNOWN || before == drawn.last())
+              && values.stream().anyMatch(it -> it != Positions.UNKNOWN);
       positions.note(sequence, drawn.last(), setBacks);
     }
     return new Exchange.Draw(sequence, before, drawn.count(), drawn.last());

@@ -1,11 +1,11 @@
 package reprise.postgres.replay;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
@@ -15,12 +15,14 @@ import reprise.postgres.text.Tokens;
 /**
  * The changes to a test database from which a parameter can get another type.
  *
- * @param code the names of routines, types and views, and of all that use them or a changed row type
+ * @param code the names of routines, types and views, and of all that use them or a changed row
+ *     type
  * @param tables those with one of the columns
  * @param columns the names of those that are new, gone or of another type
  * @param retyped the tables that are new or have one that is not, so that a position can mean it
  */
-record ChangedTypes(Set<String> code, Set<String> tables, Set<String> columns, Set<String> retyped) {
+record ChangedTypes(
+    Set<String> code, Set<String> tables, Set<String> columns, Set<String> retyped) {
   private static final Set<String> IMPLY_COLUMNS = Tokens.words("natural table merge row");
   private static final Set<String> QUERIES = Tokens.words("select values with (");
   private static final Set<String> SET_OPERATIONS = Tokens.words("union intersect except");
@@ -34,7 +36,10 @@ record ChangedTypes(Set<String> code, Set<String> tables, Set<String> columns, S
     List<Definition> gone = before.without(after);
     var changed = new ArrayList<>(after.without(before));
     changed.addAll(gone);
-    Set<String> relations = before.only("column").all().stream().map(ChangedTypes::relationOf).collect(Collectors.toSet());
+    Set<String> relations =
+        before.only("column").all().stream()
+            .map(ChangedTypes::relationOf)
+            .collect(Collectors.toSet());
     var code = new TreeSet<String>();
     var tables = new TreeSet<String>();
     var columns = new TreeSet<String>();

@@ -32,6 +32,7 @@ final class Inference {
 
   static ChangedTypes changedTypes(AsRestored restored) {
     String relevant = "(?!(" + IRRELEVANT + ")$).*";
-    return ChangedTypes.between(restored.original.only(relevant), restored.definitions.only(relevant));
+    return ChangedTypes.between(
+        restored.original.only(relevant), restored.definitions.only(relevant));
   }
 }

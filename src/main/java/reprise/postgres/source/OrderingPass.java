@@ -1,6 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.postgres.raw.Exchange;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -26,6 +25,7 @@ import reprise.postgres.ordering.Ordering;
 import reprise.postgres.ordering.UnseenLockers;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.ClockJumps;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.rows.Authors;
 import reprise.postgres.rows.RowIndex;
@@ -80,7 +80,12 @@ final class OrderingPass {
     var schema =
         Schema.during(beginning.moment().catalog(), ending.moment().catalog(), statements());
     var survivors =
-        new Survivors(schema, this::written, this::statements, this::records, rows == null ? null : rows.index());
+        new Survivors(
+            schema,
+            this::written,
+            this::statements,
+            this::records,
+            rows == null ? null : rows.index());
     var ordering =
         new Ordering(
             schema,

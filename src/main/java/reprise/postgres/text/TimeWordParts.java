@@ -16,7 +16,9 @@ public final class TimeWordParts {
 
   private TimeWordParts() {}
 
-  /** A value in lower case and without its quotes, if it is in one of the words. Otherwise empty. */
+  /**
+   * A value in lower case and without its quotes, if it is in one of the words. Otherwise empty.
+   */
   public static String of(byte[] data, int from, int to) {
     int quote = to - from > 2 && data[from] == '\'' && data[to - 1] == '\'' ? 1 : 0;
     int length = to - from - 2 * quote;
