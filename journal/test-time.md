@@ -152,3 +152,29 @@ Before any full run, extrapolated from samples on that busy machine:
 
 That is about 40 minutes on 32 such cores, which misses the target of 25. What is left is mostly the warm-up of JVMs with users' flags.
 The next step would be a cheaper start for the product itself, measured on a quiet machine beside its cost in speed.
+
+### The first full run
+
+At c54d754, in a fresh clone, it took 64 minutes and 74,000 s of processor time. The host took 20 to 43% of the cores' time in every sample, so it cannot be set against the 59 minutes before. No run on a quiet host has been made.
+
+| Minutes | What ran |
+|---|---|
+| to 1 | the build |
+| to 8 | tests with cores of their own, with about a quarter of the machine idle |
+| to 23 | integration classes: 18,000 s of processor time |
+| to 48 | cold cases, at about 95 s each |
+| to 63 | leased cases, at about 36 s each without their nodes |
+
+Even with no stolen time, that is far from 25 minutes. The queue now keeps the machine full, so only less work can help: a cheaper start of the product's JVMs, and more cases that lease.
+
+Six of 3,113 tests failed:
+
+| Test | Cause | Mended by |
+|---|---|---|
+| `lock-table-is-smaller` | Seven sessions each read a hundred partitions, and now and then overran a small lock table. That is from reading. | The product: the lock table bounds their number. |
+| `latency-against-production`: 1,983 µs against production's 391 | The comparison of a mended statement's rows went right behind it, and could hold the core that the gateway needed to read the answer. With both pinned to one core the case failed, at 799 µs against 381. Sent after the answer, it passed, at 499 against 459. One run each, and that is less than the failure's size. | The product, for one more round trip in each mended statement. |
+| `reserved-block-uses-up-the-sequence` | Its new bound was one run's count, and its `setval`s race. | A bound counted from its SQL. A reading of 107 other bounds found no such error. |
+| `SurroundingsIT`'s left-over write | It gave a made-up run, and the new fence ends such a session. | The earlier run's real token. |
+| Two variants of new scripts | A temporary table past the gateways, and a harmless index that was taken for a change to catch. | The list of unfit variants, and an unchanged replay in the script. |
+
+A model that wrote none of those test changes read them. It found that my first change to the script had dropped its verdict, which is back.
