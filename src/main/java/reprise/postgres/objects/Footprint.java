@@ -18,7 +18,6 @@ import reprise.postgres.server.Raised;
 import reprise.postgres.server.Warnings;
 import reprise.postgres.text.CopiedTimes;
 import reprise.postgres.text.Sums;
-import reprise.postgres.text.TimeWordParts;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -76,14 +75,14 @@ public final class Footprint {
   public final Effects effects;
   public final Values values;
 
-  final Exchange call;
+  private final Exchange call;
   final boolean argumentsInDoubt;
 
   /** Whether it has a doubt that its text alone does not give. */
   private final boolean executionInDoubt;
 
-  /** The words such as {@code now}, and the {@link TimeWordParts}, that it may store as text. */
-  final Set<String> storedTimeWords;
+  /** Whether it may store a word such as {@code now} as text. */
+  final boolean storesTimeWord;
 
   private boolean allKeysHit;
 
@@ -141,7 +140,7 @@ public final class Footprint {
       locks.lock(EVERYTHING);
     }
     writer.noteWritten(changes);
-    storedTimeWords = changes.isEmpty() || call.outcome.failed() ? Set.of() : timeWords();
+    storesTimeWord = !changes.isEmpty() && !call.outcome.failed() && hasTimeWord();
     if (effects.defersCode) {
       deferred.addAll(reads);
       // No probe sees what a commit draws.
@@ -246,20 +245,6 @@ public final class Footprint {
   public boolean cachesZonedTime() {
     return (effects.callsZonedTime && !effects.routines.isEmpty())
         || (effects.hasZonedTime && (call.is(Exchange.Flag.PREPARED) || effects.isExecute()));
-  }
-
-  private Set<String> timeWords() {
-    var found = new ArrayList<>(effects.timeWordParts);
-    for (byte[] argument : call.arguments) {
-      String part = argument == null ? "" : TimeWordParts.of(argument);
-      if (!part.isEmpty()) {
-        found.add(part);
-      }
-    }
-    if (hasTimeWord()) {
-      found.add(TimeWordParts.WHOLE);
-    }
-    return Set.copyOf(found);
   }
 
   private boolean hasTimeWord() {

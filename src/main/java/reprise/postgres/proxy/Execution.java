@@ -445,9 +445,6 @@ final class Execution {
         piece,
         reading -> {
           exchange.draws = drawn;
-          if (draws != null) {
-            draws.describeBounds(exchange);
-          }
           endsAt(reading);
           stepDone(piece);
         });

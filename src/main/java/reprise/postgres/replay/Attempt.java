@@ -116,11 +116,6 @@ public final class Attempt implements ReplayBackend.Sessions {
       return ChangedCode.usedBy(statement, changedCode).isPresent();
     }
 
-    boolean isChangedTypeIn(String statement) {
-      ChangedTypes changed = overrides.changedTypes();
-      return changed == null ? isChangedCodeIn(statement) : changed.reach(statement);
-    }
-
     static Ticket parse(String attempt) {
       return Json.MAPPER.readValue(attempt, Ticket.class);
     }
@@ -317,7 +312,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     return directions.is(Directions.Flag.AGED_TYPES)
         && mayKeepTypes(directions)
         && !ticket.overrides.infersAlike()
-        && !shapeOf(captured).usesChangedTypes;
+        && !shapeOf(captured).usesChangedCode;
   }
 
   /** A control must show what a statement's age does to a test server that cannot keep them. */
@@ -338,7 +333,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     Shape shape = shapes.get(captured.text());
     if (shape == null || shape.inline != captured.inline()) {
       shape = new Shape(captured, ticket.databaseName);
-      shape.usesChangedTypes = ticket.isChangedTypeIn(captured.text());
+      shape.usesChangedCode = ticket.isChangedCodeIn(captured.text());
       if (shapes.size() == MAX_SHAPES) {
         shapes.clear();
       }
