@@ -9,6 +9,6 @@ So they are in the history and not in the tree. Each commit has its own tests, d
 | d10915be | An old statement's types, on a table that the test database changes | The same |
 | 84a5e678 | A direct `setval` beside two loads, with no rows to show their keys. It also adds expected failures for what is left. | The same |
 | 42cfc471 | A statement that is parsed in the capture and never described | Its case passes. It costs production one more message for a named Parse with an open type. |
-| e8f14c56 | A user's code that is made between a start's check of the catalog and its query. Queries are planned as the table's owner. | It touches about 45 cases that use roles. |
-| 1869bb0e | The catalog lock that a slow Bind's check keeps | |
-| a3cb56cb | Passwords that clients set during a capture | |
+| 0b8e73af | A user's code that is made between a start's check of the catalog and its query. Queries are planned as the table's owner. | Its staged race passes, but 40 cases that use roles have not run, and its last edit is not compiled. Copying takes about twice as long, and each query writes 7 to 44 kB of production's WAL. |
+| 35d3243f | The catalog lock that a slow Bind's check keeps | Its test failed before and passes after, beside the previous commit. |
+| 625e6880 | Passwords that clients set during a capture | The same |

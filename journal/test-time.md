@@ -178,3 +178,5 @@ Six of 3,113 tests failed:
 | Two variants of new scripts | A temporary table past the gateways, and a harmless index that was taken for a change to catch. | The list of unfit variants, and an unchanged replay in the script. |
 
 A model that wrote none of those test changes read them. It found that my first change to the script had dropped its verdict, which is back.
+
+Afterwards the failed tests passed, with about 120 entries of the queue that those changes could touch. The whole suite was not run again.
