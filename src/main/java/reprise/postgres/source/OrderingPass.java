@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import reprise.postgres.raw.Exchange;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -79,7 +80,7 @@ final class OrderingPass {
     var schema =
         Schema.during(beginning.moment().catalog(), ending.moment().catalog(), statements());
     var survivors =
-        new Survivors(schema, this::written, this::statements, rows == null ? null : rows.index());
+        new Survivors(schema, this::written, this::statements, this::records, rows == null ? null : rows.index());
     var ordering =
         new Ordering(
             schema,
@@ -106,6 +107,10 @@ final class OrderingPass {
 
   Stream<String> statements() {
     return streams.stream().flatMap(RawBlocks::statements);
+  }
+
+  private Stream<Exchange> records() {
+    return streams.stream().flatMap(RawBlocks::records);
   }
 
   /** Those whose row changes the capture has. */
@@ -142,7 +147,7 @@ final class OrderingPass {
     return new UnseenLockers(
         first,
         ending.moment().snapshot().xmax() + Objects.requireNonNullElse(ending.unlisted(), 0L),
-        () -> streams.stream().flatMap(RawBlocks::records),
+        this::records,
         () -> {
           LongStream.Builder harmless = LongStream.builder();
           new Trail(loop, vault, Control.rawFolder(folder))
