@@ -12,9 +12,26 @@ To read the sequence would lock it. To distrust a bound beside any running state
 **Second fix.** The rows outrank the bound. If a statement's row changes or its result have a drawn value outside the run, the stop drops the run and takes the values from those rows, or doubts them.
 That does not depend on how the bound went stale, so it also covers another gateway's late news.
 
-With neither, it is a limit. The surviving rows could refute the run too, but that is a scan of production for each table that any bulk load wrote, to guard against a coincidence.
+With neither, it was first left as a limit. The surviving rows could refute the run too, but that is a scan of production for each table that any bulk load wrote, to guard against a coincidence.
 To compare all counted draws with the distance moved takes another pass over the capture, and misses a step back that uncounted draws make up for.
 
 **Cost.** The stop reads the row changes of each statement that drew several values. That was not timed.
 
 **Tests.** `ordering/direct-setval-proves-a-false-run`, `direct-setval-beside-a-longer-load`, `returned-keys-refute-a-run`, `PositionsTest`.
+
+## With neither row changes nor RETURNING
+
+One of those two reasons was wrong. The stop saves the surviving rows of every changed table anyway, so they cost production nothing more. But they cannot refute a run whose rows were updated or deleted. So counting refutes it, and they only supply the values.
+
+| Option | Why not |
+|---|---|
+| Compare a sequence's draws with its distance over the whole capture | One `TRUNCATE … RESTART IDENTITY` would cost every load its proof, and any failed insert would hide a step back. |
+| Keep that account in the gateway | It sees only its own sessions, and has recorded the first load before the second ends. |
+| **Count only the statements that ran beside the load** | Chosen, as `objects/FalseRuns`. |
+
+Their draws must fit between their lowest bound and their highest value. That always holds of a sequence that only goes forward. A statement that found no room above any bound says so in its record, which refutes the runs beside it too.
+In `ordering/direct-setval-beside-two-plain-loads`, `regressions` became a run with nothing undecidable.
+
+**Cost.** Two more passes over the raw records, and an entry for each such run. Only a capture pays that has a load whose bound no probe gave, and whose keys no rows show. It was not timed.
+
+**Still open.** No probe counts the draws of a statement that failed or passed no gateway (`ordering/direct-setval-beside-direct-draws`).

@@ -24,7 +24,7 @@ The statement runs with production's types, so its writes land and nothing later
 
 That is only for a statement that can be older than a migration: it is from before the start or runs after a schema change, and it uses a table or a routine of the database's own.
 The age alone was the first idea. But a pool prepares nearly everything before the start, so it would have excused `new-version-infers-another-type`, where no migration can be the cause.
-A statement that names a changed table or routine still has its types inferred, since that change is what the user is testing. If production had migrated the same table under that statement, the mismatch is false. A control excuses it.
+At first, a statement that named a changed table or routine still had its types inferred, since that change is what the user is testing. If production had migrated the same table under that statement, the mismatch was false.
 
 ## Statements that were never described
 
@@ -36,8 +36,39 @@ This was real, and on an unchanged server: libpq's client sent four bytes for an
 | Guess the type from a value's length | Four bytes are an integer, a date or a real, and text has no such clue. |
 | **Read `pg_prepared_statements` with the session's state** | Chosen. The start reads that view anyway, in a transaction of its own. |
 
-Left: an undescribed statement that is parsed during the capture, and first run after a migration in it.
+That left an undescribed statement that is parsed during the capture, and first run after a migration in it.
 
 The same work showed that a session's second capture lacked its statements' described parameters, since the mark "recorded" outlived the first. A widened column was then `consistent` (`judging/second-capture-has-parameter-types`). A start now clears the mark.
 
 **Test.** `judging/aged-parameters-beside-an-upgrade`.
+
+## On a table that the test database changes too
+
+A new column that no statement named was enough for `regressions` (`judging/aged-parameters-on-a-changed-table`). "Uses changed code" had been borrowed from the rules for errors, and is far wider than "can infer another type".
+
+| Option | Why not |
+|---|---|
+| Doubt every aged statement | A pool prepares nearly everything before the start, so a widened column under test would never be a mismatch. |
+| Ask which type a changed column now has | Both migrations are usually from `int` to `bigint`. |
+| Parse each statement in a second restore of the schema | It is exact, but is a control server in all but name, for each run. |
+| **Count only the changes that inference consults** | Chosen, as `replay/ChangedTypes`. |
+
+Those are a column's type without its length, a routine's signature without its body, and other definitions of types. A column counts if the statement names it, or may mean it by its position.
+Where that rule errs towards "not reached", the server is still asked what it would infer, so the statement is undecidable.
+
+Still open: one statement uses both the column that production widened and one that the test widens (`judging/aged-parameter-beside-a-retyped-column`).
+
+## Parsed during the capture, and never described
+
+libpq's `PQprepare` sends a Parse and a Sync. After a migration, the replay's first Parse inferred the new type (`replay/undescribed-statement-first-runs-after-a-migration`).
+
+| Option | Why not |
+|---|---|
+| Parse it in the replay where production did | Each Parse would have to be ordered against schema changes, and carried over cuts. |
+| Read `pg_prepared_statements` at its first Bind | That builds a row for each of the session's statements, every time. |
+| Describe it ahead of its first Bind | That takes the statement's locks before its snapshot, where a Bind takes them after. |
+| Describe it right behind its Parse | Built, on the branch `describe-behind-a-parse`, and the case passed. But it adds a message to production for most drivers' named statements, and has had no test of transparency or cost. |
+
+The objection above was to a Describe at execution. Right behind the Parse the statement exists and its locks are held, and if the Parse fails the server skips both.
+Two exceptions were found by reading. A pooler may answer a Parse by itself. And a name is kept as UTF-8 text, so one in another encoding would go back with other bytes, and fail the client's transaction.
+Neither gets a Describe there. Until that branch is tested and merged, the case is open.

@@ -4,16 +4,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import reprise.postgres.objects.StoredTimes;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.text.CopiedTimes;
+import reprise.postgres.text.TimeWordParts;
 import reprise.postgres.text.Tokens;
 
-/** Searches a base for words such as {@code now}. */
+/** Searches a base for words such as {@code now}, and for their parts. */
 public record TimeWords(List<Parts.Load> loads, Archive base) {
-  /** The columns that have one. It reads all of the table's rows. */
-  public Set<String> in(String table) {
+  /** It reads all of the table's rows. */
+  public Set<StoredTimes.Found> in(String table) {
     Tokens wanted = Tokens.of(table);
-    var found = new HashSet<String>();
+    var found = new HashSet<StoredTimes.Found>();
     for (Parts.Load load : loads) {
       Tokens target = Tokens.of(load.target());
       if (target.name(0).equals(wanted.name(0))
@@ -25,8 +27,10 @@ public record TimeWords(List<Parts.Load> loads, Archive base) {
     return found;
   }
 
-  private List<String> search(Parts.Load load, List<Tokens> columns) {
+  private Set<StoredTimes.Found> search(Parts.Load load, List<Tokens> columns) {
     List<CopiedTimes> times = columns.stream().map(_ -> new CopiedTimes()).toList();
+    var found = new HashSet<StoredTimes.Found>();
+    List<String> names = columns.stream().map(it -> it.name(0)).toList();
     int column = 0;
     for (int part : load.parts()) {
       byte[] rows = CopyData.unpack(base.parts().apply(part - 1));
@@ -34,15 +38,19 @@ public record TimeWords(List<Parts.Load> loads, Archive base) {
       for (int i = 0; i < rows.length; i++) {
         if (rows[i] == '\t' || rows[i] == '\n') {
           times.get(column).add(rows, start, i + 1 - start);
+          String text = TimeWordParts.of(rows, start, i);
+          if (!text.isEmpty()) {
+            found.add(new StoredTimes.Found(names.get(column), text));
+          }
           column = rows[i] == '\t' ? column + 1 : 0;
           start = i + 1;
         }
       }
       times.get(column).add(rows, start, rows.length - start);
     }
-    return IntStream.range(0, columns.size())
+    IntStream.range(0, columns.size())
         .filter(i -> times.get(i).found())
-        .mapToObj(i -> columns.get(i).name(0))
-        .toList();
+        .forEach(i -> found.add(new StoredTimes.Found(names.get(i), TimeWordParts.WHOLE)));
+    return found;
   }
 }

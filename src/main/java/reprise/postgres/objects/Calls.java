@@ -48,6 +48,7 @@ record Calls(Analysis analysis) {
     operands.addAll(filter);
     Term term = Term.of(call, name + call.distinct(), operands, type);
     analysis.effects.badRows.call(name, term, scope);
+    analysis.effects.concatenations.note(term, scope);
 
     Expr.Window window = call.window();
     if (window != null) {

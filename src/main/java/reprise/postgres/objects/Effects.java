@@ -101,6 +101,11 @@ public final class Effects {
   /** It has a constant with a word such as {@code now}. */
   boolean hasTimeWord;
 
+  /** Its constants that are parts of such a word. */
+  final Set<String> timeWordParts = new HashSet<>(0);
+
+  final Concatenations concatenations = new Concatenations();
+
   /** Its own text has a time whose meaning depends on the session's time zone. */
   boolean hasZonedTime;
 

@@ -18,6 +18,7 @@ import reprise.postgres.server.Raised;
 import reprise.postgres.server.Warnings;
 import reprise.postgres.text.CopiedTimes;
 import reprise.postgres.text.Sums;
+import reprise.postgres.text.TimeWordParts;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
@@ -75,14 +76,14 @@ public final class Footprint {
   public final Effects effects;
   public final Values values;
 
-  private final Exchange call;
+  final Exchange call;
   final boolean argumentsInDoubt;
 
   /** Whether it has a doubt that its text alone does not give. */
   private final boolean executionInDoubt;
 
-  /** Whether it may store a word such as {@code now} as text. */
-  final boolean storesTimeWord;
+  /** The words such as {@code now}, and the {@link TimeWordParts}, that it may store as text. */
+  final Set<String> storedTimeWords;
 
   private boolean allKeysHit;
 
@@ -140,7 +141,7 @@ public final class Footprint {
       locks.lock(EVERYTHING);
     }
     writer.noteWritten(changes);
-    storesTimeWord = !changes.isEmpty() && !call.outcome.failed() && hasTimeWord();
+    storedTimeWords = changes.isEmpty() || call.outcome.failed() ? Set.of() : timeWords();
     if (effects.defersCode) {
       deferred.addAll(reads);
       // No probe sees what a commit draws.
@@ -245,6 +246,20 @@ public final class Footprint {
   public boolean cachesZonedTime() {
     return (effects.callsZonedTime && !effects.routines.isEmpty())
         || (effects.hasZonedTime && (call.is(Exchange.Flag.PREPARED) || effects.isExecute()));
+  }
+
+  private Set<String> timeWords() {
+    var found = new ArrayList<>(effects.timeWordParts);
+    for (byte[] argument : call.arguments) {
+      String part = argument == null ? "" : TimeWordParts.of(argument);
+      if (!part.isEmpty()) {
+        found.add(part);
+      }
+    }
+    if (hasTimeWord()) {
+      found.add(TimeWordParts.WHOLE);
+    }
+    return Set.copyOf(found);
   }
 
   private boolean hasTimeWord() {

@@ -1,26 +1,47 @@
 package reprise.postgres.objects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reprise.postgres.objects.Concatenations.Part;
+import reprise.postgres.objects.Concatenations.Stored;
+import reprise.postgres.objects.Concatenations.Text;
+import reprise.postgres.text.CopiedTimes;
+import reprise.postgres.text.TimeWordParts;
 
 /**
  * Finds the casts to a time that may meet a stored word such as {@code now}, which reads the clock.
  */
 public final class StoredTimes {
+  /** A column of the base has this text, as {@link TimeWordParts} gives it. */
+  public record Found(String column, String text) {}
+
+  /** Such a text, anywhere in a table. */
+  private record Held(String table, String text) {}
+
+  private record Sought(Columns columns, String text) {}
+
   /** Some of the columns that may hold text, in one table. */
   private record Columns(String table, long mask) {}
 
   private final Schema schema;
-  private final Function<String, Set<String>> inBase;
-  private final Map<String, Long> ofBase = new HashMap<>();
+  private final Function<String, Set<Found>> inBase;
 
-  /** For each table, the columns to which the capture may have written such a word. */
-  private final Map<String, Long> written = new HashMap<>();
+  /** By table and text, the columns that have it. */
+  private final Map<String, Map<String, Long>> ofBase = new HashMap<>();
+
+  /** The columns to which the capture may have written such a word, or a part of one. */
+  private final Map<Held, Long> written = new HashMap<>();
 
   /**
    * For each table, what its writes have read, and the columns to which they may have copied that.
@@ -28,15 +49,18 @@ public final class StoredTimes {
    */
   private final Map<String, Map<Columns, Long>> copied = new HashMap<>();
 
+  /** Likewise, what its writes have put together. */
+  private final Map<String, Map<List<Part>, Long>> joined = new HashMap<>();
+
   private final Set<Effects> copiers = Collections.newSetFromMap(new WeakHashMap<>());
 
-  /** What {@link #holds} has found since {@link #written} or {@link #copied} last grew. */
-  private final Map<Columns, Boolean> known = new HashMap<>();
+  /** What {@link #holds} has found since the last write that added to those. */
+  private final Map<Sought, Boolean> known = new HashMap<>();
 
   /**
    * {@code inBase} gives the columns that have one in the base, by their table's qualified name.
    */
-  public StoredTimes(Schema schema, Function<String, Set<String>> inBase) {
+  public StoredTimes(Schema schema, Function<String, Set<Found>> inBase) {
     this.schema = schema;
     this.inBase = inBase;
   }
@@ -44,16 +68,59 @@ public final class StoredTimes {
   /** Takes the next statement. Returns whether it may cast such a word. */
   public boolean follow(Footprint footprint) {
     Effects effects = footprint.effects;
-    if (footprint.storesTimeWord) {
-      footprint.changes.forEach(it -> add(written, it.rows().table(), it.columns()));
+    for (String text : footprint.storedTimeWords) {
+      noteWritten(footprint, text);
+    }
+    if (!footprint.changes.isEmpty() && !footprint.call.outcome.failed()) {
+      effects.concatenations.in(footprint.call).forEach(parts -> noteJoined(footprint, parts));
     }
     if (!footprint.changes.isEmpty() && copiers.add(effects)) {
       noteCopies(effects);
+    }
+    for (List<Part> parts :
+        effects.castsAnyToTime
+            ? effects.concatenations.in(footprint.call)
+            : effects.concatenations.castIn(footprint.call)) {
+      if (isWord(parts)
+          || (mayBeInWord(parts)
+              && TimeWordParts.WORDS.stream().anyMatch(word -> spell(parts, word, this::holds)))) {
+        return true;
+      }
     }
     return effects.castsAnyToTime
         ? footprint.uses.stream()
             .anyMatch(it -> holds(schema.table(it.rows().table()), it.columns()))
         : effects.castToTime.entrySet().stream().anyMatch(it -> holds(it.getKey(), it.getValue()));
+  }
+
+  private void noteWritten(Footprint footprint, String text) {
+    footprint.changes.forEach(it -> add(written, new Held(it.rows().table(), text), it.columns()));
+  }
+
+  private void noteJoined(Footprint footprint, List<Part> parts) {
+    if (isWord(parts)) {
+      noteWritten(footprint, TimeWordParts.WHOLE);
+    } else if (mayBeInWord(parts)) {
+      for (Footprint.Cells cells : footprint.changes) {
+        add(
+            joined.computeIfAbsent(cells.rows().table(), _ -> new HashMap<>()),
+            parts,
+            cells.columns());
+      }
+    }
+  }
+
+  private static boolean isWord(List<Part> parts) {
+    return parts.stream().allMatch(Text.class::isInstance)
+        && CopiedTimes.isIn(texts(parts).collect(Collectors.joining()).getBytes(UTF_8));
+  }
+
+  private static boolean mayBeInWord(List<Part> parts) {
+    return texts(parts).allMatch(TimeWordParts::isOne);
+  }
+
+  private static Stream<String> texts(List<Part> parts) {
+    return parts.stream().map(it -> it instanceof Text(String text) ? text : "");
   }
 
   private void noteCopies(Effects effects) {
@@ -79,16 +146,59 @@ public final class StoredTimes {
   }
 
   private boolean holds(Table table, long used) {
-    return known.computeIfAbsent(textOf(table, used), it -> reaches(it, new HashSet<>()));
+    Columns columns = textOf(table, used);
+    return TimeWordParts.WORDS.stream().anyMatch(word -> holds(new Sought(columns, word)));
   }
 
-  private boolean reaches(Columns columns, Set<Columns> seen) {
-    return columns.mask != 0
-        && seen.add(columns)
-        && ((written.getOrDefault(columns.table, 0L) & columns.mask) != 0
-            || (ofBase.computeIfAbsent(columns.table, this::search) & columns.mask) != 0
-            || copied.getOrDefault(columns.table, Map.of()).entrySet().stream()
-                .anyMatch(it -> (it.getValue() & columns.mask) != 0 && reaches(it.getKey(), seen)));
+  private boolean holds(Sought sought) {
+    return known.computeIfAbsent(sought, it -> reaches(it, new HashMap<>()));
+  }
+
+  /** {@code seen} has the answers so far, and false for the questions that are open. */
+  private boolean reaches(Sought sought, Map<Sought, Boolean> seen) {
+    Boolean earlier = seen.putIfAbsent(sought, false);
+    String table = sought.columns.table;
+    long mask = sought.columns.mask;
+    if (earlier != null || mask == 0) {
+      return Boolean.TRUE.equals(earlier);
+    }
+    boolean found =
+        (written.getOrDefault(new Held(table, sought.text), 0L) & mask) != 0
+            || (ofBase.computeIfAbsent(table, this::search).getOrDefault(sought.text, 0L) & mask)
+                != 0
+            || sources(copied, sought.columns)
+                .anyMatch(it -> reaches(new Sought(it, sought.text), seen))
+            || sources(joined, sought.columns)
+                .anyMatch(parts -> spell(parts, sought.text, it -> reaches(it, seen)));
+    seen.put(sought, found);
+    return found;
+  }
+
+  private static <S> Stream<S> sources(Map<String, Map<S, Long>> notes, Columns target) {
+    return notes.getOrDefault(target.table, Map.of()).entrySet().stream()
+        .filter(it -> (it.getValue() & target.mask) != 0)
+        .map(Map.Entry::getKey);
+  }
+
+  /** Whether the parts may give just this text. A column may be empty. */
+  private static boolean spell(List<Part> parts, String text, Predicate<Sought> isStored) {
+    var ends = new BitSet();
+    ends.set(0);
+    for (Part part : parts) {
+      int[] starts = ends.stream().toArray();
+      ends.clear();
+      for (int start : starts) {
+        for (int end = start; end <= text.length(); end++) {
+          String piece = text.substring(start, end);
+          if (part instanceof Stored(Table table, long columns)
+              ? piece.isEmpty() || isStored.test(new Sought(textOf(table, columns), piece))
+              : part.equals(new Text(piece))) {
+            ends.set(end);
+          }
+        }
+      }
+    }
+    return ends.get(text.length());
   }
 
   /** Any column of a table that no catalog shows may be text. */
@@ -103,9 +213,11 @@ public final class StoredTimes {
     return !(type.isInteger() || type.is(ValueType.Trait.TIME) || type.is(ValueType.Trait.FLOAT));
   }
 
-  private long search(String name) {
+  private Map<String, Long> search(String name) {
     Table table = schema.table(name);
-    return table.mask(
-        table.qualifiedNames().stream().flatMap(it -> inBase.apply(it).stream()).toList());
+    return table.qualifiedNames().stream()
+        .flatMap(it -> inBase.apply(it).stream())
+        .collect(
+            Collectors.toMap(Found::text, it -> table.mask(List.of(it.column)), (a, b) -> a | b));
   }
 }

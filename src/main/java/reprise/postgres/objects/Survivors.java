@@ -44,6 +44,7 @@ public final class Survivors {
       String qualified, List<String> columns, List<String> serials, boolean hasHeirs) {}
 
   final @Nullable RowIndex rowChanges;
+  final FalseRuns falseRuns;
 
   private final Schema schema;
   private final Function<Wanted, List<List<String>>> written;
@@ -57,12 +58,15 @@ public final class Survivors {
    * @param written gives a table's rows in the order of their commands and serials, each as its
    *     {@code xmin}, its {@code cmin} and the wanted columns. It gives all or none.
    * @param statements gives the text of every statement in the capture, some more than once
+   * @param records gives all gateways' records
    */
   public Survivors(
       Schema schema,
       Function<Wanted, List<List<String>>> written,
       Supplier<Stream<String>> statements,
+      Supplier<Stream<Exchange>> records,
       @Nullable RowIndex changes) {
+    falseRuns = new FalseRuns(schema.catalog(), records);
     this.rowChanges = changes;
     this.schema = schema;
     this.written = written;
@@ -71,7 +75,7 @@ public final class Survivors {
 
   /** One that knows no row. */
   public static Survivors none(Schema schema) {
-    return new Survivors(schema, _ -> List.of(), Stream::empty, null);
+    return new Survivors(schema, _ -> List.of(), Stream::empty, Stream::empty, null);
   }
 
   /** By qualified name, each table whose rows may be asked for. */

@@ -9,6 +9,7 @@ import reprise.postgres.objects.ValueType.Trait;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Expr;
 import reprise.postgres.text.CopiedTimes;
+import reprise.postgres.text.TimeWordParts;
 import reprise.postgres.text.Tokens;
 
 /** Follows an expression: resolves it, and notes what it reads, calls and may fail on. */
@@ -120,6 +121,10 @@ final class Terms {
     }
     effects.hasTimeWord |=
         constant.isString() && CopiedTimes.isIn(constant.source().getBytes(UTF_8));
+    String part = constant.isString() ? TimeWordParts.of(constant.source().getBytes(UTF_8)) : "";
+    if (!part.isEmpty()) {
+      effects.timeWordParts.add(part);
+    }
     return Term.fixed(constant, constant.source(), ValueType.PLAIN);
   }
 
@@ -155,6 +160,7 @@ final class Terms {
 
   /** Notes the stored text that a value comes from. */
   private void castToTime(Term value) {
+    effects.concatenations.noteCastToTime(value);
     if (value.field() instanceof Term.Field(Source source, String column)
         && source.table != null
         && !source.table.hasKind("v")) {
@@ -202,6 +208,7 @@ final class Terms {
     Term term = Term.of(operator, symbol, operands, type);
     effects.badRows.operator(term, own, scope);
     analysis.approximate.note(term);
+    effects.concatenations.note(term, scope);
     return term;
   }
 

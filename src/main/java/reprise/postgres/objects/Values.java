@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -216,8 +217,8 @@ public final class Values {
     if (writer.hasGivenAll(value)) {
       return keepsOrder();
     }
-    if (draw.count() == 1
-        || (draw.count() > 0 && before + step == first && !refutes(value, first, draw))) {
+    boolean fillsBounds = draw.count() > 1 && before + step == first;
+    if (draw.count() == 1 || (fillsBounds && !refutes(value, first, draw))) {
       writer.noteGiven(value);
       given.add(new Given(sequence.qualified(), "", List.of(first + ":" + draw.last())));
       boolean known = draw.count() == 1 || (keepsOrder() && undidNone(value, draw.count()));
@@ -227,6 +228,9 @@ public final class Values {
             LongStream.iterate(first, v -> v + step).limit(draw.count()).toArray());
       }
       return known;
+    }
+    if (fillsBounds) {
+      draw = new Exchange.Draw(draw.sequence(), Long.MIN_VALUE, draw.count(), draw.last());
     }
     Table table = value.table();
     List<String> values = table == null ? selected(draw) : returned(value);
@@ -243,8 +247,8 @@ public final class Values {
   }
 
   /**
-   * Whether a row has a value outside this run. A gateway's bound proves a false one if it has not
-   * heard that the sequence was set back.
+   * Whether a row has a value outside this run, or else others' draws leave it no room. A gateway's
+   * bound proves a false one if it has not heard that the sequence was set back.
    */
   private boolean refutes(Effects.Generated value, long first, Exchange.Draw draw) {
     Table table = value.table();
@@ -255,9 +259,12 @@ public final class Values {
                 ? Stream.concat(
                     returnedIfNew(table, value), writer.insertedCells(table, value.column(), call))
                 : Stream.empty();
-    return shown
-        .mapToLong(Long::parseLong)
-        .anyMatch(it -> it < Math.min(first, draw.last()) || it > Math.max(first, draw.last()));
+    LongSummaryStatistics seen = shown.mapToLong(Long::parseLong).summaryStatistics();
+    return seen.getMin() < Math.min(first, draw.last())
+        || seen.getMax() > Math.max(first, draw.last())
+        || (seen.getCount() < draw.count()
+            && FalseRuns.mayBeOne(call, draw)
+            && writer.survivors.falseRuns.has(draw));
   }
 
   /** An upsert also returns the rows that it updates. */

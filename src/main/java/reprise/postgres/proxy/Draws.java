@@ -25,6 +25,9 @@ final class Draws {
   /** Where they stood before the statement, as far as is known. */
   private final Map<Long, List<Long>> earlier = new HashMap<>();
 
+  private int probed;
+  private boolean metSetBack;
+
   Draws(Tap tap, List<Long> sequences) {
     this.tap = tap;
     this.sequences = sequences;
@@ -41,7 +44,10 @@ final class Draws {
           listed.table(),
           listed.serials(),
           failed,
-          (sequence, value) -> earlier.put(sequence, List.of(value)));
+          (sequence, value) -> {
+            earlier.put(sequence, List.of(value));
+            probed++;
+          });
     }
     tap.probes.beforeDraws(sequences, failed, timed);
   }
@@ -51,6 +57,12 @@ final class Draws {
     var found = new ArrayList<Exchange.Draw>();
     tap.probes.afterDraws(sequences, failed, (sequence, drawn) -> found.add(draw(sequence, drawn)));
     return found;
+  }
+
+  /** Call it once the replies are in. */
+  void describeBounds(Exchange exchange) {
+    exchange.set(Exchange.Flag.PROBED_BOUNDS, probed == earlier.size());
+    exchange.set(Exchange.Flag.MET_SET_BACK, metSetBack);
   }
 
   /** The session's own last draw counts too, since it may have ended after this one was sent. */
@@ -63,6 +75,9 @@ final class Draws {
         values.add(own.value);
       }
       before = positions.before(sequence, drawn, values);
+      metSetBack |=
+          (before == Positions.UNKNOWN || before == drawn.last())
+              && values.stream().anyMatch(it -> it != Positions.UNKNOWN);
       positions.note(sequence, drawn.last(), setBacks);
     }
     return new Exchange.Draw(sequence, before, drawn.count(), drawn.last());

@@ -445,6 +445,9 @@ final class Execution {
         piece,
         reading -> {
           exchange.draws = drawn;
+          if (draws != null) {
+            draws.describeBounds(exchange);
+          }
           endsAt(reading);
           stepDone(piece);
         });

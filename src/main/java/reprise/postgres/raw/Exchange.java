@@ -107,7 +107,11 @@ public final class Exchange {
      */
     ROUNDS_FLOATS,
     /** Likewise, it may abbreviate time zones, which may then be read as others. */
-    ABBREVIATES_ZONES
+    ABBREVIATES_ZONES,
+    /** The server itself gave the lower bound of each of its draws. */
+    PROBED_BOUNDS,
+    /** One of its draws had no room above any bound, so that sequence has gone back unseen. */
+    MET_SET_BACK
   }
 
   /**

@@ -116,6 +116,11 @@ public final class Attempt implements ReplayBackend.Sessions {
       return ChangedCode.usedBy(statement, changedCode).isPresent();
     }
 
+    boolean isChangedTypeIn(String statement) {
+      ChangedTypes changed = overrides.changedTypes();
+      return changed == null ? isChangedCodeIn(statement) : changed.reach(statement);
+    }
+
     static Ticket parse(String attempt) {
       return Json.MAPPER.readValue(attempt, Ticket.class);
     }
@@ -312,7 +317,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     return directions.is(Directions.Flag.AGED_TYPES)
         && mayKeepTypes(directions)
         && !ticket.overrides.infersAlike()
-        && !shapeOf(captured).usesChangedCode;
+        && !shapeOf(captured).usesChangedTypes;
   }
 
   /** A control must show what a statement's age does to a test server that cannot keep them. */
@@ -333,7 +338,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     Shape shape = shapes.get(captured.text());
     if (shape == null || shape.inline != captured.inline()) {
       shape = new Shape(captured, ticket.databaseName);
-      shape.usesChangedCode = ticket.isChangedCodeIn(captured.text());
+      shape.usesChangedTypes = ticket.isChangedTypeIn(captured.text());
       if (shapes.size() == MAX_SHAPES) {
         shapes.clear();
       }

@@ -29,4 +29,10 @@ final class Inference {
         && Stream.concat(restored.changed().all().stream(), restored.replaced().all().stream())
             .allMatch(it -> it.kind().matches(IRRELEVANT));
   }
+
+  static ChangedTypes changedTypes(AsRestored restored) {
+    String relevant = "(?!(" + IRRELEVANT + ")$).*";
+    return ChangedTypes.between(
+        restored.original.only(relevant), restored.definitions.only(relevant));
+  }
 }

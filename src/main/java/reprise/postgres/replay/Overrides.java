@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Needs;
 import reprise.postgres.objects.Catalog;
@@ -18,10 +19,15 @@ import reprise.postgres.objects.Catalog;
  * @param mayLock those that may take locks which production did not
  * @param hasNotices whether the capture has the server's notices about schema changes
  * @param infersAlike as {@link Inference#isProductions} tells it
+ * @param changedTypes null in a run that an earlier release began
  */
 record Overrides(
-    List<String> untested, List<String> mayLock, Boolean hasNotices, Boolean infersAlike) {
-  static final Overrides NONE = new Overrides(List.of(), List.of(), false, false);
+    List<String> untested,
+    List<String> mayLock,
+    Boolean hasNotices,
+    Boolean infersAlike,
+    @Nullable ChangedTypes changedTypes) {
+  static final Overrides NONE = new Overrides(List.of(), List.of(), false, false, null);
 
   private static final int MAX_NAMED = 10;
 
@@ -68,7 +74,8 @@ record Overrides(
         untested,
         mayLock,
         defaults.beginning.format().hasNotices(),
-        Inference.isProductions(defaults, restored, changes));
+        Inference.isProductions(defaults, restored, changes),
+        Inference.changedTypes(restored));
   }
 
   /** {@code any} is true if even an unchanged one may treat other users otherwise. */

@@ -47,7 +47,7 @@ final class Shape {
   int overflows;
 
   /** As its attempt has found. */
-  boolean usesChangedCode;
+  boolean usesChangedTypes;
 
   final Sampling sampling = new Sampling();
 

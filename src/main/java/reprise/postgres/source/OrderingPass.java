@@ -25,6 +25,7 @@ import reprise.postgres.ordering.Ordering;
 import reprise.postgres.ordering.UnseenLockers;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.raw.ClockJumps;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.rows.Authors;
 import reprise.postgres.rows.RowIndex;
@@ -79,7 +80,12 @@ final class OrderingPass {
     var schema =
         Schema.during(beginning.moment().catalog(), ending.moment().catalog(), statements());
     var survivors =
-        new Survivors(schema, this::written, this::statements, rows == null ? null : rows.index());
+        new Survivors(
+            schema,
+            this::written,
+            this::statements,
+            this::records,
+            rows == null ? null : rows.index());
     var ordering =
         new Ordering(
             schema,
@@ -106,6 +112,10 @@ final class OrderingPass {
 
   Stream<String> statements() {
     return streams.stream().flatMap(RawBlocks::statements);
+  }
+
+  private Stream<Exchange> records() {
+    return streams.stream().flatMap(RawBlocks::records);
   }
 
   /** Those whose row changes the capture has. */
@@ -142,7 +152,7 @@ final class OrderingPass {
     return new UnseenLockers(
         first,
         ending.moment().snapshot().xmax() + Objects.requireNonNullElse(ending.unlisted(), 0L),
-        () -> streams.stream().flatMap(RawBlocks::records),
+        this::records,
         () -> {
           LongStream.Builder harmless = LongStream.builder();
           new Trail(loop, vault, Control.rawFolder(folder))

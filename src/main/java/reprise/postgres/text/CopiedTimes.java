@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 public final class CopiedTimes {
   private static final int MAX_FIELD = 48;
   private static final String BINARY = "PGCOPY";
-  private static final String WORD = "(now|today|tomorrow|yesterday)";
+  private static final String WORD = "(" + String.join("|", TimeWordParts.WORDS) + ")";
   private static final Pattern TIME =
       Pattern.compile("(?i) *([0-9:.]+ +)?" + WORD + "( +([0-9:.+-]+( .*)?|utc|gmt|allballs)?)?");
 
