@@ -174,7 +174,8 @@ public final class Digests {
     List<String> row =
         scan.plan(
                 source,
-                from -> scan.database().rows("SELECT count(*), " + sum + " FROM " + from + " r"))
+                from -> "SELECT count(*), " + sum + " FROM " + from + " r",
+                scan.database()::rows)
             .getFirst();
     return new Digest(Long.parseLong(row.get(0)), new BigInteger(row.get(1)).longValue());
   }

@@ -22,14 +22,35 @@ public final class Dump {
    */
   private static final List<String> ROWS = List.of("--data-only", "--section=data");
 
+  /**
+   * pg_dump queries each sequence by name even for sections without its value, and a user's table
+   * may have the name by then. These patterns stop that. None may match a materialized view, which
+   * would lose its REFRESH. Only ASCII is sure to pass through a command line.
+   */
+  private static final String WITHOUT_SEQUENCES =
+      """
+      WITH sequences AS (
+        SELECT DISTINCT quote_ident(relname) AS name, CASE
+          WHEN relname IN (SELECT relname FROM pg_class WHERE relkind = 'm') THEN quote_ident(nspname) ELSE '*' END AS scope
+        FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'S' AND relpersistence <> 't')
+      SELECT format('--exclude-table-data=%s.(%s)', scope, string_agg(name, '|'))
+      FROM (SELECT *, row_number() OVER (ORDER BY scope, name) AS n FROM sequences WHERE scope || name ~ '^[ -~]*$') AS numbered
+      WHERE n <= ? GROUP BY scope, n / 100
+      """;
+
+  /** Their names must fit on a command line. */
+  private static final int MOST_EXCLUDED = 10_000;
+
   private final List<String> selection;
 
   private Dump(List<String> selection) {
     this.selection = selection;
   }
 
-  public static Dump schema() {
-    return new Dump(List.of("--section=pre-data", "--section=post-data"));
+  public static Dump schema(Database source) {
+    var selection = new ArrayList<>(List.of("--section=pre-data", "--section=post-data"));
+    selection.addAll(source.column(WITHOUT_SEQUENCES, MOST_EXCLUDED));
+    return new Dump(selection);
   }
 
   /** Large objects, and the users' rows in extensions' tables. Empty if there are none. */

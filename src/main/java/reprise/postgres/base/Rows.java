@@ -33,11 +33,11 @@ public final class Rows {
     var out = new Packer(parts);
     scan.plan(
         piece.from(),
-        from -> {
+        from -> "SELECT %s FROM %s r".formatted(piece.columns(), from),
+        query -> {
           scan.database()
               .copyOut(
-                  "COPY (SELECT %s FROM %s r) TO STDOUT (ENCODING %s)"
-                      .formatted(piece.columns(), from, Database.literal(encoding)),
+                  "COPY (%s) TO STDOUT (ENCODING %s)".formatted(query, Database.literal(encoding)),
                   out);
           return out;
         });
@@ -73,18 +73,21 @@ public final class Rows {
     return database.text("SELECT getdatabaseencoding()");
   }
 
-  /** Queries that give {@link Parts#sequences}, by the few sequences that each locks. */
+  /** Queries that give {@link Parts#sequences}, each by a few sequences of the same owners. */
   public static Map<List<Long>, String> sequenceQueries(Database database) {
     return database
         .rows(
             """
-            SELECT c.oid, format('SELECT %%L, last_value, is_called FROM %%1$s', %s)
+            SELECT c.oid, (relowner, nspowner), format('SELECT %%L, last_value, is_called FROM %%1$s', %s)
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
             WHERE relkind = 'S' AND (%s OR c.oid IN (SELECT unnest(extconfig) FROM pg_extension))
             """
                 .formatted(Digests.NAME, Digests.USERS_OWN))
         .stream()
-        .gather(Gatherers.windowFixed(SEQUENCES_AT_ONCE))
+        .collect(Collectors.groupingBy(it -> it.get(1)))
+        .values()
+        .stream()
+        .flatMap(owned -> owned.stream().gather(Gatherers.windowFixed(SEQUENCES_AT_ONCE)))
         .collect(
             Collectors.toMap(
                 some -> some.stream().map(it -> Long.valueOf(it.getFirst())).toList(),

@@ -220,7 +220,7 @@ final class FinalRows {
                     .collect(joining(",")),
                 table,
                 MOST);
-    return Scan.of(database).plan(table, _ -> database.column(query)).stream()
+    return Scan.of(database).plan(table, _ -> query, database::column).stream()
         .map(json -> Json.MAPPER.readValue(json, CELLS))
         .toList();
   }

@@ -192,6 +192,16 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** For a session that runs a user's code, which could replace the driver's named statements. */
+  public void forgoNamedStatements() {
+    try {
+      connection.unwrap(PGConnection.class).setPrepareThreshold(0);
+    } catch (SQLException error) {
+      throw failure(error);
+    }
+    execute("DEALLOCATE ALL");
+  }
+
   /** Every row as text, with NULL as the empty string. */
   public List<List<String>> rows(String sql, Object... arguments) {
     return query(

@@ -59,7 +59,7 @@ final class BaseCopy {
         reader.read(
             database -> {
               SnapshotReader.awaitStuckLockers(database);
-              return run(Dump.schema(), reader, database);
+              return run(Dump.schema(database), reader, database);
             });
   }
 

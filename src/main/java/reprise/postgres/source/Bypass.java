@@ -350,19 +350,13 @@ final class Bypass {
     Set<Long> unreadable =
         foreign.isEmpty() ? Set.of() : reader.read(PlannedCode::tablesOf).keySet();
     for (Digests.Source table : foreign.isEmpty() ? List.<Digests.Source>of() : tables) {
-      String query =
-          """
-          SELECT r.xmin FROM %s r WHERE CASE WHEN r.xmin::text::bigint - %d BETWEEN 0 AND %d
-            THEN get_bit(?, r.xmin::text::bigint - %2$d) = 1 END LIMIT 1
-          """
-              .formatted(table.from(), ledger.base(), foreign.length() - 1);
       if (unreadable.contains(table.oid())) {
         doubt(
             foreign,
             "a table whose rows might have shown it cannot be read without running a user's code");
         continue;
       }
-      List<String> row = writerOfARow(table, query, foreign);
+      List<String> row = writerOfARow(table, foreign);
       if (!row.isEmpty()) {
         gap = "a transaction wrote to " + table.name() + unrecorded(Long.parseLong(row.getFirst()));
         return;
@@ -370,13 +364,26 @@ final class Bypass {
     }
   }
 
-  private List<String> writerOfARow(Digests.Source table, String query, BitSet writers) {
+  private List<String> writerOfARow(Digests.Source table, BitSet writers) {
+    String range =
+        "BETWEEN %d AND %d".formatted(ledger.base(), ledger.base() + writers.length() - 1);
+    String recent =
+        "SELECT xmin::text::bigint AS xid FROM %s r WHERE xmin::text::bigint %s"
+            .formatted(table.from(), range);
+    String filter =
+        " r WHERE CASE WHEN xid %s THEN get_bit(?, xid - %d) = 1 END LIMIT 1"
+            .formatted(range, ledger.base());
     try {
       return reader.scan(
           List.of(table.oid()),
           it -> {
             it.open(table.from());
-            return it.plan(table.from(), _ -> it.database().column(query, writers.toByteArray()));
+            return it.plan(
+                table.from(),
+                _ -> recent,
+                rows ->
+                    it.database()
+                        .column("SELECT xid FROM (" + rows + ")" + filter, writers.toByteArray()));
           });
     } catch (Overtaken _) {
       reader.requireSnapshot();

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import reprise.model.Failure;
+import reprise.postgres.base.AsOwner;
 import reprise.postgres.base.PlannedCode;
 import reprise.postgres.base.Scan;
 import reprise.postgres.server.Database;
@@ -13,7 +14,8 @@ import reprise.postgres.server.Database;
 /**
  * Queries some of production's relations without running what users have made since the snapshot.
  * The server plans by the present catalog, so that is checked just before each query. No query
- * waits for a lock, since its holder could change the catalog meanwhile.
+ * waits for a lock, since its holder could change the catalog meanwhile. Code that is made between
+ * the check and the query does run, so the query runs as the relations' owner wherever it may.
  */
 final class CheckedScan {
   private static final int MOST_WAITS = 100;
@@ -36,6 +38,25 @@ final class CheckedScan {
             AND objid = ANY (c.oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid
               UNION ALL SELECT oid FROM pg_statistic_ext WHERE stxrelid = c.oid)))
           """);
+
+  /**
+   * An owner of theirs, or else of their schemas, who lacks the session's rights, and to whom it
+   * can give a temporary function with no event trigger firing.
+   */
+  private static final String LESSER_OWNER =
+      """
+      SELECT pg_get_userbyid(owner) FROM (%s) AS c JOIN pg_namespace n ON n.oid = relnamespace
+        JOIN pg_database d ON datname = current_database() JOIN pg_roles me ON rolname = current_user,
+        unnest(ARRAY[relowner, nspowner]) WITH ORDINALITY AS listed (role, rank),
+        LATERAL (SELECT CASE pg_get_userbyid(role) WHEN 'pg_database_owner' THEN datdba ELSE role END) AS o (owner)
+      WHERE NOT pg_has_role(owner, me.oid, 'MEMBER') AND pg_has_role(owner, 'USAGE')
+        AND pg_has_role(owner, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
+        AND (rolsuper OR has_database_privilege(owner, d.oid, 'TEMP') AND has_language_privilege('sql', 'USAGE'))
+        AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE starts_with(evtevent, 'ddl_command')
+          AND evtenabled <> 'D' AND NOT (rolsuper AND evtenabled = 'O'))
+      ORDER BY rank, owner LIMIT 1
+      """
+          .formatted(FAMILY.formatted("relowner, relnamespace"));
 
   /** The function takes a reader's lock on each index too, and frees them all at once. */
   private static final String AWAIT = FAMILY.formatted("pg_total_relation_size(oid)");
@@ -64,12 +85,22 @@ final class CheckedScan {
     known = reader.rows(STATE, this.relations);
   }
 
-  /** Work that meets a lock is undone, and done again once that is free. */
-  <T> T run(Function<Scan, T> work) {
+  /**
+   * Work that meets a lock is undone, and done again once that is free.
+   *
+   * @param xids as in {@link AsOwner}
+   */
+  <T> T run(Set<Integer> xids, Function<Scan, T> work) {
+    AsOwner owner =
+        present.column(LESSER_OWNER, relations).stream()
+            .findFirst()
+            .map(role -> new AsOwner(role, xids))
+            .orElse(null);
+    String access = owner == null ? "; SET LOCAL transaction_read_only = on" : "";
     for (int waits = 0; waits < MOST_WAITS; waits++) {
-      reader.execute("SAVEPOINT scan; SET lock_timeout = 1");
+      reader.execute("SAVEPOINT scan; SET lock_timeout = 1" + access);
       try {
-        T result = work.apply(new Scan(reader, this::check));
+        T result = work.apply(new Scan(reader, this::check, owner));
         reader.execute("SET lock_timeout = 0; RELEASE scan");
         return result;
       } catch (Failure failure) {

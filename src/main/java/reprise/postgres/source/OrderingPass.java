@@ -162,6 +162,9 @@ final class OrderingPass {
                       harmless.add(first.widen(writer.xid()));
                     }
                   });
+          Outset.read(loop, vault, folder)
+              .map(Outset::xids)
+              .ifPresent(own -> own.forEach(xid -> harmless.add(first.widen(xid))));
           return harmless.build();
         });
   }

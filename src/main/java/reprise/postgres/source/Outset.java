@@ -18,12 +18,14 @@ import reprise.vault.Vault;
  * @param parents as {@link HeirFlags#parents} gives them
  * @param lookAlikes by table, as {@link WrittenRows} describes them
  * @param surroundings null before format 5
+ * @param xids those of the start's own reads, which locked no row; null before format 8
  */
 record Outset(
     List<String> processes,
     Map<Long, String> parents,
     Map<String, WrittenRows.Saved> lookAlikes,
-    @Nullable Surroundings surroundings) {
+    @Nullable Surroundings surroundings,
+    @Nullable List<Integer> xids) {
   private static final String KEY = "outset";
   private static final Codec<Outset> CODEC = Codec.json(Outset.class);
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -55,7 +56,9 @@ final class SnapshotReader implements AutoCloseable {
           WHERE NOT waiting.granted AND NOT starts_with(application_name, 'reprise '))
       """;
 
-  private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+  /** A scan may make temporary objects. Every transaction is rolled back. */
+  private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ WRITE";
+
   private static final List<Long> WHOLE_DATABASE = List.of(0L);
 
   /** Production keeps half of its parallel workers' cores to itself. */
@@ -70,6 +73,7 @@ final class SnapshotReader implements AutoCloseable {
 
   private final LockGuard guard;
   private final Set<Long> contended;
+  private final Set<Integer> xids;
   private final Database holder;
   private @Nullable Database worker;
   private String exported = "";
@@ -90,6 +94,7 @@ final class SnapshotReader implements AutoCloseable {
    */
   SnapshotReader(ServerUrl url, String folder, Set<Long> contended, Duration patience) {
     this.contended = contended;
+    xids = ConcurrentHashMap.newKeySet();
     hired = false;
     guard = new LockGuard(url, folder, patience);
     try {
@@ -105,6 +110,7 @@ final class SnapshotReader implements AutoCloseable {
   private SnapshotReader(SnapshotReader leader) {
     guard = leader.guard;
     contended = leader.contended;
+    xids = leader.xids;
     holder = leader.holder;
     exported = leader.exported;
     hired = true;
@@ -208,7 +214,8 @@ final class SnapshotReader implements AutoCloseable {
         database ->
             relations.equals(WHOLE_DATABASE)
                 ? work.apply(Scan.of(database))
-                : new CheckedScan(database, guard.database, relations, this::overtaken).run(work));
+                : new CheckedScan(database, guard.database, relations, this::overtaken)
+                    .run(xids, work));
   }
 
   /** As {@link #scan}, of tables that must still be as the snapshot knew them. */
@@ -222,6 +229,11 @@ final class SnapshotReader implements AutoCloseable {
           }
           return result;
         });
+  }
+
+  /** The low 32 bits of each transaction ID that its scans and its crew's have used up. */
+  List<Integer> xids() {
+    return List.copyOf(xids);
   }
 
   /** More readers under the same snapshot. Any would queue behind a client who waits for a lock. */

@@ -127,7 +127,8 @@ final class Start {
     base.copyOthers(reader);
     TableDigests digests = scans.all(reader, inventory, Start::isRefreshed);
     Parts parts = base.finish(reader, scans.pieces());
-    new Outset(processes, reader.read(HeirFlags::parents), scans.saved(), surroundings)
+    new Outset(
+            processes, reader.read(HeirFlags::parents), scans.saved(), surroundings, reader.xids())
         .save(loop, vault, folder);
     var moment = new Moment(begun.snapshot, inventory.catalog(), reader.read(CatalogVersions::of));
     var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster, parts);

@@ -37,7 +37,7 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
    * By the type's own output function. A cast to text may be a user's code, and so may {@code
    * r.name}.
    */
-  private static final String PRINTED = "pg_catalog.concat(%s)";
+  private static final String PRINTED = "pg_catalog.concat(%s) AS %s";
 
   /** One table's rows. {@code whole} is false if there were too many to keep. */
   record Saved(List<String> columns, String key, int parts, boolean whole) {}
@@ -53,41 +53,55 @@ record WrittenRows(OffLoop loop, Vault vault, String folder) {
     String key = "rows/" + UUID.randomUUID() + "/";
     // The driver remembers the columns of a text that recurs, so no two tables share a FETCH.
     String cursor = Database.quote(key);
-    var part = new ByteWriter();
-    int parts = 0;
-    int count = 0;
+    var out = new PartWriter(key);
     for (String from : scopes(database, table, oid)) {
       database.execute("SAVEPOINT scope");
-      String declare =
-          """
-          DECLARE %s NO SCROLL CURSOR FOR SELECT xmin, cmin%s FROM %s r
-          WHERE (xmin::text::bigint - %d) & 4294967295 < %d LIMIT %d
-          """
-              .formatted(
-                  cursor, list(table.columns(), PRINTED), from, fromXid, xids, MAX_ROWS - count);
+      String written =
+          "SELECT xmin, cmin%s FROM %s r WHERE (xmin::text::bigint - %d) & 4294967295 < %d LIMIT %d"
+              .formatted(list(table.columns(), PRINTED), from, fromXid, xids, MAX_ROWS - out.rows);
       scan.open(from);
       scan.plan(
           from,
-          _ -> {
-            database.execute(declare);
-            return cursor;
+          _ -> written,
+          query -> {
+            database.execute("DECLARE %s NO SCROLL CURSOR FOR %s".formatted(cursor, query));
+            List<List<String>> rows;
+            do {
+              rows = database.rows("FETCH " + FETCH_ROWS + " FROM " + cursor);
+              out.add(rows);
+            } while (!rows.isEmpty());
+            return out;
           });
-      List<List<String>> rows;
-      do {
-        rows = database.rows("FETCH " + FETCH_ROWS + " FROM " + cursor);
-        count += rows.size();
-        rows.forEach(row -> part.list(row, Codec.STRING));
-        if (part.size() >= PART_BYTES) {
-          loop.put(vault, folder, key + parts++, part.toArray());
-          part.truncate(0);
-        }
-      } while (!rows.isEmpty());
       database.execute("ROLLBACK TO scope; RELEASE scope");
     }
-    if (part.size() > 0) {
-      loop.put(vault, folder, key + parts++, part.toArray());
+    out.flush();
+    return new Saved(table.columns(), key, out.parts, out.rows < MAX_ROWS);
+  }
+
+  private final class PartWriter {
+    private final String key;
+    private final ByteWriter part = new ByteWriter();
+    private int parts;
+    private int rows;
+
+    PartWriter(String key) {
+      this.key = key;
     }
-    return new Saved(table.columns(), key, parts, count < MAX_ROWS);
+
+    void add(List<List<String>> some) {
+      rows += some.size();
+      some.forEach(row -> part.list(row, Codec.STRING));
+      if (part.size() >= PART_BYTES) {
+        flush();
+      }
+    }
+
+    void flush() {
+      if (part.size() > 0) {
+        loop.put(vault, folder, key + parts++, part.toArray());
+        part.truncate(0);
+      }
+    }
   }
 
   private static List<String> scopes(Database database, Survivors.Wanted table, long oid) {
