@@ -14,3 +14,16 @@ add two round trips to every such write. No function shows a table's rules witho
 **Test.** `proxy/rule-check-locks-the-catalog`.
 
 **Replaced.** [Simple writes now go as they are](simple-writes-go-as-they-are.md), which closes what is left open above.
+
+## The check of a slow Bind, outside a block
+
+That check had the same flaw, found by reading. In `proxy/slow-bind-locks-the-catalog`, `VACUUM FULL` timed out on all three catalogs.
+
+| Option | Result |
+|---|---|
+| Never bind again outside a block | Each prepared read behind a `TRUNCATE` would be undecidable. |
+| A Sync behind the check | It drops the first portal, which must be kept if the plan has changed. |
+| A block of the gateway's own | Its `COMMIT` must wait for the client's Sync, through errors and poolers. |
+| **A `DO` whose inner block fails** | Chosen, and the only one that was run. It serves inside a block too, so `CatalogReads` is gone. |
+
+It needs `PUBLIC` to have PL/pgSQL. Otherwise a slow Bind is not repeated, as where those catalogs are closed.

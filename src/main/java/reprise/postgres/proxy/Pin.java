@@ -145,7 +145,7 @@ final class Pin {
             tap.binding = null;
           }
         };
-    CatalogReads.send(tap, failed, () -> tap.probes.planned(failed, answered));
+    tap.probes.planned(failed, answered);
     tap.pipe.flush();
   }
 

@@ -31,7 +31,19 @@ public enum ProbeQuery {
           + ", pg_catalog.current_setting('extra_float_digits'),"
           + " pg_catalog.current_setting('DateStyle')"),
   PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
-  PLANNED(Hazards.PLANNED),
+  /**
+   * Leaves its answer in a cursor. A subtransaction that fails gives the catalogs' locks back, and
+   * outside a block only PL/pgSQL can begin one.
+   */
+  PLANNED(
+      """
+      DO $$ DECLARE total bigint; answer pg_catalog.refcursor := '%s'; BEGIN
+        BEGIN %s INTO total; RAISE SQLSTATE 'RP000'; EXCEPTION WHEN SQLSTATE 'RP000' THEN END;
+        OPEN answer FOR SELECT total;
+      END $$
+      """
+          .formatted(Probes.ANSWER, Hazards.PLANNED)),
+  ANSWER("FETCH " + Probes.ANSWER),
   COMMITTING(Hazards.COMMITTING),
 
   /** Its constant is the start of the transaction in which it was parsed. */

@@ -31,6 +31,7 @@ final class Probes {
   private static final long EPOCH_MICROS = 946_684_800_000_000L;
 
   static final String PORTAL = "reprise_probe";
+  static final String ANSWER = "reprise_answer";
   private static final Frontend EXECUTE = new Frontend.Execute(PORTAL, 0);
   private static final Frontend CLOSE = new Frontend.Close(true, PORTAL);
   private static final List<Integer> BINARY = List.of(1);
@@ -151,7 +152,9 @@ final class Probes {
 
   /** Asks for {@link Hazards#PLANNED}. */
   void planned(Consumer<Frame> failed, LongConsumer found) {
-    ask(ProbeQuery.PLANNED, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
+    ask(ProbeQuery.PLANNED, List.of(), failed, _ -> {});
+    ask(ProbeQuery.ANSWER, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
+    pipe.send(new Frontend.Close(true, ANSWER), listener(failed, _ -> {}));
   }
 
   /** Asks for {@link Hazards#COMMITTING}. */

@@ -99,7 +99,7 @@ final class Veto {
   }
 
   private static Set<String> probed() {
-    var names = new HashSet<>(Set.of("pg_class", "pg_inherits", "pg_proc"));
+    var names = new HashSet<>(Set.of("pg_class", "pg_inherits", "pg_proc", "plpgsql"));
     names.addAll(ProbeQuery.functions(false));
     names.addAll(ProbeQuery.functions(true));
     return names;

@@ -46,7 +46,9 @@ final class HazardFinder {
       """
       SELECT (has_table_privilege('public', 'pg_inherits', 'SELECT')
         AND has_table_privilege('public', 'pg_class', 'SELECT')
-        AND has_table_privilege('public', 'pg_proc', 'SELECT'))::text
+        AND has_table_privilege('public', 'pg_proc', 'SELECT')
+        AND EXISTS (SELECT FROM pg_language
+          WHERE lanname = 'plpgsql' AND lanpltrusted AND has_language_privilege('public', oid, 'USAGE')))::text
       """;
 
   private static final String REVOKED =
