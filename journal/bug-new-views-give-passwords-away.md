@@ -27,3 +27,11 @@ since a replay takes generated values from those rows.
 A short password would match ordinary data, so it counts only where it stands alone. One that is set during the capture is still found only by names.
 
 **Tests.** `security/unseen-views-give-passwords-away` and `security/unseen-code-gives-passwords-away`.
+
+## Passwords that are set during a capture
+
+Results are searched for the passwords that the start found, so unseen code could still show a later one. Gateways now take those from a client's `CREATE` or `ALTER` of a
+mapping, server, wrapper or subscription, and tell each other before the server gets it (`NewPasswords`). A foreign column's options are left out, since `key 'true'` would hide every such result.
+
+We also weighed keeping no rows at all after any dynamic SQL that names those catalogs. It needs no value, but a replay takes generated values from recorded rows, and it misses code made past the gateways.
+So a password that no gateway sees stays open: `security/unseen-views-give-computed-passwords-away`.

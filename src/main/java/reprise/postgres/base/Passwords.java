@@ -9,8 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import reprise.postgres.server.Database;
 import reprise.postgres.text.Credentials;
 import reprise.postgres.text.Outside;
@@ -66,8 +64,6 @@ public final class Passwords {
       """
           .formatted(Credentials.SECRET_OPTION);
 
-  private static final Pattern BLANK = Pattern.compile("x+");
-
   private final Map<String, String> replacements;
   private final int longest;
 
@@ -112,12 +108,7 @@ public final class Passwords {
         found.add(text.plain);
         continue;
       }
-      for (Matcher blank = BLANK.matcher(blanked(text.plain, text.kind)); blank.find(); ) {
-        String was = text.plain.substring(blank.start(), blank.end());
-        if (!was.equals(blank.group())) {
-          found.add(was);
-        }
-      }
+      found.addAll(Credentials.maskedParts(text.plain, blanked(text.plain, text.kind)));
     }
     found.remove("");
     return found;

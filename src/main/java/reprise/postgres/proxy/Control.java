@@ -98,11 +98,13 @@ public final class Control {
   /** From another gateway: a client is about to make probing unsafe, for this cause. */
   static final Method<String, Done> VETO = Method.of("postgres.veto", Codec.STRING);
 
-  /** From another gateway: a client is about to make these names lead to passwords. */
+  /**
+   * From another gateway: a client is about to make these names lead to passwords, or to set some.
+   */
   static final Method<Exposed, Done> EXPOSED =
       Method.of("postgres.exposed", Codec.json(Exposed.class));
 
-  record Exposed(Map<String, Exposure> names) {}
+  record Exposed(Map<String, Exposure> names, Set<String> passwords) {}
 
   /** From another gateway: what its clients have drawn lately. */
   static final Method<Drawn, Done> DRAWN = Method.of("postgres.drawn", Codec.json(Drawn.class));

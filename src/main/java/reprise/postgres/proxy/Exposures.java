@@ -23,7 +23,7 @@ import reprise.runtime.Futures;
 final class Exposures {
   private static final int MOST_NEW_USES = 100_000;
 
-  private final Function<Map<String, Exposure>, CompletableFuture<Done>> tellPeers;
+  private final Function<Control.Exposed, CompletableFuture<Done>> tellPeers;
   private final Map<String, Set<String>> newUsers = new HashMap<>();
   private volatile Map<String, Exposure> byName = new ConcurrentHashMap<>();
   private volatile KnownPasswords passwords = new KnownPasswords(Set.of());
@@ -31,7 +31,7 @@ final class Exposures {
   private CompletableFuture<Done> announced = Futures.done();
   private int newUses;
 
-  Exposures(Function<Map<String, Exposure>, CompletableFuture<Done>> tellPeers) {
+  Exposures(Function<Control.Exposed, CompletableFuture<Done>> tellPeers) {
     this.tellPeers = tellPeers;
   }
 
@@ -75,19 +75,30 @@ final class Exposures {
       spread(code.name(), worst, news);
     }
     if (!news.isEmpty()) {
-      announced = tellPeers.apply(news).thenCombine(announced, (done, _) -> done);
+      announced =
+          tellPeers
+              .apply(new Control.Exposed(news, Set.of()))
+              .thenCombine(announced, (done, _) -> done);
     }
     return brought.stream().allMatch(it -> of(it.name()) == Exposure.NONE)
         ? Futures.done()
         : announced;
   }
 
+  /** Completes once every gateway knows them. */
+  synchronized CompletableFuture<Done> announcePasswords(Set<String> brought) {
+    passwords.add(brought);
+    return tellPeers.apply(new Control.Exposed(Map.of(), brought));
+  }
+
   /** Takes another gateway's news, and passes on what follows for code that only this one saw. */
-  synchronized CompletableFuture<Done> hear(Map<String, Exposure> heard) {
+  synchronized CompletableFuture<Done> hear(Control.Exposed told) {
+    passwords.add(told.passwords());
+    Map<String, Exposure> heard = told.names();
     var news = new HashMap<String, Exposure>();
     heard.forEach((name, exposure) -> spread(name, exposure, news));
     news.entrySet().removeAll(heard.entrySet());
-    return news.isEmpty() ? Futures.done() : tellPeers.apply(news);
+    return news.isEmpty() ? Futures.done() : tellPeers.apply(new Control.Exposed(news, Set.of()));
   }
 
   private void spread(String source, Exposure exposure, Map<String, Exposure> news) {

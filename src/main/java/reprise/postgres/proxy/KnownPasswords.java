@@ -6,17 +6,29 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds the server's passwords in a result by their value, whatever code has led to them. */
 final class KnownPasswords {
   /** A stretch that no quoting or encoding changes, and that other data is unlikely to have. */
   private static final Pattern TELLING = Pattern.compile("[ -~&&[^\"'\\\\<>\\&]]{8,}");
 
-  private final List<String> signs;
+  /** Each costs a search of every result. */
+  private static final int MOST_NEW_SIGNS = 1_000;
+
+  private final int most;
+  private volatile List<String> signs;
 
   /** Each has a character for each byte. */
   KnownPasswords(Set<String> passwords) {
     signs = passwords.stream().flatMap(it -> signsOf(it).stream()).distinct().toList();
+    most = signs.size() + MOST_NEW_SIGNS;
+  }
+
+  /** Takes some that are set during the capture. */
+  synchronized void add(Set<String> passwords) {
+    Stream<String> added = passwords.stream().flatMap(it -> signsOf(it).stream());
+    signs = Stream.concat(signs.stream(), added).distinct().limit(most).toList();
   }
 
   /** {@code sample} is an outcome's. */

@@ -3,6 +3,7 @@ package reprise.postgres.proxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Sql;
 
@@ -11,6 +12,7 @@ final class Preview {
   final @Nullable String veto;
   final boolean deallocates;
   final List<NewCode> newCode;
+  final Set<String> newPasswords;
 
   /** Set for a Query. */
   final @Nullable SimpleQuery query;
@@ -23,6 +25,7 @@ final class Preview {
     veto = Veto.calledForBy(text, recording.hazards.answering());
     deallocates = Deallocation.isBroughtBy(text, recording.hints.deallocating());
     newCode = NewCode.in(text);
+    newPasswords = NewPasswords.in(sql);
     query = simple ? new SimpleQuery(sql, settings, recording.hazards) : null;
   }
 

@@ -55,8 +55,7 @@ public final class Proxy implements FrontDoor.Service {
   private final Deallocation deallocation =
       new Deallocation(() -> announce(Control.DEALLOCATES, Done.DONE));
   private final Veto veto = new Veto(cause -> announce(Control.VETO, cause));
-  private final Exposures exposures =
-      new Exposures(names -> announce(Control.EXPOSED, new Control.Exposed(names)));
+  private final Exposures exposures = new Exposures(news -> announce(Control.EXPOSED, news));
 
   /** How many sessions each worker has. */
   private final Map<Worker, Integer> loads = new LinkedHashMap<>();
@@ -123,7 +122,7 @@ public final class Proxy implements FrontDoor.Service {
         .answer(Control.DEALLOCATES, _ -> expectDeallocation())
         .answer(Control.DRAWN, this::hear)
         .answer(Control.VETO, this::veto)
-        .on(Control.EXPOSED, news -> exposures.hear(news.names()).thenApplyAsync(done -> done, env))
+        .on(Control.EXPOSED, news -> exposures.hear(news).thenApplyAsync(done -> done, env))
         .answer(Control.RECORD_EARLY, this::recordEarly)
         .on(Control.HOLD, this::hold)
         .answer(Control.REQUIRE_HOLD, this::requireHold)

@@ -220,6 +220,13 @@ final class Screening {
     if (!read.newCode.isEmpty()) {
       known = tap.recording.exposures.announce(read.newCode).thenCombine(known, (done, _) -> done);
     }
+    if (!read.newPasswords.isEmpty()) {
+      known =
+          tap.recording
+              .exposures
+              .announcePasswords(read.newPasswords)
+              .thenCombine(known, (done, _) -> done);
+    }
     return known.isDone() ? known : known.thenApplyAsync(done -> done, worker.env);
   }
 

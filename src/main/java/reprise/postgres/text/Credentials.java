@@ -1,6 +1,7 @@
 package reprise.postgres.text;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,6 +51,8 @@ public final class Credentials {
               + " variadic value returning");
 
   private static final Set<String> TEXT_TYPES = Tokens.words("text varchar varying name bytea");
+
+  private static final Pattern MASK = Pattern.compile("x+");
 
   private Credentials() {}
 
@@ -110,6 +113,15 @@ public final class Credentials {
             });
   }
 
+  /** What was masked in a text, given the result. */
+  public static List<String> maskedParts(String plain, String masked) {
+    return MASK.matcher(masked)
+        .results()
+        .map(part -> plain.substring(part.start(), part.end()))
+        .filter(MASK.asMatchPredicate().negate())
+        .toList();
+  }
+
   /** Masks the strings that are passwords as a whole, also in the code within other strings. */
   private static String maskStrings(String code) {
     Tokens sql = Tokens.of(code);
@@ -149,7 +161,8 @@ public final class Credentials {
         || (sql.is(index, Token.Kind.PREFIXED) && sql.get(index).text().endsWith("'"));
   }
 
-  private static boolean isPassword(Tokens sql, int index) {
+  /** Whether a string in this place is a password as a whole. */
+  public static boolean isPassword(Tokens sql, int index) {
     return sql.isAny(index - 1, ASSIGNS)
         ? sql.name(index - 2).matches("(?i).*(password|passwd|pwd)")
         : SECRET_NAME.matcher(sql.name(index - 1)).find();
