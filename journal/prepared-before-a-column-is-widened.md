@@ -67,8 +67,8 @@ libpq's `PQprepare` sends a Parse and a Sync. After a migration, the replay's fi
 | Parse it in the replay where production did | Each Parse would have to be ordered against schema changes, and carried over cuts. |
 | Read `pg_prepared_statements` at its first Bind | That builds a row for each of the session's statements, every time. |
 | Describe it ahead of its first Bind | That takes the statement's locks before its snapshot, where a Bind takes them after. |
-| Describe it right behind its Parse | Built, on the branch `describe-behind-a-parse`, and the case passed. But it adds a message to production for most drivers' named statements, and has had no test of transparency or cost. |
+| **Describe it right behind its Parse** | Chosen. |
 
 The objection above was to a Describe at execution. Right behind the Parse the statement exists and its locks are held, and if the Parse fails the server skips both.
 Two exceptions were found by reading. A pooler may answer a Parse by itself. And a name is kept as UTF-8 text, so one in another encoding would go back with other bytes, and fail the client's transaction.
-Neither gets a Describe there. Until that branch is tested and merged, the case is open.
+Neither gets a Describe, and `replay/undescribed-statement-behind-a-pooler` is open. The cost is one message and its reply for each such Parse, and was not timed.

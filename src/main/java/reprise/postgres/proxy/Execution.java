@@ -94,6 +94,11 @@ final class Execution {
     return prepared.template != null;
   }
 
+  /** Whether the server infers types for its parameters that can outlast a migration. */
+  boolean keepsInferredTypes() {
+    return prepared.named && (tokens().isAny(0, Shapes.ROW_STATEMENTS) || tokens().is(0, "call")) && prepared.lacksTypes(tokens());
+  }
+
   boolean isOf(Prepared statement) {
     return prepared == statement;
   }

@@ -1,5 +1,6 @@
 package reprise.postgres.proxy;
 
+import reprise.sqltext.Token;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
@@ -37,7 +38,7 @@ final class Prepared {
 
   List<Backend.Column> describedColumns = List.of();
 
-  /** Their types in {@code pg_prepared_statements}, if a start has asked. */
+  /** The parameters' types on the server, if the gateway has asked: at a start, or behind the Parse. */
   List<Integer> listedParameters = List.of();
 
   /** Whether it was parsed before the capture that is recording. */
@@ -83,6 +84,19 @@ final class Prepared {
       case Backend.RowDescription row -> describedColumns = row.columns();
       default -> {}
     }
+  }
+
+  /** Takes a reply to the gateway's own Describe of the statement. */
+  void listParameters(Frame frame) {
+    if (frame.type() == 't') {
+      listedParameters = ((Backend.ParameterDescription) Backend.parse(frame)).types();
+    }
+  }
+
+  /** Whether its client has left a parameter's type to the server. */
+  boolean lacksTypes(Tokens tokens) {
+    return parameterTypes.contains(0)
+        || parameterTypes.size() < tokens.list().stream().filter(it -> it.kind() == Token.Kind.PARAMETER).map(Token::text).distinct().count();
   }
 
   /** As {@link Exchange#keptParameters}. */

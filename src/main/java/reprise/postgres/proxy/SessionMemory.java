@@ -278,7 +278,7 @@ final class SessionMemory {
 
   /** A Parse message on its way. */
   final class Parsing {
-    private final String name;
+    final String name;
     final Prepared prepared;
 
     private Parsing(String name, Prepared prepared) {

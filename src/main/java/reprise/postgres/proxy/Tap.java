@@ -492,6 +492,16 @@ final class Tap {
             : memory.parsing("", restatement.current());
     parsed = new Execution(this, parsing.prepared);
     parsed.parse(piece, parsing);
+    // A pooler may answer a Parse by itself, and only an ASCII name is sure to keep its bytes.
+    if (!recording.hazards.pooled() && parsed.keepsInferredTypes() && parsing.name.chars().allMatch(c -> c < 0x80)) {
+      askForTypes(parsing);
+    }
+  }
+
+  /** Right behind its Parse, which has taken the locks, a Describe has nothing to check again. */
+  private void askForTypes(SessionMemory.Parsing parsing) {
+    var own = new Piece(new Frontend.Describe(false, parsing.name), Piece.Audience.PROXY_MUTED);
+    pipe.send(own.frame(), stray().relay(own, parsing.prepared::listParameters));
   }
 
   private void bind(Piece piece, Frontend.Bind bind, @Nullable Execution justParsed) {
