@@ -96,7 +96,9 @@ final class Execution {
 
   /** Whether the server infers types for its parameters that can outlast a migration. */
   boolean keepsInferredTypes() {
-    return prepared.named && (tokens().isAny(0, Shapes.ROW_STATEMENTS) || tokens().is(0, "call")) && prepared.lacksTypes(tokens());
+    return prepared.named
+        && (tokens().isAny(0, Shapes.ROW_STATEMENTS) || tokens().is(0, "call"))
+        && prepared.lacksTypes(tokens());
   }
 
   boolean isOf(Prepared statement) {

@@ -1,6 +1,5 @@
 package reprise.postgres.proxy;
 
-import reprise.sqltext.Token;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
@@ -14,6 +13,7 @@ import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Template;
+import reprise.sqltext.Token;
 
 /** A statement that a client has parsed. */
 final class Prepared {
@@ -38,7 +38,9 @@ final class Prepared {
 
   List<Backend.Column> describedColumns = List.of();
 
-  /** The parameters' types on the server, if the gateway has asked: at a start, or behind the Parse. */
+  /**
+   * The parameters' types on the server, if the gateway has asked: at a start, or behind the Parse.
+   */
   List<Integer> listedParameters = List.of();
 
   /** Whether it was parsed before the capture that is recording. */
@@ -96,7 +98,12 @@ final class Prepared {
   /** Whether its client has left a parameter's type to the server. */
   boolean lacksTypes(Tokens tokens) {
     return parameterTypes.contains(0)
-        || parameterTypes.size() < tokens.list().stream().filter(it -> it.kind() == Token.Kind.PARAMETER).map(Token::text).distinct().count();
+        || parameterTypes.size()
+            < tokens.list().stream()
+                .filter(it -> it.kind() == Token.Kind.PARAMETER)
+                .map(Token::text)
+                .distinct()
+                .count();
   }
 
   /** As {@link Exchange#keptParameters}. */

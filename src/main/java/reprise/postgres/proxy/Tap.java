@@ -493,7 +493,9 @@ final class Tap {
     parsed = new Execution(this, parsing.prepared);
     parsed.parse(piece, parsing);
     // A pooler may answer a Parse by itself, and only an ASCII name is sure to keep its bytes.
-    if (!recording.hazards.pooled() && parsed.keepsInferredTypes() && parsing.name.chars().allMatch(c -> c < 0x80)) {
+    if (!recording.hazards.pooled()
+        && parsed.keepsInferredTypes()
+        && parsing.name.chars().allMatch(c -> c < 0x80)) {
       askForTypes(parsing);
     }
   }

@@ -3,7 +3,7 @@ package reprise.postgres.server;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
@@ -142,12 +142,13 @@ public final class Pipe {
 
   /** Whether the next reply is to a {@link #muted} request. */
   public boolean awaitsOwnReply() {
-    return nextListener().anyMatch(listener -> listener instanceof Muted);
+    return nextListener() instanceof Muted;
   }
 
   /** Whether a notice would be dropped now. */
   public boolean mutesNotices() {
-    return nextListener().anyMatch(Listener::mutesNotices);
+    Listener next = nextListener();
+    return next != null && next.mutesNotices();
   }
 
   /** I, T or E, as of the last ReadyForQuery. */
@@ -167,7 +168,7 @@ public final class Pipe {
 
   /** Whether no reply is due. */
   public boolean isAnswered() {
-    return awaited.stream().allMatch(Awaited::endsCopy);
+    return nextListener() == null;
   }
 
   public boolean awaitsReady() {
@@ -187,8 +188,13 @@ public final class Pipe {
     return copyingIn;
   }
 
-  private Stream<Listener> nextListener() {
-    return awaited.stream().filter(request -> !request.endsCopy()).limit(1).map(Awaited::listener);
+  private @Nullable Listener nextListener() {
+    for (Awaited request : awaited) {
+      if (!request.endsCopy()) {
+        return request.listener;
+      }
+    }
+    return null;
   }
 
   private void sent(char type, Listener listener) {
