@@ -29,6 +29,8 @@ final class BusyColumns {
         counts.keySet().stream()
             .sorted(byCount.reversed().thenComparing(Comparator.naturalOrder()))
             .limit(MAX_ANALYZED)
+            .toList()
+            .parallelStream()
             .flatMap(text -> schema.effects(text).accesses.stream())
             .filter(it -> schema.hasTable(it.table().name))
             .toList();

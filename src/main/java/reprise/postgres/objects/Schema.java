@@ -1,5 +1,7 @@
 package reprise.postgres.objects;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,13 +16,15 @@ import reprise.postgres.raw.Hints;
 import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Parser;
+import reprise.sqltext.SqlShape;
 
 /**
  * A catalog, indexed by the names that statements use, and the effects of statements under it.
  * Several threads may use it at once.
  */
 public final class Schema {
-  private static final int MAX_CACHED = 20_000;
+  /** Roughly the bytes that cached effects may take. */
+  private static final long MAX_CACHED = 128 << 20;
 
   /** A row of no named type, and an array of those. */
   private static final Set<Long> RECORDS = Set.of(2249L, 2287L);
@@ -38,7 +42,12 @@ public final class Schema {
 
   final Map<String, List<Catalog.Sequence>> sequences;
   final List<Catalog.Index> approximateIndexes;
-  private final Map<String, Effects> cache = new ConcurrentHashMap<>();
+  private final Cache<String, Effects> cache =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED)
+          .weigher((String shape, Effects _) -> 4096 + 16 * Math.min(shape.length(), 1 << 22))
+          .build();
 
   /** The trees of the catalog's code. */
   private final Map<Object, Code> parsed;
@@ -137,13 +146,12 @@ public final class Schema {
 
   /** {@code foreign} is true if the client's text was not UTF-8. */
   public Effects effects(String text, boolean foreign) {
-    String key = foreign ? "\0" + text : text;
-    Effects effects = cache.get(key);
+    String shape = SqlShape.key(text);
+    String key = foreign ? "\0" + shape : shape;
+    // An analysis asks for other effects, which a cache's loader may not.
+    Effects effects = cache.getIfPresent(key);
     if (effects == null) {
-      effects = DeepStack.call(() -> new Analysis(this).of(text, foreign));
-      if (cache.size() > MAX_CACHED) {
-        cache.clear();
-      }
+      effects = DeepStack.call(() -> new Analysis(this).of(shape, foreign));
       cache.put(key, effects);
     }
     return effects;
@@ -219,7 +227,7 @@ public final class Schema {
   }
 
   boolean knows(Command.Definition definition) {
-    return learned.contains(definition.words().text());
+    return learned.contains(SqlShape.key(definition.words().text()));
   }
 
   boolean isAggregate(String name) {

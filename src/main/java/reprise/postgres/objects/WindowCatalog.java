@@ -15,6 +15,7 @@ import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Parser;
 import reprise.postgres.text.Tokens;
+import reprise.sqltext.SqlShape;
 
 /**
  * Everything that a database had at any time in a capture: what its catalogs show at both ends, and
@@ -146,7 +147,7 @@ final class WindowCatalog {
       readBody(routines.getLast());
     }
     keyChanges.of(definition).ifPresent(relations::add);
-    if (!learned.add(sql.text()) || definition.tables().isEmpty()) {
+    if (!learned.add(SqlShape.key(sql.text())) || definition.tables().isEmpty()) {
       return;
     }
     String table = definition.tables().getFirst();

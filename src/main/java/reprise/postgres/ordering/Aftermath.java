@@ -10,6 +10,7 @@ import reprise.postgres.base.Needs.Causes;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.Table;
+import reprise.sqltext.SqlShape;
 
 /**
  * Follows, in order, all that depends on each of the {@link Causes}. A replay mostly repeats such a
@@ -74,7 +75,7 @@ final class Aftermath {
   /** The cause that stands for a statement's races. */
   long raceOf(Statement statement) {
     int place = racesByText.size() % Long.bitCount(RACES);
-    return racesByText.computeIfAbsent(statement.text(), _ -> 1L << place);
+    return racesByText.computeIfAbsent(SqlShape.key(statement.text()), _ -> 1L << place);
   }
 
   /** Takes the next statement with its own race, if any, and gives all races that it depends on. */
@@ -104,7 +105,7 @@ final class Aftermath {
     }
     transaction.causes |= causes;
     transaction.client.causes |= causes;
-    advisoryLocks |= transaction.client.advisoryLocks ? causes : 0;
+    advisoryLocks |= transaction.mayHoldAdvisoryLocks ? causes : 0;
   }
 
   boolean hasRaces() {

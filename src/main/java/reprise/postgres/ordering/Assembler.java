@@ -71,12 +71,14 @@ final class Assembler {
     transaction.commitNotices = last.commitNotices;
     transaction.commitWarnings = last.commitWarnings;
     var statements = new ArrayList<Effects>(records.size());
+    var ofTexts = new ArrayList<Effects>(records.size());
     var schemas = new ArrayList<Schema>(records.size());
     for (Exchange record : records) {
       transaction.xid = Math.max(transaction.xid, record.xid);
       transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
       schemas.add(client.routines.follow(schema, record));
-      statements.add(schemas.getLast().effects(record.statement.text()).in(record));
+      ofTexts.add(schemas.getLast().effects(record.statement.text()));
+      statements.add(ofTexts.getLast().in(record));
     }
     // A command such as VACUUM may follow empty statements, and cannot run in a block.
     transaction.block =
@@ -94,10 +96,11 @@ final class Assembler {
     for (int i = 0; i < records.size(); i++) {
       Exchange record = records.get(i);
       if (record.type == Exchange.Type.STATEMENT) {
-        assembler.add(schemas.get(i), record, fetchedLater.contains(record));
+        assembler.add(schemas.get(i), ofTexts.get(i), record, fetchedLater.contains(record));
       }
     }
     client.origins.endTransaction();
+    transaction.mayHoldAdvisoryLocks = client.advisoryLocks;
     client.lastEnd = Math.max(last.end, transaction.closing);
     records.clear();
     transaction.deferred = assembler.deferred.toList();
@@ -154,11 +157,13 @@ final class Assembler {
     first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
   }
 
-  private void add(Schema schema, Exchange call, boolean fetchedLater) {
-    Effects effects =
-        schema.effects(
-            call.is(Exchange.Flag.UNREPLAYED) ? "" : call.statement.text(),
-            call.is(Exchange.Flag.FOREIGN_TEXT));
+  private void add(Schema schema, Effects ofText, Exchange call, boolean fetchedLater) {
+    Effects effects = ofText;
+    if (call.is(Exchange.Flag.UNREPLAYED)) {
+      effects = schema.effects("");
+    } else if (call.is(Exchange.Flag.FOREIGN_TEXT)) {
+      effects = schema.effects(call.statement.text(), true);
+    }
     Verb verb = call.is(Exchange.Flag.UNREPLAYED) ? Verb.UNREPLAYED : effects.verb();
     boolean failed = call.outcome.failed();
     if (verb.endsTransaction() && (!failed || call.is(Exchange.Flag.ROLLS_BACK))) {

@@ -48,6 +48,9 @@ final class Transaction {
   boolean defersCode;
   boolean rollsBackTo;
 
+  /** Whether its session has taken one by its end. The session's own flag runs ahead of that. */
+  boolean mayHoldAdvisoryLocks;
+
   /** Whether it passed no gateway, and is applied as rows. It has no request. */
   boolean stray;
 

@@ -11,12 +11,14 @@ import reprise.capture.block.BlockReader;
 import reprise.model.Statement;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.server.OffLoop;
+import reprise.sqltext.SqlShape;
 import reprise.vault.Vault;
 
 /** The blocks of a gateway's sealed raw stream. Each is fetched when an iterator comes to it. */
 record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
     implements Iterable<CompletableFuture<List<Exchange>>> {
   private static final int READS_AT_ONCE = 8;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   @Override
   public Iterator<CompletableFuture<List<Exchange>>> iterator() {
@@ -33,14 +35,11 @@ record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
             .orElse(0);
   }
 
-  /** The texts of its statements, from a pass of its own. */
+  /** The texts of its statements without comments, once a block, from a pass of its own. */
   Stream<String> statements() {
     return keys.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                READS_AT_ONCE, key -> new BlockReader(OffLoop.await(fetch(key))).statements()))
-        .flatMap(List::stream)
-        .map(Statement::text);
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE + CORES, this::statementsOf))
+        .flatMap(List::stream);
   }
 
   /** From a pass of their own. */
@@ -48,6 +47,11 @@ record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
     return keys.stream()
         .gather(Gatherers.mapConcurrent(READS_AT_ONCE, key -> decode(OffLoop.await(fetch(key)))))
         .flatMap(List::stream);
+  }
+
+  private List<String> statementsOf(String key) {
+    List<Statement> all = new BlockReader(OffLoop.await(fetch(key))).statements();
+    return all.stream().map(it -> SqlShape.key(it.text())).distinct().toList();
   }
 
   private CompletableFuture<byte[]> fetch(String key) {
