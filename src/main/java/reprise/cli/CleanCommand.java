@@ -13,7 +13,7 @@ import reprise.run.Reservation;
     name = "clean",
     description =
         "Drop the databases that were restored on the test and control servers, apart from the"
-            + " current test database.")
+            + " current test database and adopted clones.")
 final class CleanCommand extends ClusterCommand {
   @Override
   CompletableFuture<Reply> run(Context context) {
@@ -24,7 +24,15 @@ final class CleanCommand extends ClusterCommand {
                 context.reserving(
                     "clean",
                     List.of(Reservation.RESTORES),
-                    _ -> context.env().offload(() -> OldRestores.clean(context.cluster()))))
+                    _ ->
+                        CaptureCommands.captures(context)
+                            .list()
+                            .thenCompose(
+                                captures ->
+                                    context
+                                        .env()
+                                        .offload(
+                                            () -> OldRestores.clean(context.cluster(), captures)))))
         .thenApply(
             swept ->
                 new Reply(

@@ -22,9 +22,6 @@ import reprise.postgres.server.ServerUrl;
 
 /** Makes a new database from a capture's base. */
 public final class Restore {
-  /** What comes before a setting's name among the things left out. */
-  public static final String SETTING = "the setting ";
-
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
   private static final String REFRESH = "MATERIALIZED VIEW DATA";
   private static final String DATA = "TABLE DATA|" + REFRESH;
@@ -52,15 +49,10 @@ public final class Restore {
   /** The server reads the bounds of all earlier partitions as it attaches each. */
   private static final int MOST_REHEARSED_PARTITIONS = 100;
 
-  private static final String UNFINISHED = "Being restored by Reprise, in server process ";
-
   private static final Pattern ADD_KEY = Pattern.compile("(?ms)^(ALTER TABLE .*?);$");
 
-  /** The settings that only a superuser may give, and that decide what statements do. */
-  private static final Set<String> DECIDING =
-      Set.of("plpgsql.variable_conflict", "session_replication_role", "lo_compat_privileges");
-
   private final Database server;
+  private final NewDatabase target;
   private final ServerUrl url;
   private final Shell shell;
   private final Catalog production;
@@ -75,18 +67,24 @@ public final class Restore {
   private boolean hasRows;
 
   public Restore(Database server, String name, Beginning beginning, Archive base) {
-    this.server = server;
+    this(new NewDatabase(server, name, beginning.shell()), beginning, base);
+  }
+
+  public Restore(NewDatabase target, Beginning beginning, Archive base) {
+    this.target = target;
+    server = target.server;
     this.base = base;
     parts = Objects.requireNonNullElseGet(beginning.parts(), () -> Parts.ofOneDump(base.count()));
     archive = base.select(parts.schema());
-    url = server.url().withDatabase(name);
+    url = target.url;
     shell = beginning.shell();
     production = beginning.moment().catalog();
     doubtsImmutableCode = beginning.version() >= 4;
   }
 
   /**
-   * Returns, in words, what it had to leave out. If it fails, the database is dropped again.
+   * Returns, in words, what it had to leave out. The database stays closed, or is dropped on
+   * failure.
    *
    * @param trusted the functions, languages and extensions that are not to be cut off
    */
@@ -100,7 +98,7 @@ public final class Restore {
     try (var database = new Database(url)) {
       return Definitions.of(database);
     } finally {
-      drop();
+      target.drop();
     }
   }
 
@@ -110,9 +108,9 @@ public final class Restore {
   }
 
   private List<String> run(Set<String> trusted, boolean withRows) {
-    create();
-    try (var database = open()) {
-      requireDecidingSettings();
+    target.create();
+    try (var database = target.open()) {
+      target.requireDecidingSettings();
       Archive.Listing listing = archive.list(url);
       Objects.requireNonNullElse(shell.publicSchema(), PublicSchema.assumedBy(listing.dumper()))
           .applyTo(database);
@@ -143,20 +141,17 @@ public final class Restore {
       Statistics.gather(database);
       paths.takeBack();
       restore(only(entries, EVENT_TRIGGER), List.of(), _ -> false);
-      applySettings(name -> !name.contains("."));
-      requireDecidingSettings();
-      rights().applyTo(server, url.database());
       return leftOut;
     } catch (RuntimeException failure) {
-      drop();
+      target.drop();
       throw failure;
     }
   }
 
   /** Fails if the base's definitions do not load. It loads no row, and leaves nothing behind. */
   public void rehearse() {
-    create();
-    try (var database = open()) {
+    target.create();
+    try (var database = target.open()) {
       var entries = new ArrayList<>(archive.list(url).entries());
       boolean detached =
           only(entries, "TABLE ATTACH").size() > MOST_REHEARSED_PARTITIONS
@@ -173,51 +168,8 @@ public final class Restore {
         LOG.warn("{}", needsTrust(remotes));
       }
     } finally {
-      drop();
+      target.drop();
     }
-  }
-
-  private void create() {
-    server.execute(
-        "CREATE DATABASE %s TEMPLATE template0 ALLOW_CONNECTIONS false %s"
-            .formatted(Database.quote(url.database()), shell.options()));
-    comment(server, url.database(), UNFINISHED + server.text("SELECT pg_backend_pid()"));
-  }
-
-  public static void comment(Database server, String database, String text) {
-    server.execute(
-        "COMMENT ON DATABASE %s IS %s".formatted(Database.quote(database), Database.literal(text)));
-  }
-
-  /**
-   * The databases of restores that were killed. One that ends replaces the comment, or drops it.
-   */
-  public static List<String> abandoned(Database server) {
-    return server.column(
-        """
-        SELECT datname FROM pg_database, shobj_description(oid, 'pg_database') AS comment
-        WHERE starts_with(comment, ?) AND pg_has_role(datdba, 'USAGE')
-          AND comment NOT IN (SELECT ? || pid FROM pg_stat_activity)
-        """,
-        UNFINISHED,
-        UNFINISHED);
-  }
-
-  private void drop() {
-    server.execute("DROP DATABASE " + Database.quote(url.database()) + " WITH (FORCE)");
-  }
-
-  /** The database's code may read the application's own settings while it is restored. */
-  private Database open() {
-    rights().applyClosed(server, url.database());
-    applySettings(name -> name.contains("."));
-    var database = new Database(url);
-    database.execute("SET default_transaction_read_only = off");
-    return database;
-  }
-
-  private Rights rights() {
-    return Objects.requireNonNullElseGet(shell.rights(), () -> Rights.usual(url.user()));
   }
 
   private static void prepareCode(Remotes remotes, SearchPaths paths, OwnersRights owners) {
@@ -371,35 +323,6 @@ public final class Restore {
                 leaveOut(entry, reason);
               }
             });
-  }
-
-  /** A setting that the server's version no longer has is a part of what a replay tests. */
-  private void applySettings(Predicate<String> names) {
-    for (List<String> setting : shell.settings()) {
-      String name = setting.getFirst();
-      try {
-        if (names.test(name)) {
-          server.execute(Shell.alterDatabase(url.database(), setting));
-        }
-      } catch (Failure mayQuoteASecret) {
-        LOG.warn("the test server does not take the database's setting {}", name);
-        if (!server.rows("SELECT FROM pg_settings WHERE name = ?", name).isEmpty()
-            || name.contains(".")) {
-          leftOut.add(SETTING + name);
-        }
-      }
-    }
-  }
-
-  private void requireDecidingSettings() {
-    for (String name : DECIDING) {
-      if (leftOut.contains(SETTING + name)) {
-        throw Failure.refused(
-            ("the test URL's user may not give a database production's %s: GRANT SET ON PARAMETER"
-                    + " %1$s TO %s, or before version 15 use a superuser")
-                .formatted(name, Database.quote(url.user())));
-      }
-    }
   }
 
   private void noteDenied(Entry entry, String reason) {

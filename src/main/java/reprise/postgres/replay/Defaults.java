@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Needs;
-import reprise.postgres.base.Restore;
+import reprise.postgres.base.NewDatabase;
 import reprise.postgres.base.ServerSettings;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
@@ -84,7 +84,8 @@ final class Defaults {
     }
     // Only a superuser may give a database a custom setting, but anyone may give a session one.
     of(production, EVERYONE).entrySet().stream()
-        .filter(it -> it.getKey().contains(".") && leftOut.contains(Restore.SETTING + it.getKey()))
+        .filter(
+            it -> it.getKey().contains(".") && leftOut.contains(NewDatabase.SETTING + it.getKey()))
         .forEach(
             it ->
                 startup.put(

@@ -1,14 +1,18 @@
 package reprise.postgres.replay;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.Manifest;
 import reprise.model.Failure;
-import reprise.postgres.base.Restore;
+import reprise.postgres.base.NewDatabase;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.state.Templates;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 
@@ -23,10 +27,15 @@ public final class OldRestores {
 
   private final Swept swept = new Swept(new ArrayList<>(), new ArrayList<>());
 
+  private final Set<ServerUrl> answering = new LinkedHashSet<>();
+
   private OldRestores() {}
 
-  /** Drops all of the cluster's but the test database. A cluster of stores has none. */
-  public static Swept clean(Cluster cluster) {
+  /**
+   * Drops all of the cluster's but the test database and these captures' clones. A cluster of
+   * stores has none.
+   */
+  public static Swept clean(Cluster cluster, List<Manifest> captures) {
     var old = new OldRestores();
     var restored = new Restored(cluster);
     // The control's URL may lead to the test server.
@@ -51,13 +60,16 @@ public final class OldRestores {
                         restored.all(server).stream()
                             .filter(it -> !current.contains(it))
                             .toList()));
+    var templates = new Templates(cluster);
+    List.copyOf(old.answering)
+        .forEach(url -> old.clean(url, server -> templates.dispensable(server, captures)));
     return old.swept;
   }
 
-  /** Makes room for a restore. It keeps what the user restored, and may have changed by hand. */
-  static void makeRoom(Database server, Restored restored) {
+  /** Makes room for a restore. */
+  static void makeRoom(Database server, List<String> unwanted) {
     var old = new OldRestores();
-    old.drop(server, restored.spent(server));
+    old.drop(server, unwanted);
     old.swept.dropped.forEach(
         url -> LOG.warn("dropped {}, which an earlier command had left", url));
     old.swept.left.forEach(why -> LOG.warn("an old database is not dropped: {}", why));
@@ -65,6 +77,7 @@ public final class OldRestores {
 
   private void clean(ServerUrl url, Function<Database, List<String>> unwanted) {
     try (var server = new Database(url)) {
+      answering.add(url);
       drop(server, unwanted.apply(server));
     } catch (Failure failure) {
       swept.left.add(Failure.describe(failure));
@@ -73,7 +86,7 @@ public final class OldRestores {
 
   private void drop(Database server, List<String> complete) {
     var names = new ArrayList<>(complete);
-    names.addAll(Restore.abandoned(server));
+    names.addAll(NewDatabase.abandoned(server));
     for (String name : names) {
       ServerUrl url = server.url().withDatabase(name);
       try {

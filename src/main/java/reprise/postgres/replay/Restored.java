@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import reprise.model.Failure;
-import reprise.postgres.base.Restore;
+import reprise.postgres.base.NewDatabase;
 import reprise.postgres.server.Database;
 import reprise.runtime.Cluster;
 
@@ -92,22 +92,22 @@ public final class Restored {
 
   void markComplete(Database server, String database, String capture) {
     if (all(server).stream().anyMatch(name -> timeOf(name).isAfter(timeOf(database)))) {
-      Restore.comment(server, database, mark + REPLACED + capture);
+      NewDatabase.comment(server, database, mark + REPLACED + capture);
       throw Failure.refused("this restore stood still, and a later one is the test database now");
     }
     Optional<String> former = newest(server);
-    Restore.comment(server, database, mark + capture);
+    NewDatabase.comment(server, database, mark + capture);
     for (String name : former.stream().toList()) {
       server
           .column(
               "SELECT shobj_description(oid, 'pg_database') FROM pg_database WHERE datname = ?",
               name)
-          .forEach(it -> Restore.comment(server, name, it.replace(mark, mark + REPLACED)));
+          .forEach(it -> NewDatabase.comment(server, name, it.replace(mark, mark + REPLACED)));
     }
   }
 
   /** Lets a later restore drop it. */
   void markSpent(Database database, String capture) {
-    Restore.comment(database, database.url().database(), mark + capture + SPENT);
+    NewDatabase.comment(database, database.url().database(), mark + capture + SPENT);
   }
 }

@@ -37,6 +37,8 @@ import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.state.Bases;
+import reprise.postgres.state.Templates;
 import reprise.replay.Cut;
 import reprise.replay.NextAttempt;
 import reprise.replay.Repeatability;
@@ -70,6 +72,7 @@ public final class TestServer implements TestDatabase {
   private final boolean isControl;
   private final Vault vault;
   private final Restored restored;
+  private final Templates templates;
   private final List<Node> gateways;
   private final Map<String, Notifications> notificationsByRun = new ConcurrentHashMap<>();
   private final ServerSlicer slicer;
@@ -91,6 +94,7 @@ public final class TestServer implements TestDatabase {
     this.vault = vault;
     loop = new OffLoop(env);
     restored = new Restored(cluster);
+    templates = new Templates(cluster);
     gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
     test = ServerUrl.of(cluster, Node.Side.TEST);
     firstTest = ServerUrl.of(cluster.onTestDatabase(1), Node.Side.TEST);
@@ -123,7 +127,7 @@ public final class TestServer implements TestDatabase {
           Accepted accepted = accept(server, capture);
           accepted.users.requireMemberships();
           Beginning beginning = accepted.beginning;
-          OldRestores.makeRoom(server, restored);
+          OldRestores.makeRoom(server, restored.spent(server));
           String name = restored.newName(server, capture.name());
           var captures = new Captures(env, vault);
           int parts = capture.opening().baseParts();
@@ -134,7 +138,9 @@ public final class TestServer implements TestDatabase {
                     env.execute(() -> progress.update("restoring", part, parts, "into " + name));
                     return loop.call(() -> captures.readBase(capture, part + 1));
                   });
-          List<String> leftOut = new Restore(server, name, beginning, archive).run(trusted);
+          List<String> leftOut =
+              new Bases(server, templates, capture, beginning, archive)
+                  .make(name, trusted, old -> OldRestores.makeRoom(server, old));
           try (var database = new Database(url.withDatabase(name))) {
             AsRestored.keep(database, leftOut);
           }

@@ -1,0 +1,5 @@
+/** Production's rows and their digests at any position of a capture. */
+@NullMarked
+package reprise.postgres.state;
+
+import org.jspecify.annotations.NullMarked;
