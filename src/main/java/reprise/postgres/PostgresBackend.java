@@ -11,9 +11,9 @@ import reprise.gateway.Incarnation;
 import reprise.gateway.Seat;
 import reprise.postgres.proxy.Proxy;
 import reprise.postgres.replay.Attempt;
-import reprise.postgres.replay.ControlServer;
 import reprise.postgres.replay.Holders;
 import reprise.postgres.replay.Restored;
+import reprise.postgres.replay.ServerReplay;
 import reprise.postgres.replay.TestServer;
 import reprise.postgres.rows.RowRecorder;
 import reprise.postgres.server.Database;
@@ -36,6 +36,9 @@ import reprise.vault.Vaults;
 public final class PostgresBackend {
   private static final int CORES_PER_WORKER = 2;
   private static final int MAX_WORKERS = 8;
+
+  /** A request costs the server about four times as much as its replay. */
+  private static final int CORES_PER_REPLAY_LOOP = 5;
 
   private PostgresBackend() {}
 
@@ -79,12 +82,12 @@ public final class PostgresBackend {
     } else {
       control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
     }
-    var holders = new Holders(env, cluster, control);
+    var holders = new Holders(cluster, control);
     FrontDoor.Service service =
         production ? new Enrolment(env, vault, node, incarnation, control, proxy) : proxy;
     return new FrontDoor(env, service, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
-        .thenApply(_ -> Attempt.backend(env, vault, url, ControlServer.urlOf(cluster), holders));
+        .thenApply(_ -> new ServerReplay(cluster, url, holders, replayLoops(env, cluster, node)));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {
@@ -100,6 +103,15 @@ public final class PostgresBackend {
     return IntStream.range(0, Math.clamp(cores / CORES_PER_WORKER, 1, MAX_WORKERS))
         .mapToObj(number -> env.fork("sessions-" + number))
         .toList();
+  }
+
+  /** The machine's test gateways share its cores. */
+  private static int replayLoops(Env env, Cluster cluster, Node node) {
+    long gateways =
+        cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST).stream()
+            .filter(other -> other.host().equals(node.host()))
+            .count();
+    return Math.clamp(env.cores() / CORES_PER_REPLAY_LOOP / Math.max(1, gateways), 2, MAX_WORKERS);
   }
 
   /** A test gateway's clients reach the latest restore, where they can change it for a replay. */

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -22,8 +21,8 @@ import reprise.host.deploy.ClusterFolder;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.plan.format.Step;
-import reprise.postgres.replay.Attempt;
 import reprise.postgres.replay.Holders;
+import reprise.postgres.replay.ServerReplay;
 import reprise.postgres.server.ServerUrl;
 import reprise.replay.NextAttempt;
 import reprise.replay.ReplayBackend;
@@ -86,12 +85,11 @@ final class HostileReplay {
       String attempt =
           TestHosts.on(env, () -> database.beginAttempt(capture, NextAttempt.firstOf(run)));
       ReplayBackend backend =
-          Attempt.backend(
-              env,
-              vault,
+          new ServerReplay(
+              cluster,
               ServerUrl.of(cluster, Node.Side.TEST),
-              Optional.empty(),
-              new Holders(env, cluster, new RpcServer(env)));
+              new Holders(cluster, new RpcServer(env)),
+              0);
       ReplayBackend.Sessions sessions =
           TestHosts.on(env, () -> Futures.done().thenApply(_ -> backend.join(attempt, env, false)));
       try {

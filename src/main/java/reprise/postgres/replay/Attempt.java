@@ -1,7 +1,6 @@
 package reprise.postgres.replay;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,13 +36,11 @@ import reprise.runtime.Futures;
 import reprise.runtime.Method;
 import reprise.vault.Vault;
 
-/** A test gateway's sessions in one run. */
+/** The sessions of a run that are on one loop of a test gateway. */
 public final class Attempt implements ReplayBackend.Sessions {
   /** How many sessions a test gateway's open-file limit lets it replay at once. */
   public static final Method<Done, Long> CAPACITY =
       Method.of("postgres.capacity", Codec.DONE, Codec.LONG);
-
-  private static final int MAX_SHAPES = 20_000;
 
   /**
    * What gateways join a run with.
@@ -127,6 +124,8 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   final Ticket ticket;
+  final Shapes shapes;
+  final Holders holders;
   final Divergence divergence;
 
   /**
@@ -150,19 +149,22 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Set<String> withdrawn = new HashSet<>();
   private final Watchdog watchdog;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
-  private final Map<String, Shape> shapes = new HashMap<>();
+  private final ServerReplay.Shared shared;
 
-  private Attempt(
+  Attempt(
       Env env,
       Vault vault,
       ServerUrl url,
       Login login,
       Holders holders,
-      Ticket ticket,
+      ServerReplay.Shared shared,
       boolean asyncCommit) {
     this.vault = vault;
     this.env = env;
-    this.ticket = ticket;
+    this.shared = shared;
+    this.holders = holders;
+    ticket = shared.ticket;
+    shapes = new Shapes(ticket, shared.shapes);
     outages = new Outages(env);
     runs = new Runs(env, vault);
     races = new Races(runs, ticket);
@@ -187,7 +189,11 @@ public final class Attempt implements ReplayBackend.Sessions {
     crossing =
         ticket.slice == null
             ? null
-            : outages.outlast(Outages.SERVER, () -> env.offload(() -> Crossing.read(restored)));
+            : Futures.back(env, shared.crossing(() -> readCrossing(restored)));
+  }
+
+  private CompletableFuture<Crossing> readCrossing(ServerUrl restored) {
+    return outages.outlast(Outages.SERVER, () -> env.offload(() -> Crossing.read(restored)));
   }
 
   private Migration migrationFor(ServerUrl restored) {
@@ -195,21 +201,6 @@ public final class Attempt implements ReplayBackend.Sessions {
     try (var database = new Database(restored)) {
       return new Migration(beginning.moment().catalog(), Catalog.read(database));
     }
-  }
-
-  public static ReplayBackend backend(
-      Env env, Vault vault, ServerUrl test, Optional<ServerUrl> control, Holders holders) {
-    var logins = new HashMap<ServerUrl, Login>();
-    return (attempt, _, asyncCommit) -> {
-      Ticket ticket = Ticket.parse(attempt);
-      ServerUrl url =
-          ticket.onControl
-              ? control.orElseThrow(
-                  () -> Failure.refused("a test gateway knows of no control: run `reprise up`"))
-              : test;
-      Login login = logins.computeIfAbsent(url, _ -> new Login(env, url));
-      return new Attempt(env, vault, url, login, holders, ticket, asyncCommit);
-    };
   }
 
   @Override
@@ -236,6 +227,7 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   @Override
   public void close() {
+    shared.close();
     outages.close();
     watchdog.close();
     List.copyOf(sessions).forEach(ReplaySession::close);
@@ -335,15 +327,6 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   Shape shapeOf(Statement captured) {
-    Shape shape = shapes.get(captured.text());
-    if (shape == null || shape.inline != captured.inline()) {
-      shape = new Shape(captured, ticket.databaseName);
-      shape.usesChangedTypes = ticket.isChangedTypeIn(captured.text());
-      if (shapes.size() == MAX_SHAPES) {
-        shapes.clear();
-      }
-      shapes.put(captured.text(), shape);
-    }
-    return shape;
+    return shapes.of(captured);
   }
 }

@@ -46,8 +46,8 @@ final class Connection implements Wire.Handler {
   final ClientTimeouts timeouts;
   final UnnamedPortals portals = new UnnamedPortals();
 
-  /** The step that batches are being sent for. */
-  Batch.Owner owner;
+  /** The step that batches are being sent for. Other loops read it. */
+  volatile Batch.Owner owner;
 
   private final Env env;
   private final Wire wire;

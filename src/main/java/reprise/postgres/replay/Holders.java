@@ -4,8 +4,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
 import reprise.model.Codec;
 import reprise.postgres.raw.Codecs;
 import reprise.runtime.Cluster;
@@ -24,27 +25,25 @@ public final class Holders {
 
   private static final Duration ANSWER = Duration.ofMillis(500);
 
-  private final Env env;
   private final List<Node> gateways;
 
-  /** Those of this gateway's latest run. */
-  Supplier<List<Connection>> connections = List::of;
+  /** The open ones of all this gateway's loops. */
+  final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
-  public Holders(Env env, Cluster cluster, RpcServer control) {
-    this.env = env;
+  public Holders(Cluster cluster, RpcServer control) {
     gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
     control.answer(REQUESTS, this::requestsHere);
   }
 
   /** The same waits, with their holders' requests. */
-  CompletableFuture<Map<Integer, LockWait>> identify(Map<Integer, LockWait> waits) {
+  CompletableFuture<Map<Integer, LockWait>> identify(Env env, Map<Integer, LockWait> waits) {
     if (waits.isEmpty()) {
       return CompletableFuture.completedFuture(waits);
     }
     List<Integer> holders = waits.values().stream().map(LockWait::holder).distinct().toList();
     Map<Integer, Long> requests = ownRequests();
     List<CompletableFuture<Boolean>> answered =
-        gateways.stream().map(gateway -> ask(gateway, holders, requests)).toList();
+        gateways.stream().map(gateway -> ask(env, gateway, holders, requests)).toList();
     return Futures.all(answered)
         .thenApply(
             _ -> {
@@ -59,8 +58,8 @@ public final class Holders {
             });
   }
 
-  private CompletableFuture<Boolean> ask(
-      Node gateway, List<Integer> processes, Map<Integer, Long> requests) {
+  private static CompletableFuture<Boolean> ask(
+      Env env, Node gateway, List<Integer> processes, Map<Integer, Long> requests) {
     var client = new RpcClient(env, gateway.control());
     return client
         .call(REQUESTS, processes, ANSWER)
@@ -81,7 +80,7 @@ public final class Holders {
 
   private Map<Integer, Long> ownRequests() {
     var requests = new HashMap<Integer, Long>();
-    connections.get().forEach(link -> requests.put(link.process, link.owner.position()));
+    connections.forEach(link -> requests.put(link.process, link.owner.position()));
     return requests;
   }
 }

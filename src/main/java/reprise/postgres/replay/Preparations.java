@@ -45,7 +45,7 @@ final class Preparations {
     var answer = new Answer(directions);
     link.owner = owner;
     return new Sender(attempt, link, directions)
-        .prepare(work.call(), attempt.shapeOf(statement), answer)
+        .prepare(work.call(), answer)
         .answered
         .thenCompose(
             _ ->

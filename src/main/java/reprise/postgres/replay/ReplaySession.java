@@ -93,7 +93,7 @@ final class ReplaySession implements ReplayBackend.Session {
     keptBack = false;
     Answer answer = new Answer(directions);
     answer.onBound = onSnapshot;
-    followable = alone || needsAnswer(directions, shape) ? null : answer;
+    followable = alone || goesAlone(directions, shape) || endsBatch(directions) ? null : answer;
     return admitted(shape, () -> send(link, position, work, directions, shape, answer));
   }
 
@@ -115,7 +115,7 @@ final class ReplaySession implements ReplayBackend.Session {
     if (sendsNothing(directions, shape)) {
       return sentAhead.add(CompletableFuture.completedFuture(Exchange.NOTHING));
     }
-    if (needsAnswer(directions, shape)) {
+    if (goesAlone(directions, shape)) {
       return false;
     }
     keptBack = shape.sampling.nextGoesAlone();
@@ -123,9 +123,10 @@ final class ReplaySession implements ReplayBackend.Session {
       return false;
     }
     followable.alone = false;
-    followable = new Answer(directions);
-    followable.alone = false;
-    return sentAhead.add(send(link, position, work, directions, shape, followable));
+    var answer = new Answer(directions);
+    answer.alone = false;
+    followable = endsBatch(directions) ? null : answer;
+    return sentAhead.add(send(link, position, work, directions, shape, answer));
   }
 
   /** Runs a step that is not the capture's, while nothing else is under way. */
@@ -157,12 +158,15 @@ final class ReplaySession implements ReplayBackend.Session {
     return directions.isEmpty() && shape.lockCheck == null;
   }
 
-  private static boolean needsAnswer(Directions directions, Shape shape) {
+  private static boolean goesAlone(Directions directions, Shape shape) {
     return switch (directions.action) {
       case TRY, LAST_TRY, CONNECT, DISCONNECT, PREPARE -> true;
-      default ->
-          shape.needsAnswer || !directions.portals.isEmpty() || Judge.mayAskAgain(directions);
+      default -> shape.needsAnswer || !directions.portals.isEmpty();
     };
+  }
+
+  private static boolean endsBatch(Directions directions) {
+    return Judge.mayAskAgain(directions);
   }
 
   private CompletableFuture<Outcome> send(
@@ -246,6 +250,7 @@ final class ReplaySession implements ReplayBackend.Session {
     closed = true;
     attempt.closed(this);
     if (connection != null) {
+      attempt.holders.connections.remove(connection);
       connection.close();
     }
   }
@@ -268,6 +273,8 @@ final class ReplaySession implements ReplayBackend.Session {
               connection = link;
               if (closed) {
                 link.close();
+              } else {
+                attempt.holders.connections.add(link);
               }
               List<String> statements =
                   SessionSetup.statements(whole, attempt.ticket.databaseName());

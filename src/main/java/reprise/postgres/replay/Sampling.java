@@ -14,7 +14,7 @@ final class Sampling {
   private long aloneMicros;
 
   /** Counts an execution, and says whether it must go alone. */
-  boolean nextGoesAlone() {
+  synchronized boolean nextGoesAlone() {
     if (++executions < nextAlone) {
       return false;
     }
@@ -26,7 +26,7 @@ final class Sampling {
    * An execution's latency, given the time since the reply before it. One that is slow stands out
    * in a batch too.
    */
-  long latency(long micros, boolean alone) {
+  synchronized long latency(long micros, boolean alone) {
     aloneMicros = alone ? micros : aloneMicros;
     return Math.max(micros, aloneMicros);
   }

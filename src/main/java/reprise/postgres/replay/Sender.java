@@ -66,7 +66,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
       }
       // Its replies do not tell planning from running.
       answer.bound = true;
-      return link.query(sql(shape, work.call()), answer);
+      return link.query(sql(work.call()), answer);
     }
     if (answer.mending != null) {
       // The rest went with beginMended.
@@ -101,17 +101,17 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
         && !work.call().statement().resultFormats().contains(1);
   }
 
-  private Sql sql(Shape shape, Call call) {
+  private Sql sql(Call call) {
     return new Sql(
-        link.portals.translate(shape.text.apply(call.arguments())),
+        link.portals.translate(attempt.shapes.text(call)),
         directions.is(Directions.Flag.FOREIGN_TEXT));
   }
 
   /** Has a statement parsed and described. Its lock may be one that production's waited for. */
-  Batch prepare(Call call, Shape shape, Answer answer) {
+  Batch prepare(Call call, Answer answer) {
     begin("READ COMMITTED", answer);
     link.waitBriefly(answer::noteError);
-    link.describe(sql(shape, call), attempt.typesOf(call.statement(), directions), answer);
+    link.describe(sql(call), attempt.typesOf(call.statement(), directions), answer);
     link.sync(UNHEARD);
     link.send("ROLLBACK", List.of(), UNHEARD);
     return link.finish(UNHEARD);
@@ -340,7 +340,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
             ? attempt.translate(call.statement().parameterTypes())
             : null;
     link.send(
-        sql(shape, call),
+        sql(call),
         attempt.typesOf(call.statement(), directions),
         declared,
         call,

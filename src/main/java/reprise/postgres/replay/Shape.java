@@ -14,7 +14,7 @@ import reprise.postgres.text.UnfencedCode;
 import reprise.postgres.text.Verb;
 import reprise.sqltext.Template;
 
-/** A captured statement as replay sends it. */
+/** A captured statement as replay sends it. All of a gateway's loops share it. */
 final class Shape {
   final boolean inline;
 
@@ -54,11 +54,11 @@ final class Shape {
   private final boolean prepares;
   private final boolean executes;
 
-  Shape(Statement captured, DatabaseName database) {
-    Tokens sql = Tokens.of(captured.text());
-    String rewritten = Repeatable.rewrite(captured.text(), database);
-    unfenced = UnfencedCode.isIn(rewritten.equals(captured.text()) ? sql : Tokens.of(rewritten));
-    inline = captured.inline();
+  Shape(String captured, boolean inline, DatabaseName database) {
+    Tokens sql = Tokens.of(captured);
+    String rewritten = Repeatable.rewrite(captured, database);
+    unfenced = UnfencedCode.isIn(rewritten.equals(captured) ? sql : Tokens.of(rewritten));
+    this.inline = inline;
     Function<List<byte @Nullable []>, String> whole =
         inline ? Template.splicer(rewritten) : _ -> rewritten;
     text =

@@ -94,7 +94,6 @@ final class Watchdog implements AutoCloseable {
     this.url = url;
     this.holders = holders;
     this.connections = connections;
-    holders.connections = connections;
     timer = env.schedule(Duration.ofMillis(TICK_MILLIS), this::tick);
   }
 
@@ -156,7 +155,9 @@ final class Watchdog implements AutoCloseable {
         ask(targets)
             .thenCompose(
                 seen ->
-                    holders.identify(seen.waits).thenApply(it -> new Sight(it, seen.stretched)));
+                    holders
+                        .identify(env, seen.waits)
+                        .thenApply(it -> new Sight(it, seen.stretched)));
     for (Slow it : slow) {
       it.batch.lookedAtMillis = it.batch.ageMillis;
       boolean overran = !it.batch.overrun.isEmpty();

@@ -1,11 +1,14 @@
 package reprise.replay.agent;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import reprise.capture.block.CallFormat;
 import reprise.model.Hashes;
+import reprise.sqltext.SqlShape;
 
 /** Lets latencies go by their statement's name, and has each text sent to the coordinator once. */
 final class ShapeNames {
@@ -13,6 +16,7 @@ final class ShapeNames {
   private static final int MOST_BYTES = 16 << 20;
 
   private final Long2ObjectOpenHashMap<Shape> known = new Long2ObjectOpenHashMap<>();
+  private final Map<String, Shape> byTokens = new HashMap<>();
   private final Set<String> unsent = new LinkedHashSet<>();
   private long knownBytes;
   private long round;
@@ -21,13 +25,28 @@ final class ShapeNames {
     long key = Hashes.of(bytes, offset, length);
     Shape shape = known.get(key);
     if (shape == null) {
-      if (known.size() == MOST_SHAPES || knownBytes > MOST_BYTES) {
+      if (known.size() == MOST_SHAPES) {
         known.clear();
+      }
+      shape = of(CallFormat.decode(bytes, offset, length).label());
+      known.put(key, shape);
+    }
+    return shape;
+  }
+
+  /** Texts that differ only in comments go by the first of them. */
+  private Shape of(String label) {
+    String key = SqlShape.key(label);
+    Shape shape = byTokens.get(key);
+    if (shape == null) {
+      if (byTokens.size() == MOST_SHAPES || knownBytes > MOST_BYTES) {
+        known.clear();
+        byTokens.clear();
         knownBytes = 0;
       }
-      shape = new Shape(CallFormat.decode(bytes, offset, length).label());
-      known.put(key, shape);
-      knownBytes += length;
+      shape = new Shape(label);
+      byTokens.put(key, shape);
+      knownBytes += label.length() + (key.length() < label.length() ? key.length() : 0L);
     }
     return shape;
   }

@@ -63,7 +63,7 @@ public final class Gate {
         .answer(Oversight.METHOD, gate.steering::oversee)
         .on(Exchange.METHOD, exchange -> gate.attempt(exchange.attempt()).exchange(exchange))
         .answer(Peers.NOTICES, notices -> gate.attempt(notices.attempt()).hear(notices))
-        .on(Peers.ASK, question -> gate.attempt(question.attempt()).answer(question));
+        .answer(Peers.ASK, question -> gate.attempt(question.attempt()).answer(question));
     env.metrics()
         .counter(
             "replayed_requests",

@@ -132,13 +132,12 @@ final class HeldAttempt {
   }
 
   Done hear(Peers.Notices notices) {
-    members.getFirst().tell(group -> group.peers.hear(notices));
+    notices.tell(progress, env);
     return Done.DONE;
   }
 
-  /** The groups share their progress, so any can answer. */
-  CompletableFuture<long[]> answer(Peers.Question question) {
-    return ask(members.getFirst(), group -> group.peers.answer(question));
+  long[] answer(Peers.Question question) {
+    return Arrays.stream(question.sessions()).map(progress::of).toArray();
   }
 
   long pageBytes() {

@@ -22,7 +22,16 @@ import reprise.runtime.RpcClient;
  */
 final class Peers {
   /** Pairs of (session, rank), and the wall time at which the first had finished. */
-  record Notices(String attempt, long wallMicros, byte[] pairs) {}
+  record Notices(String attempt, long wallMicros, byte[] pairs) {
+    void tell(SessionProgress progress, Env env) {
+      long micros = env.wallMicros() - wallMicros;
+      long lagNanos = micros < 0 || micros > LONGEST_BELIEVED_MICROS ? 0 : micros * 1000;
+      long nanos = env.nanoTime() - lagNanos;
+      for (var in = new ByteReader(pairs); in.hasMore(); ) {
+        progress.hear(in.signed(), in.varint(), nanos);
+      }
+    }
+  }
 
   record Question(String attempt, long[] sessions) {}
 
@@ -124,20 +133,6 @@ final class Peers {
       env.execute(this::flush);
     }
     unsent.signed(session).varint(rank);
-  }
-
-  Done hear(Notices notices) {
-    long micros = env.wallMicros() - notices.wallMicros;
-    long lagNanos = micros < 0 || micros > LONGEST_BELIEVED_MICROS ? 0 : micros * 1000;
-    long nanos = env.nanoTime() - lagNanos;
-    for (var in = new ByteReader(notices.pairs); in.hasMore(); ) {
-      progress.hear(in.signed(), in.varint(), nanos);
-    }
-    return Done.DONE;
-  }
-
-  long[] answer(Question question) {
-    return Arrays.stream(question.sessions).map(progress::of).toArray();
   }
 
   List<String> silent() {

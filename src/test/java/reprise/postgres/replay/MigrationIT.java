@@ -99,7 +99,8 @@ class MigrationIT {
     migration.apply(
         1,
         work,
-        new Shape(statement, DatabaseName.UNKNOWN).meaning(statement, session),
+        new Shape(statement.text(), statement.inline(), DatabaseName.UNKNOWN)
+            .meaning(statement, session),
         directions);
     return directions;
   }
