@@ -24,6 +24,7 @@ import reprise.postgres.text.Tokens;
 /** The values of one execution: its keys, and what the database made up for it. */
 public final class Values {
   private static final long MAX_LISTED = 10_000;
+  private static final long MAX_SPELLED_OUT = 50;
   private static final Set<String> AFTER_ITEM = Tokens.words("as from ;");
 
   /**
@@ -220,7 +221,7 @@ public final class Values {
     boolean fillsBounds = draw.count() > 1 && before + step == first;
     if (draw.count() == 1 || (fillsBounds && !refutes(value, first, draw))) {
       writer.noteGiven(value);
-      given.add(new Given(sequence.qualified(), "", List.of(first + ":" + draw.last())));
+      given.add(new Given(sequence.qualified(), "", run(first, step, draw)));
       boolean known = draw.count() == 1 || (keepsOrder() && undidNone(value, draw.count()));
       if (known && draw.count() <= MAX_LISTED) {
         drawn.put(
@@ -244,6 +245,17 @@ public final class Values {
     writer.noteGiven(value);
     give(sequence, value, values);
     return !values.isEmpty() && keepsOrder();
+  }
+
+  /** A short run is spelled out, since a replay takes listed values faster than it counts on. */
+  private static List<String> run(long first, long step, Exchange.Draw draw) {
+    var values = new ArrayList<String>(1);
+    long listed = draw.count() <= MAX_SPELLED_OUT ? draw.count() - 1 : 0;
+    for (long i = 0; i < listed; i++) {
+      values.add(Long.toString(first + i * step));
+    }
+    values.add((first + listed * step) + ":" + draw.last());
+    return values;
   }
 
   /**

@@ -2,8 +2,6 @@ package reprise.postgres.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -19,7 +17,6 @@ import reprise.model.Statement;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.plan.format.Step;
-import reprise.postgres.objects.Values;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.Pipe;
@@ -30,16 +27,6 @@ import reprise.postgres.text.Verb;
 record Sender(Attempt attempt, Connection link, Directions directions) {
   private static final Pipe.Listener UNHEARD = _ -> {};
 
-  /** This and the next go on from {@link #setting}. */
-  private static final String SET_CLOCK = "('reprise.now', $1, true)";
-
-  private static final String GIVE =
-      """
-      (reprise.slot(relation, pg_catalog.convert_from($2, 'UTF8')),
-        pg_catalog.convert_from($3, 'UTF8'), true)
-      FROM pg_catalog.to_regclass(pg_catalog.convert_from($1, 'UTF8')) AS relation
-      WHERE relation IS NOT NULL
-      """;
   private static final String SAVEPOINT = "SAVEPOINT reprise_try";
   private static final String RELEASE = "RELEASE reprise_try";
 
@@ -316,21 +303,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   }
 
   private void giveValues(Answer answer) {
-    if (directions.now != 0) {
-      String now = Instant.EPOCH.plus(directions.now, ChronoUnit.MICROS).toString();
-      link.send(setting(SET_CLOCK), List.of(now), answer::noteError);
-    }
-    for (Values.Given given : directions.given) {
-      String values = String.join("\u001F", given.values());
-      link.send(
-          setting(GIVE),
-          Stream.of(given.relation(), given.column(), values).map(SessionSetup::bytea).toList(),
-          answer::noteError);
-    }
-  }
-
-  private String setting(String rest) {
-    return "SELECT " + attempt.ticket.databaseName().setter() + rest;
+    GivenValues.send(link, directions, attempt.ticket.databaseName().setter(), answer::noteError);
   }
 
   private void sendStatement(Call call, Answer answer) {

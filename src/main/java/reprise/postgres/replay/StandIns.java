@@ -35,7 +35,8 @@ final class StandIns {
       TRUNCATE reprise.identities;
       INSERT INTO reprise.identities SELECT DISTINCT refobjid::regclass FROM pg_depend
         JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_sequence ON seqrelid = refobjid
-      WHERE pg_get_expr(adbin, adrelid) ~ 'reprise[.]nextval[(].*, true[)]'
+      WHERE pg_get_expr(adbin, adrelid) ~ 'reprise[.]nextval[(].*, true[)]';
+      CALL reprise.define_identity_stand_in()
       """;
 
   private final Database database;

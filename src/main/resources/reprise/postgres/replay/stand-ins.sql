@@ -50,21 +50,22 @@ BEGIN
   END LOOP;
 END $$;
 
--- SET would cut a name short at 63 bytes.
+-- The setting with the values of a column, or of a sequence if that is empty. SET would cut a name short at 63 bytes.
 CREATE OR REPLACE FUNCTION reprise.slot(relation regclass, col text) RETURNS text
 LANGUAGE sql IMMUTABLE AS $$
-  SELECT 'reprise.given' || relation::oid::text || '_' || pg_catalog.left(pg_catalog.encode(pg_catalog.sha256(col::bytea), 'hex'), 32)
+  SELECT pg_catalog.textcat(pg_catalog.textcat('reprise.given', relation::pg_catalog.oid::pg_catalog.text),
+    pg_catalog.textcat('_', pg_catalog.to_hex(pg_catalog.hashtextextended(col COLLATE pg_catalog."C", 0))))
 $$;
 
 -- Takes the next of the values that were given, which are separated by chr(31).
 CREATE OR REPLACE FUNCTION reprise.take(relation regclass, col text) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
-  given text := nullif(pg_catalog.current_setting(reprise.slot(relation, col), true), '');
+  slot text := reprise.slot(relation, col);
+  given text := nullif(pg_catalog.current_setting(slot, true), '');
   head text := pg_catalog.split_part(given, pg_catalog.chr(31), 1);
 BEGIN
-  given := {setter}(reprise.slot(relation, col),
-    coalesce(pg_catalog.substr(given, pg_catalog.length(head) + 2), ''), true);
+  given := {setter}(slot, coalesce(pg_catalog.substr(given, pg_catalog.length(head) + 2), ''), true);
   RETURN head;
 END $$;
 
@@ -78,45 +79,60 @@ BEGIN
   RETURN given;
 END $$;
 
--- Replaces a value that was just drawn, also for currval and lastval. The last of the given values
--- counts on. It may be FIRST:LAST, where LAST is production's last, or '?' if none is known. Then a
--- statement gets spare ones from the far end, which no captured row has. With '=' it keeps its own.
+-- Replaces a value that was just drawn, also for currval and lastval. Anyone may call it, but only one who may
+-- draw from the sequence has that value. A SET clause would double its cost, so every name is qualified.
 CREATE OR REPLACE FUNCTION reprise.redraw(seq regclass, fresh bigint) RETURNS bigint
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
-  given text := reprise.take(seq, '');
-  value numeric := nullif(nullif(split_part(given, ':', 1), '?'), '=');
-  last numeric := nullif(split_part(given, ':', 2), '');
-  step bigint;
-  ignored text;
+  slot pg_catalog.text := reprise.slot(seq, '');
+  given pg_catalog.text := pg_catalog.current_setting(slot, true);
+  cut int := pg_catalog.strpos(given, pg_catalog.chr(31));
 BEGIN
-  IF coalesce(current_setting('reprise.run', true), '') = '' THEN
-    RETURN fresh;
+  IF cut OPERATOR(pg_catalog.>) 0 AND pg_catalog.currval(seq) OPERATOR(pg_catalog.=) fresh THEN
+    slot := pg_catalog.set_config(slot, pg_catalog.right(given, OPERATOR(pg_catalog.-) cut), true);
+    RETURN pg_catalog.setval(seq, pg_catalog.split_part(given, pg_catalog.chr(31), 1)::bigint);
   END IF;
-  -- Anyone may call this, but only one who may draw from the sequence has its value.
-  IF currval(seq) <> fresh THEN
+  RETURN reprise.count_on(seq, fresh, slot, given);
+END $$;
+
+-- The same, once only the list's last item is left. That is FIRST:LAST, where LAST is production's last, or
+-- >LAST if that has been handed out, or '?' if none is known. Then a statement gets spare ones from the far
+-- end, which no captured row has. With '=' it keeps its own.
+CREATE OR REPLACE FUNCTION reprise.count_on(seq regclass, fresh bigint, slot text, given text) RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  value numeric;
+  last numeric;
+  step bigint;
+BEGIN
+  IF coalesce(current_setting('reprise.run', true), '') = '' OR given = '=' THEN
+    RETURN fresh;
+  ELSIF currval(seq) IS DISTINCT FROM fresh THEN
     RAISE insufficient_privilege;
   END IF;
-  SELECT seqincrement INTO step FROM pg_sequence WHERE seqrelid = seq;
-  IF given IS NULL OR sign(value - last) = sign(step::numeric) THEN
+  step := (pg_sequence_parameters(seq)).increment;
+  IF given ^@ '>' THEN
+    last := substr(given, 2);
+    value := last + step;
+  ELSIF given NOT IN ('', '?') THEN
+    last := nullif(split_part(given, ':', 2), '');
+    value := split_part(given, ':', 1);
+  END IF;
+  IF coalesce(given, '') = '' OR (value - last) * step > 0 THEN
     PERFORM setval('reprise.extra_draw', seq::oid::bigint) FROM reprise.positions WHERE name = seq::text;
   END IF;
-  IF current_setting(reprise.slot(seq, ''), true) = '' AND given IS NOT NULL THEN
-    ignored := set_config(reprise.slot(seq, ''), coalesce(value + step || coalesce(':' || last, ''), given), true);
-  END IF;
-  IF given = '=' THEN
-    RETURN fresh;
-  ELSIF value IS NULL AND current_setting('transaction_read_only')::boolean THEN
+  IF value IS NOT NULL THEN
+    slot := set_config(slot, concat_ws(':', value + step, last), true);
+    RETURN setval(seq, value::bigint);
+  ELSIF current_setting('transaction_read_only')::boolean THEN
     -- The sequence is temporary, and the spare one may not be drawn from.
     RETURN fresh;
-  ELSIF value IS NULL THEN
-    -- The column may be an integer, unless the sequence has outgrown that.
-    RETURN (SELECT CASE WHEN step > 0 THEN least(seqmax, bound) - nextval('reprise.spare')
-      ELSE greatest(seqmin, -bound - 1) + nextval('reprise.spare') END
-      FROM pg_sequence, (SELECT CASE WHEN abs(fresh) <= 2147483647 THEN 2147483647 END) AS b (bound)
-      WHERE seqrelid = seq);
   END IF;
-  RETURN setval(seq, value::bigint);
+  -- The column may be an integer, unless the sequence has outgrown that.
+  RETURN (SELECT CASE WHEN step > 0 THEN least(seqmax, bound) - nextval('reprise.spare')
+    ELSE greatest(seqmin, -bound - 1) + nextval('reprise.spare') END
+    FROM pg_sequence, (SELECT CASE WHEN abs(fresh) <= 2147483647 THEN 2147483647 END) AS b (bound)
+    WHERE seqrelid = seq);
 END $$;
 
 -- A commit runs the rest of each query that its transaction declared WITH HOLD.
@@ -131,19 +147,27 @@ BEGIN
 END $$;
 
 -- The real nextval runs with the caller's rights.
-CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass) RETURNS bigint LANGUAGE sql AS $$
-  SELECT reprise.redraw(seq, pg_catalog.nextval(seq))
-$$;
-
--- An identity asks for no rights on its sequence.
-CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass, of_identity boolean) RETURNS bigint
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass) RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM reprise.identities WHERE sequence = seq) THEN
-    RAISE insufficient_privilege;
-  END IF;
   RETURN reprise.redraw(seq, pg_catalog.nextval(seq));
 END $$;
+
+-- An identity asks for no rights on its sequence. Its stand-in holds the OIDs of those sequences, which spares it a query.
+CREATE OR REPLACE PROCEDURE reprise.define_identity_stand_in() LANGUAGE plpgsql AS $outer$
+BEGIN
+  EXECUTE format($define$
+    CREATE OR REPLACE FUNCTION reprise.nextval(seq regclass, of_identity boolean) RETURNS bigint
+    LANGUAGE plpgsql SECURITY DEFINER AS $$
+    BEGIN
+      IF pg_catalog.jsonb_exists(%L, seq::pg_catalog.oid::pg_catalog.text) THEN
+      ELSIF NOT EXISTS (SELECT FROM reprise.identities WHERE pg_catalog.oideq(sequence, seq)) THEN
+        RAISE insufficient_privilege;
+      END IF;
+      RETURN reprise.redraw(seq, pg_catalog.nextval(seq));
+    END $$
+    $define$, (SELECT jsonb_object_agg(sequence::oid, true) FROM reprise.identities));
+END $outer$;
+CALL reprise.define_identity_stand_in();
 
 -- The database's default privileges may say otherwise.
 GRANT EXECUTE ON ALL ROUTINES IN SCHEMA reprise TO PUBLIC;
