@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.model.Failure;
+import reprise.model.TableDigests;
 import reprise.model.TableDigests.Digest;
 import reprise.postgres.objects.Table;
 import reprise.postgres.server.Database;
@@ -107,6 +108,13 @@ public final class Digests {
         : new Digest(one.rows() + other.rows(), one.sum() + other.sum());
   }
 
+  /** Those of the same tables, after changes that added so much. */
+  public static TableDigests sum(TableDigests before, TableDigests added) {
+    var sums = new TreeMap<>(before.tables());
+    added.tables().forEach((name, more) -> sums.computeIfPresent(name, (_, it) -> sum(it, more)));
+    return new TableDigests(sums);
+  }
+
   /** Refused if a row has text that the server holds, and would not take in again. */
   public static Digest ofRestorable(Scan scan, Piece piece) {
     Source source = piece.source();
@@ -169,15 +177,23 @@ public final class Digests {
         .toList();
   }
 
+  /** The aggregate that sums the hashes of rows, given as text. */
+  public static String sumOf(String text) {
+    return "coalesce(sum(pg_catalog.hashtextextended(" + text + " COLLATE \"C\", 0)), 0)";
+  }
+
+  /** From a count of rows and such a sum. */
+  public static Digest parse(List<String> row) {
+    return new Digest(Long.parseLong(row.get(0)), new BigInteger(row.get(1)).longValue());
+  }
+
   private static Digest digest(Scan scan, String source, String text) {
-    String sum = "coalesce(sum(pg_catalog.hashtextextended(" + text + " COLLATE \"C\", 0)), 0)";
-    List<String> row =
+    return parse(
         scan.plan(
                 source,
-                from -> "SELECT count(*), " + sum + " FROM " + from + " r",
+                from -> "SELECT count(*), " + sumOf(text) + " FROM " + from + " r",
                 scan.database()::rows)
-            .getFirst();
-    return new Digest(Long.parseLong(row.get(0)), new BigInteger(row.get(1)).longValue());
+            .getFirst());
   }
 
   private static List<Source> otherSources(Database database) {

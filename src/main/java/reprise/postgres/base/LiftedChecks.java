@@ -3,6 +3,7 @@ package reprise.postgres.base;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,22 @@ public final class LiftedChecks {
     return new LiftedChecks(database, CHECKS + " AND convalidated AND " + CHANGEABLE, _ -> true);
   }
 
+  /** Does work without those that a stored row may fail, unless that condition waives them. */
+  public static <T> T during(Database database, String waiver, Supplier<T> work) {
+    Predicate<String> inForce = it -> !it.contains(waiver);
+    var unproved = new LiftedChecks(database, CHECKS + " AND NOT convalidated", inForce);
+    var changeable = new LiftedChecks(database, CHECKS + " AND " + CHANGEABLE, inForce);
+    T result = work.get();
+    changeable.putBack(UnaryOperator.identity());
+    unproved.putBack(UnaryOperator.identity());
+    for (Check check : changeable.lifted) {
+      SearchPaths.widen(database);
+      changeable.validate(check);
+      database.execute("SET search_path = pg_catalog");
+    }
+    return result;
+  }
+
   /** Gives checks other definitions, which apply to new rows. */
   public static void rewrite(Database database, UnaryOperator<String> rewrite) {
     new LiftedChecks(database, CHECKS, it -> !rewrite.apply(it).equals(it)).putBack(rewrite);
@@ -91,13 +108,15 @@ public final class LiftedChecks {
 
   /** One that the rows fail stays as it is. */
   void validate() {
-    for (Check check : lifted) {
-      try {
-        OwnersRights.execute(
-            database, check.owner, check.alter + " VALIDATE CONSTRAINT " + check.name);
-      } catch (Failure mayQuoteARow) {
-        LOG.warn("the check {} on {} applies to new rows only", check.name, check.target);
-      }
+    lifted.forEach(this::validate);
+  }
+
+  private void validate(Check check) {
+    try {
+      OwnersRights.execute(
+          database, check.owner, check.alter + " VALIDATE CONSTRAINT " + check.name);
+    } catch (Failure mayQuoteARow) {
+      LOG.warn("the check {} on {} applies to new rows only", check.name, check.target);
     }
   }
 }

@@ -80,4 +80,11 @@ public final class SearchPaths {
         .map(function -> "ALTER FUNCTION " + function + " " + action)
         .collect(Collectors.joining("; "));
   }
+
+  /** Lets the session find the bare names in the database's code. */
+  public static void widen(Database session) {
+    session.execute(
+        "SELECT set_config('search_path', concat_ws(', ', 'pg_catalog', %s, 'pg_temp'), false)"
+            .formatted(EVERY_SCHEMA));
+  }
 }

@@ -53,7 +53,7 @@ public record RowChange(
   }
 
   /** Reads a line of the {@code test_decoding} plugin. */
-  static RowChange parse(long position, String line) {
+  public static RowChange parse(long position, String line) {
     try {
       var in = new Cursor(line);
       RowChange change = in.head(position);

@@ -32,7 +32,7 @@ public record RowKeys(Map<String, Key> tables, Set<String> views) {
    */
   public record Key(List<String> columns, boolean unique) {}
 
-  static RowKeys read(Database database) {
+  public static RowKeys read(Database database) {
     String json = database.text(Database.script(RowKeys.class, "keys.sql"));
     return Json.MAPPER.readValue(json, RowKeys.class);
   }
