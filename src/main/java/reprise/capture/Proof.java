@@ -131,7 +131,7 @@ final class Proof {
         .thenApply(
             _ -> {
               streams.removeIf(
-                  name -> name.startsWith(StreamWriter.DRAFT) && !named.contains(name));
+                  name -> name.startsWith(DraftWriter.DRAFT) && !named.contains(name));
               return streams;
             });
   }

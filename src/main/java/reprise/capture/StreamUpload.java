@@ -27,7 +27,7 @@ import reprise.vault.Vault;
 final class StreamUpload {
   private static final int BLOCKS_UNDER_WAY = 8;
   private static final Duration NOTE_PAUSE = Duration.ofMillis(500);
-  private static final Duration FOREVER = Duration.ofDays(3650);
+  static final Duration FOREVER = Duration.ofDays(3650);
 
   private record Waiting(long number, Batch.Encoded encoded) {}
 
@@ -46,16 +46,11 @@ final class StreamUpload {
 
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final List<Room> rooms = new ArrayList<>();
-  private final List<BlockInfo> blocks = new ArrayList<>();
-  private final LongSet sessions = new LongOpenHashSet();
+  private final StreamTotals confirmed = new StreamTotals();
   private long lastBlock;
   private long lastNote;
   private long heldBytes;
   private int underWay;
-  private long requests;
-  private long commits;
-  private long bytes;
-  private long rowBytes;
   private boolean noting;
   private boolean news;
   private boolean sealing;
@@ -117,11 +112,7 @@ final class StreamUpload {
         .thenCompose(
             changed -> {
               Note totals = totals();
-              return env.offload(
-                  () ->
-                      Seal.CODEC.encode(
-                          new Seal(
-                              totals, blocks, sessions.longStream().sorted().toArray(), changed)));
+              return env.offload(() -> confirmed.seal(totals, changed));
             })
         .thenCompose(seal -> put(Layout.SEALS + name, seal));
   }
@@ -150,7 +141,8 @@ final class StreamUpload {
                 (_, error) -> {
                   Instant begun = requireNonNull(unconfirmed.remove(next.number));
                   if (error == null) {
-                    confirmed(key, next.encoded);
+                    confirmed.add(key, next.encoded);
+note();
                   } else if (deleted == null) {
                     markGap(
                         begun,
@@ -163,17 +155,6 @@ final class StreamUpload {
                   return Done.DONE;
                 },
                 env));
-  }
-
-  private void confirmed(String key, Batch.Encoded encoded) {
-    Block block = encoded.block();
-    blocks.add(BlockInfo.of(key, block));
-    requests += encoded.requests();
-    commits += encoded.commits();
-    sessions.addAll(encoded.sessions());
-    bytes += block.bytes().length;
-    rowBytes += block.sampleBytes();
-    note();
   }
 
   /** Notes are for people, and for dating a gap if the gateway is lost. The proof needs none. */
@@ -202,14 +183,7 @@ final class StreamUpload {
 
   private Note totals() {
     Instant until = unconfirmed.isEmpty() ? now() : unconfirmed.firstEntry().getValue();
-    return new Note(
-        requests,
-        commits,
-        sessions.size(),
-        bytes + changes.storedBytes(),
-        rowBytes,
-        until,
-        gaps.gaps());
+    return confirmed.note(changes.storedBytes(), until, gaps.gaps());
   }
 
   private CompletableFuture<Done> put(String key, byte[] blob) {

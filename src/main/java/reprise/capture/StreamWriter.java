@@ -20,12 +20,6 @@ import reprise.vault.Vault;
  * the key ranges of ordinary blocks stay narrow.
  */
 public final class StreamWriter {
-  /**
-   * Starts the name of a stream that is made from other records, and can be made again. It is part
-   * of the capture only if the source names it.
-   */
-  public static final String DRAFT = "draft.";
-
   public static final long BUFFER_BYTES = 64 << 20;
   private static final Duration CUT_AFTER = Duration.ofSeconds(1);
   private static final OrderKey BEFORE_ALL = new OrderKey(Long.MIN_VALUE, Long.MIN_VALUE);

@@ -1,5 +1,7 @@
 package reprise.capture.block;
 
+import java.util.Map;
+import java.util.HashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +16,7 @@ import reprise.model.Touch;
 /** Builds one block, in any order of keys. Blocks of a few thousand requests compress best. */
 public final class BlockBuilder {
   private final ByteWriter[] sections = new ByteWriter[Section.values().length];
-  private final Object2IntOpenHashMap<Statement> statements = new Object2IntOpenHashMap<>();
+  private final Map<Statement, Integer> statements = new HashMap<>();
   private final Object2IntOpenHashMap<String> tables = new Object2IntOpenHashMap<>();
   private OrderKey lowest = new OrderKey(Long.MAX_VALUE, Long.MAX_VALUE);
   private OrderKey highest = new OrderKey(Long.MIN_VALUE, Long.MIN_VALUE);
@@ -27,7 +29,6 @@ public final class BlockBuilder {
 
   public BlockBuilder() {
     Arrays.setAll(sections, _ -> new ByteWriter());
-    statements.defaultReturnValue(-1);
     tables.defaultReturnValue(-1);
   }
 
@@ -116,10 +117,9 @@ public final class BlockBuilder {
   }
 
   private int indexOf(Statement statement) {
-    int index = statements.getInt(statement);
-    if (index < 0) {
-      index = statements.size();
-      statements.put(statement, index);
+    int next = statements.size();
+    int index = statements.computeIfAbsent(statement, _ -> next);
+    if (index == next) {
       section(Section.STATEMENTS).bytes(CallFormat.encode(statement));
       version = statement.origin().isEmpty() ? version : Block.VERSION;
     }

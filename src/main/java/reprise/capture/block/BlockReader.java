@@ -1,5 +1,7 @@
 package reprise.capture.block;
 
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -122,9 +124,10 @@ public final class BlockReader {
   /** The shapes that calls refer to by index. */
   public List<Statement> statements() {
     var statements = new ArrayList<Statement>();
+    var forms = new HashMap<ByteBuffer, Statement>();
     for (ByteReader in = section(Section.STATEMENTS); in.hasMore(); ) {
       int length = in.smallVarint();
-      statements.add(CallFormat.decode(in.array(), in.skip(length), length));
+      statements.add(CallFormat.decode(in.array(), in.skip(length), length, forms));
     }
     return statements;
   }

@@ -1,5 +1,7 @@
 package reprise.capture.block;
 
+import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,8 +35,29 @@ public final class CallFormat {
 
   public static Statement decode(byte[] bytes, int offset, int length) {
     var in = new ByteReader(bytes, offset, length);
+    return decode(in.string(), in);
+  }
+
+  /** Statements that differ only in their texts, as traced ones do, share the rest. */
+  static Statement decode(byte[] bytes, int offset, int length, Map<ByteBuffer, Statement> forms) {
+    var in = new ByteReader(bytes, offset, length);
+    String text = in.string();
+    Statement form =
+        forms.computeIfAbsent(
+            ByteBuffer.wrap(bytes, in.position(), in.remaining()), _ -> decode(text, in));
     return new Statement(
-        in.string(),
+        text,
+        form.inline(),
+        form.parameterTypes(),
+        form.parameterFormats(),
+        form.resultFormats(),
+        form.columnTypes(),
+        form.origin());
+  }
+
+  private static Statement decode(String text, ByteReader in) {
+    return new Statement(
+        text,
         in.bool(),
         readNumbers(in),
         readNumbers(in),

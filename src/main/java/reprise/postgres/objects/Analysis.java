@@ -84,6 +84,8 @@ final class Analysis {
     Tokens sql = Tokens.of(text);
     effects.verb = Verb.of(sql);
     effects.command = sql;
+    effects.setsConfig = sql.has("set_config", "(");
+    effects.executes = sql.has(";", "execute");
     repeatedParameters = sql.repeatedParameters();
     effects.withoutAfterTriggers =
         () -> schema.effectsWithoutAfterTriggers(text, foreign, followsDefinitions);

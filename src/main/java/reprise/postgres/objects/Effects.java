@@ -166,6 +166,12 @@ public final class Effects {
 
   boolean commandsServer;
 
+  /** Its own text calls {@code set_config}. */
+  boolean setsConfig;
+
+  /** An EXECUTE is read behind the statement that it runs. */
+  boolean executes;
+
   /** Whether it calls a function that runs the SQL in its arguments. */
   boolean runsGivenQuery;
 
@@ -425,9 +431,12 @@ public final class Effects {
     return !isExecute() && !OrderBy.items(command).isEmpty();
   }
 
-  /** An EXECUTE is read behind the statement that it runs. */
   boolean isExecute() {
-    return command.has(";", "execute");
+    return executes;
+  }
+
+  public boolean setsConfig() {
+    return setsConfig;
   }
 
   /** Whether it, or code that it reaches, has a command on roles, databases or the server. */

@@ -30,7 +30,7 @@ public record Residue(Footprint footprint) {
   /** Whether it calls {@code set_config}, and does the same whenever it is run. */
   public boolean onlySets() {
     Effects effects = footprint.effects;
-    return effects.command.has("set_config", "(")
+    return effects.setsConfig
         && footprint.doubts.isEmpty()
         && effects.accesses.isEmpty()
         && effects.generated.isEmpty()
@@ -40,7 +40,7 @@ public record Residue(Footprint footprint) {
 
   /** Whether it may call a routine whose SET clause leaves a custom setting defined. */
   public boolean definesSetting() {
-    return footprint.effects.routines.stream()
+    return !footprint.effects.routines.isEmpty() && footprint.effects.routines.stream()
         .anyMatch(it -> it.customSettings().findAny().isPresent());
   }
 

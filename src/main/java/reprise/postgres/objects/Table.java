@@ -354,7 +354,12 @@ public final class Table {
   }
 
   static boolean hasFloat(List<Integer> types) {
-    return types.stream().anyMatch(type -> ValueType.FLOATS.contains((long) type));
+    for (int i = 0; i < types.size(); i++) {
+      if (ValueType.FLOATS.contains((long) types.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static List<String> columnNames(Catalog.Relation relation) {

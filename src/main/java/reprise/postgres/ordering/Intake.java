@@ -21,7 +21,7 @@ import reprise.postgres.raw.Snapshot;
  * sessions are shared out among threads, which changes neither the result nor its order.
  */
 public final class Intake {
-  private static final int SHARES = 16;
+  private static final int SHARES = 256;
 
   /** A record from outside a session's transactions, or one that ends a transaction. */
   public static final class Arrival {
@@ -33,6 +33,9 @@ public final class Intake {
     final long earliest;
 
     final @Nullable Transaction transaction;
+
+    /** The first statement of that. */
+    final @Nullable Action first;
 
     /** The record, if it is of a statement that was only prepared. */
     final @Nullable Exchange prepared;
@@ -49,6 +52,7 @@ public final class Intake {
         Client client, Exchange record, @Nullable Transaction transaction, boolean joins) {
       this.client = client;
       this.transaction = transaction;
+      first = transaction == null || transaction.actions.isEmpty() ? null : transaction.actions.getFirst();
       this.joins = joins;
       type = record.type;
       time = record.start;
@@ -72,19 +76,22 @@ public final class Intake {
 
   /** Takes the stream's next records. One call must end before the next begins. */
   public List<Arrival> take(List<Exchange> records) {
-    var shareOf = new byte[records.size()];
-    for (int i = 0; i < shareOf.length; i++) {
-      shareOf[i] = (byte) Math.floorMod(HashCommon.mix(records.get(i).session), SHARES);
+    // Each share's records form a chain, from its first to -1.
+    var firsts = new int[SHARES];
+    var nexts = new int[records.size()];
+    Arrays.fill(firsts, -1);
+    for (int i = nexts.length - 1; i >= 0; i--) {
+      int share = Math.floorMod(HashCommon.mix(records.get(i).session), SHARES);
+      nexts[i] = firsts[share];
+      firsts[share] = i;
     }
     @Nullable Arrival[] arrivals = new Arrival[records.size()];
     IntStream.range(0, SHARES)
         .parallel()
         .forEach(
             share -> {
-              for (int i = 0; i < shareOf.length; i++) {
-                if (shareOf[i] == share) {
-                  arrivals[i] = take(records.get(i), shares.get(share));
-                }
+              for (int i = firsts[share]; i >= 0; i = nexts[i]) {
+                arrivals[i] = take(records.get(i), shares.get(share));
               }
             });
     return Arrays.stream(arrivals).filter(Objects::nonNull).toList();

@@ -63,7 +63,7 @@ final class LockTimeouts {
         .filter(it -> it.name().equals(name))
         .flatMap(SetCommand::value)
         .ifPresent(value -> note(client, value));
-    for (int i = 0; i < sql.size(); i++) {
+    for (int i = 0; action.footprint.effects.setsConfig() && i < sql.size(); i++) {
       if (sql.is(i, "set_config", "(")) {
         List<Tokens> given = sql.inside(i + 1).split(",");
         if (given.size() > 1

@@ -18,8 +18,11 @@ final class Lockers {
   /** Takes a statement as it begins. */
   void note(Action action) {
     for (Touch lock : action.footprint.releases) {
-      byTable.merge(
-          lock.table(), action.transaction.client.id, (a, b) -> a.equals(b) ? a : SEVERAL);
+      long own = action.transaction.client.id;
+      Long known = byTable.get(lock.table());
+      if (known == null || (known != own && !known.equals(SEVERAL))) {
+        byTable.put(lock.table(), known == null ? own : SEVERAL);
+      }
     }
   }
 

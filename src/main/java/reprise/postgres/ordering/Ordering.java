@@ -65,6 +65,14 @@ public final class Ordering {
    */
   public record Rows(RowIndex index, Authors authors, CutIndexWriter cuts, boolean mends) {}
 
+  /** The event that first needs a statement. */
+  private record FirstEvent(Action action, Runnable work) implements Runnable {
+    @Override
+    public void run() {
+      work.run();
+    }
+  }
+
   private final Schema schema;
   private final Snapshot first;
   private final Snapshot last;
@@ -83,7 +91,9 @@ public final class Ordering {
   private final Set<String> users = new TreeSet<>();
   private final ExecutorService stamping =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("stamping").factory());
-  private final Backlog backlog = new Backlog();
+  private final Backlog backlog = new Backlog(8);
+  private final Prefetch forStamping = new Prefetch();
+  private final Prefetch forScheduling = new Prefetch();
   private List<Runnable> events = new ArrayList<>(BATCH);
   private int connections;
   private boolean asItself;
@@ -143,7 +153,11 @@ public final class Ordering {
   }
 
   /** Takes the next from a gateway's {@link Intake}. */
-  public void add(Intake.Arrival arrival) {
+  public void addAll(List<Intake.Arrival> arrivals) {
+    forScheduling.forEach(arrivals, it -> it.first, this::add);
+  }
+
+  private void add(Intake.Arrival arrival) {
     Client client = arrival.client;
     if (arrival.joins || arrival.type == Exchange.Type.HELLO) {
       long time = arrival.joins ? first.clock() : arrival.time;
@@ -213,7 +227,12 @@ public final class Ordering {
   private void handOver() {
     List<Runnable> batch = events;
     events = new ArrayList<>(BATCH);
-    backlog.add(earlier -> earlier.thenRunAsync(() -> batch.forEach(Runnable::run), stamping));
+    backlog.add(earlier -> earlier.thenRunAsync(() -> stamp(batch), stamping));
+  }
+
+  private void stamp(List<Runnable> batch) {
+    forStamping.forEach(
+        batch, it -> it instanceof FirstEvent event ? event.action : null, Runnable::run);
   }
 
   private void schedule(@Nullable Transaction transaction) {
@@ -236,7 +255,7 @@ public final class Ordering {
             departures.before(write);
             failures.then(client, false, () -> stamper.runAndCommit(write));
           };
-      timeline.atCommit(client.line, transaction.xid, transaction.closing, false, run);
+      timeline.atCommit(client.line, transaction.xid, transaction.closing, false, new FirstEvent(write, run));
       return;
     }
     Action previous = null;
@@ -301,7 +320,7 @@ public final class Ordering {
         };
     if (call.before != null) {
       timeline.atSnapshot(
-          client.line, call.before, call.start, () -> failures.atSnapshot(client, begin));
+          client.line, call.before, call.start, new FirstEvent(action, () -> failures.atSnapshot(client, begin)));
     } else {
       timeline.at(client.line, call.start, () -> failures.then(client, mayWait, begin));
     }

@@ -19,8 +19,6 @@ import reprise.postgres.rows.Authors;
  * only the later steps of its own session.
  */
 final class Output {
-  private static final int BATCH = 2048;
-
   /** A place in the order. */
   final class Place implements Comparable<Place> {
     private final ArrayDeque<Place> session;
@@ -54,10 +52,7 @@ final class Output {
         if (cuts != null) {
           cuts.take(step, number);
         }
-        batch.add(step);
-        if (batch.size() == BATCH) {
-          flush();
-        }
+        batches.add(step, number);
       } else {
         emptyPlaces.add(number);
         if (authors != null && cuts != null) {
@@ -68,11 +63,9 @@ final class Output {
     }
   }
 
-  private final ClockJumps times;
   private final @Nullable Authors authors;
   private final @Nullable CutSurvey cuts;
-  private final Consumer<Supplier<List<Request>>> batches;
-  private List<Step> batch = new ArrayList<>(BATCH);
+  private final StepBatches batches;
   private final LongArrayList emptyPlaces = new LongArrayList();
   private final ObjLongConsumer<Step> placed;
   private long count;
@@ -87,8 +80,7 @@ final class Output {
     this.placed = placed;
     this.cuts = cuts;
     this.authors = authors;
-    this.times = times;
-    this.batches = batches;
+    this.batches = new StepBatches(times, batches);
   }
 
   Place reserve(Client client) {
@@ -135,8 +127,6 @@ final class Output {
   }
 
   void flush() {
-    List<Step> steps = batch;
-    batch = new ArrayList<>(BATCH);
-    batches.accept(() -> steps.stream().map(step -> step.toRequest(times)).toList());
+    batches.flush();
   }
 }

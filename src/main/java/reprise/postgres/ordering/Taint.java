@@ -27,8 +27,11 @@ final class Taint {
     }
 
     boolean reaches(Touch where) {
+      if (allRows != 0 || where.isRow()) {
+        return allRows != 0 || rows.containsKey(where.low());
+      }
       Long2LongSortedMap later = rows.tailMap(where.low());
-      return allRows != 0 || (!later.isEmpty() && later.firstLongKey() <= where.high());
+      return !later.isEmpty() && later.firstLongKey() <= where.high();
     }
   }
 
@@ -44,7 +47,7 @@ final class Taint {
     Part part = part(columns);
     if (!where.isRow() || part.rows.size() >= MAX_ROWS || (columns & table.uniqueMask()) != 0) {
       part.allRows = Math.max(part.allRows, by);
-    } else {
+    } else if (part.allRows != Long.MAX_VALUE) {
       part.rows.mergeLong(where.low(), by, Math::max);
     }
   }

@@ -1,5 +1,6 @@
 package reprise.postgres.ordering;
 
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -19,6 +20,9 @@ import reprise.postgres.objects.Table;
  * are ignored, so watch reads and ask with writes, or the other way round.
  */
 final class Watchlist<T> {
+  /** Up to this many cells are searched one by one. Most watchers leave before more come. */
+  private static final int MAX_LOOSE = 48;
+
   /** The watchers of the same columns of one table. */
   private static final class Shelf<T> {
     final TreeMap<Long, Set<T>> rows = new TreeMap<>();
@@ -44,15 +48,41 @@ final class Watchlist<T> {
   /** By table, and then by columns. */
   private final Map<String, Long2ObjectMap<Shelf<T>>> shelves = new HashMap<>();
 
+  private record Loose<T>(T watcher, String table, long low, long high, long columns) {
+    boolean matches(Cells asked) {
+      Touch rows = asked.rows();
+      return low <= rows.high()
+          && rows.low() <= high
+          && (columns & asked.columns()) != 0
+          && (table.equals(rows.table())
+              || table.equals(Touch.EVERY_TABLE)
+              || rows.table().equals(Touch.EVERY_TABLE));
+    }
+  }
+
+  /** Those on the shelves. */
   private final Map<T, List<Cells>> watched = new HashMap<>();
 
+  private final List<Loose<T>> loose = new ArrayList<>();
+
   static List<Cells> allColumns(List<Touch> rows) {
-    return rows.stream().map(it -> new Cells(it, Table.ALL)).toList();
+    var cells = new ArrayList<Cells>(rows.size());
+    for (Touch each : rows) {
+      cells.add(new Cells(each, Table.ALL));
+    }
+    return cells;
   }
 
   /** Replaces what it has watched so far. */
   void watch(T watcher, List<Cells> all) {
     remove(watcher);
+    if (loose.size() + all.size() <= MAX_LOOSE) {
+      for (Cells cells : all) {
+        Touch rows = cells.rows();
+        loose.add(new Loose<>(watcher, rows.table(), rows.low(), rows.high(), cells.columns()));
+      }
+      return;
+    }
     watched.put(watcher, all);
     for (Cells cells : all) {
       Touch rows = cells.rows();
@@ -66,6 +96,15 @@ final class Watchlist<T> {
   }
 
   void remove(T watcher) {
+    for (int i = loose.size() - 1; i >= 0; i--) {
+      if (watcher.equals(loose.get(i).watcher)) {
+        loose.set(i, loose.getLast());
+        loose.removeLast();
+      }
+    }
+    if (watched.isEmpty()) {
+      return;
+    }
     for (Cells cells : watched.getOrDefault(watcher, List.of())) {
       Touch rows = cells.rows();
       Shelf<T> shelf = shelfOf(cells);
@@ -79,7 +118,7 @@ final class Watchlist<T> {
   }
 
   boolean isEmpty() {
-    return watched.isEmpty();
+    return watched.isEmpty() && loose.isEmpty();
   }
 
   /** Those who watch any of the cells, in an order that only the calls so far decide. */
@@ -95,6 +134,13 @@ final class Watchlist<T> {
   }
 
   boolean anyMatch(List<Cells> asked, Predicate<T> test) {
+    for (int i = 0; i < loose.size(); i++) {
+      for (int j = 0; j < asked.size(); j++) {
+        if (loose.get(i).matches(asked.get(j)) && test.test(loose.get(i).watcher)) {
+          return true;
+        }
+      }
+    }
     if (watched.isEmpty()) {
       return false;
     }

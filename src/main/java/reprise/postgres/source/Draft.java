@@ -1,5 +1,7 @@
 package reprise.postgres.source;
 
+import reprise.runtime.Futures;
+import reprise.capture.DraftWriter;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -10,28 +12,32 @@ import reprise.postgres.ordering.Backlog;
 import reprise.postgres.server.OffLoop;
 import reprise.vault.Vault;
 
-/** The capture's one stream, while it is written. Other threads make its requests. */
+/** The capture's one stream, while it is written. Other threads make and encode its requests. */
 final class Draft {
-  final String name = StreamWriter.DRAFT + UUID.randomUUID();
-  private final OffLoop loop;
-  private final StreamWriter writer;
-  private final Backlog backlog = new Backlog();
+  /** The heap for each batch that is under way, several times what a common one holds. */
+  private static final long HEAP_PER_BATCH = 64 << 20;
+
+  private final DraftWriter writer;
+  private final Backlog backlog;
 
   Draft(OffLoop loop, Vault vault, String folder) {
-    this.loop = loop;
-    writer = new StreamWriter(loop.env(), vault, folder, name);
+    writer = new DraftWriter(loop.env(), vault, folder);
+    Runtime machine = Runtime.getRuntime();
+    backlog =
+        new Backlog(
+            Math.clamp(machine.maxMemory() / HEAP_PER_BATCH, 2, machine.availableProcessors() + 2));
   }
 
   void append(Supplier<List<Request>> batch) {
     backlog.add(
         earlier ->
-            earlier
-                .thenCombine(CompletableFuture.supplyAsync(batch), (_, requests) -> requests)
-                .thenComposeAsync(writer::appendAll, loop.env()));
+            CompletableFuture.allOf(
+                earlier, Futures.done().thenComposeAsync(_ -> writer.add(batch.get()))));
   }
 
-  void seal() {
+  /** Returns the stream's name. */
+  String seal(long wallMicros) {
     backlog.await();
-    loop.call(writer::seal);
+    return OffLoop.await(writer.seal(wallMicros));
   }
 }

@@ -53,7 +53,7 @@ final class RawStream {
         ordering.advance(stream.horizon);
         Assembled block = OffLoop.await(stream.ahead.removeFirst());
         stream.readAhead();
-        block.arrivals.forEach(ordering::add);
+        ordering.addAll(block.arrivals);
         stream.horizon = block.horizon;
         behind.add(stream);
         blocksDone.accept(++done);

@@ -163,7 +163,7 @@ final class Stop {
     var pass = new OrderingPass(loop, vault, folder, opening, beginning, ending, streams);
     Ordering.Summary summary =
         pass.run(draft::append, (phase, done, total, _) -> report(phase, done, total));
-    draft.seal();
+    String stream = draft.seal(ending.moment().snapshot().clock());
     Bypass.Finding bypass =
         visit(
             reader ->
@@ -191,7 +191,7 @@ final class Stop {
     }
     loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(summary.needs()));
     return new CaptureSource.Closing(
-        List.of(draft.name),
+        List.of(stream),
         ending.moment().snapshot().clock(),
         ending.digests(),
         gaps,

@@ -18,8 +18,11 @@ public record SetCommand(String name, boolean local, Optional<String> value) {
     if (sql.is(0, "reset") || sql.is(0, "discard", ALL)) {
       return Optional.of(new SetCommand(lower(sql.name(1)), false, Optional.empty()));
     }
+    if (!sql.is(0, "set")) {
+ return Optional.empty();
+}
     int name = sql.isAny(1, Set.of("local", "session")) ? 2 : 1;
-    if (!sql.is(0, "set") || !sql.isAny(name + 1, Set.of("=", "to"))) {
+    if (!sql.isAny(name + 1, Set.of("=", "to"))) {
       return Optional.empty();
     }
     return Optional.of(
