@@ -1,8 +1,5 @@
 package reprise.capture;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -69,7 +66,8 @@ public final class DraftWriter {
 
   private CompletableFuture<?> put(String key, byte[] blob) {
     return Futures.done()
-        .thenComposeAsync(_ -> Futures.retry(env, StreamUpload.FOREVER, () -> vault.put(folder, key, blob)), env);
+        .thenComposeAsync(
+            _ -> Futures.retry(env, StreamUpload.FOREVER, () -> vault.put(folder, key, blob)), env);
   }
 
   private static String hash(byte[] blob) {

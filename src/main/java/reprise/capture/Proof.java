@@ -130,8 +130,7 @@ final class Proof {
                                             : Layout.streamOf(key)))))
         .thenApply(
             _ -> {
-              streams.removeIf(
-                  name -> name.startsWith(DraftWriter.DRAFT) && !named.contains(name));
+              streams.removeIf(name -> name.startsWith(DraftWriter.DRAFT) && !named.contains(name));
               return streams;
             });
   }

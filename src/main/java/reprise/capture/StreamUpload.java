@@ -3,8 +3,6 @@ package reprise.capture;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -142,7 +140,7 @@ final class StreamUpload {
                   Instant begun = requireNonNull(unconfirmed.remove(next.number));
                   if (error == null) {
                     confirmed.add(key, next.encoded);
-note();
+                    note();
                   } else if (deleted == null) {
                     markGap(
                         begun,

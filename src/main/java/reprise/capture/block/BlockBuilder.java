@@ -1,10 +1,10 @@
 package reprise.capture.block;
 
-import java.util.Map;
-import java.util.HashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import reprise.capture.block.Block.Section;
 import reprise.model.ByteWriter;
 import reprise.model.OrderKey;

@@ -1,9 +1,9 @@
 package reprise.capture.block;
 
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import reprise.capture.block.Block.Section;
 import reprise.model.ByteReader;

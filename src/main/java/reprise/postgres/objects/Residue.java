@@ -40,8 +40,9 @@ public record Residue(Footprint footprint) {
 
   /** Whether it may call a routine whose SET clause leaves a custom setting defined. */
   public boolean definesSetting() {
-    return !footprint.effects.routines.isEmpty() && footprint.effects.routines.stream()
-        .anyMatch(it -> it.customSettings().findAny().isPresent());
+    return !footprint.effects.routines.isEmpty()
+        && footprint.effects.routines.stream()
+            .anyMatch(it -> it.customSettings().findAny().isPresent());
   }
 
   /** Whether it may lock rows as FOR UPDATE does, which assigning a unique column may do too. */

@@ -52,7 +52,10 @@ public final class Intake {
         Client client, Exchange record, @Nullable Transaction transaction, boolean joins) {
       this.client = client;
       this.transaction = transaction;
-      first = transaction == null || transaction.actions.isEmpty() ? null : transaction.actions.getFirst();
+      first =
+          transaction == null || transaction.actions.isEmpty()
+              ? null
+              : transaction.actions.getFirst();
       this.joins = joins;
       type = record.type;
       time = record.start;

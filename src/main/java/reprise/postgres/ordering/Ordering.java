@@ -255,7 +255,8 @@ public final class Ordering {
             departures.before(write);
             failures.then(client, false, () -> stamper.runAndCommit(write));
           };
-      timeline.atCommit(client.line, transaction.xid, transaction.closing, false, new FirstEvent(write, run));
+      timeline.atCommit(
+          client.line, transaction.xid, transaction.closing, false, new FirstEvent(write, run));
       return;
     }
     Action previous = null;
@@ -320,7 +321,10 @@ public final class Ordering {
         };
     if (call.before != null) {
       timeline.atSnapshot(
-          client.line, call.before, call.start, new FirstEvent(action, () -> failures.atSnapshot(client, begin)));
+          client.line,
+          call.before,
+          call.start,
+          new FirstEvent(action, () -> failures.atSnapshot(client, begin)));
     } else {
       timeline.at(client.line, call.start, () -> failures.then(client, mayWait, begin));
     }

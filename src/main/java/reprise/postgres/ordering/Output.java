@@ -2,7 +2,6 @@ package reprise.postgres.ordering;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,15 +1,13 @@
 package reprise.postgres.source;
 
-import reprise.runtime.Futures;
-import reprise.capture.DraftWriter;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import reprise.capture.StreamWriter;
+import reprise.capture.DraftWriter;
 import reprise.model.Request;
 import reprise.postgres.ordering.Backlog;
 import reprise.postgres.server.OffLoop;
+import reprise.runtime.Futures;
 import reprise.vault.Vault;
 
 /** The capture's one stream, while it is written. Other threads make and encode its requests. */

@@ -19,8 +19,8 @@ public record SetCommand(String name, boolean local, Optional<String> value) {
       return Optional.of(new SetCommand(lower(sql.name(1)), false, Optional.empty()));
     }
     if (!sql.is(0, "set")) {
- return Optional.empty();
-}
+      return Optional.empty();
+    }
     int name = sql.isAny(1, Set.of("local", "session")) ? 2 : 1;
     if (!sql.isAny(name + 1, Set.of("=", "to"))) {
       return Optional.empty();

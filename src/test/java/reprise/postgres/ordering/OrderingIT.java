@@ -72,7 +72,7 @@ class OrderingIT {
             batch -> requests.addAll(batch.get()));
     new Intake(schema, Survivors.none(schema), new Snapshot(XID, new long[0], 0))
         .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen))
-        .forEach(ordering::add);
+        .forEach(it -> ordering.addAll(List.of(it)));
     ordering.finish();
     return requests.stream()
         .filter(request -> request.session() == 2 && request.kind() == Request.Kind.WRITE)
