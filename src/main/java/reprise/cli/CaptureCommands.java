@@ -24,6 +24,7 @@ import reprise.node.Roles;
 import reprise.replay.coordinator.TestGateways;
 import reprise.run.Reservation;
 import reprise.runtime.Futures;
+import reprise.vault.Room;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 import tools.jackson.databind.node.ObjectNode;
@@ -276,10 +277,16 @@ final class CaptureCommands {
                 recording.isEmpty()
                     ? CompletableFuture.completedFuture(new BaseCommand.Reply(0, recording, ""))
                     : statusOf(context, recording.get())
-                        .thenApply(
-                            it ->
-                                new BaseCommand.Reply(
-                                    0, CaptureText.json(it), CaptureText.soFar(it))));
+                        .thenCombine(
+                            Room.tightest(context.env(), context.cluster()),
+                            (it, room) ->
+                                soFar(
+                                    it, Pace.of(it.capture(), context.env().wallMicros(), room))));
+  }
+
+  private static BaseCommand.Reply soFar(CaptureStatus status, Pace pace) {
+    return new BaseCommand.Reply(
+        0, pace.addTo(CaptureText.json(status)), CaptureText.soFar(status, pace));
   }
 
   /** If the source cannot be asked, it is what the recorders know. */

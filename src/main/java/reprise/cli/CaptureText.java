@@ -99,15 +99,16 @@ final class CaptureText {
         .map(why -> "its row changes were lost, so it cannot be sliced or mended: " + why);
   }
 
-  static String soFar(CaptureStatus status) {
+  static String soFar(CaptureStatus status, Pace pace) {
     Manifest capture = status.capture();
     return String.format(
         Locale.ROOT,
-        "recording %s since %s: %,d requests, %,d bytes a copy%n%s",
+        "recording %s since %s: %,d requests, %,d bytes a copy%n%s%s",
         capture.name(),
         time(capture.opening().wallMicros()),
         capture.requests(),
         capture.bytes(),
+        pace.text(),
         Stream.concat(
                 capture.gaps().stream().map(gap -> "it has a gap " + gap), loss(status).stream())
             .map(it -> "warning: " + it + "\n")

@@ -65,6 +65,11 @@ final class FolderDisk implements Disk {
   }
 
   @Override
+  public long freeBytes() {
+    return resolve("").toFile().getUsableSpace();
+  }
+
+  @Override
   public void rename(String from, String to) {
     Path source = resolve(from);
     Path target = resolve(to);

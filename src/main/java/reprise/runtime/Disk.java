@@ -19,6 +19,9 @@ public interface Disk {
   /** When a file was made. A copy has a later time, if the file system keeps such times. */
   Instant created(String name);
 
+  /** What its file system has left for this user. */
+  long freeBytes();
+
   /** Atomic, and replaces the target. */
   void rename(String from, String to);
 

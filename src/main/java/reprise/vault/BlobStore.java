@@ -52,6 +52,8 @@ final class BlobStore {
 
   private record Writing(long hash, boolean durable, CompletableFuture<Done> done) {}
 
+  final Inflow inflow = new Inflow();
+
   private final Env env;
   private final NavigableMap<String, Folder> folders = new TreeMap<>();
   private final Set<String> deleted = new TreeSet<>();
@@ -163,6 +165,7 @@ final class BlobStore {
                 }
                 folder.add(name.key(), place);
                 writtenBytes += length;
+                inflow.add(length, env.nanoTime());
                 done.complete(Done.DONE);
               }
             });

@@ -69,6 +69,14 @@ public final class Recorder {
         .answer(Protocol.FOLDERS, recorder.vouched(recorder::folders))
         .on(Protocol.CHECK, recorder.vouched(recorder::check))
         .answer(Protocol.CHANGES, recorder::changes)
+        .answer(
+            Room.METHOD,
+            _ ->
+                new Room(
+                    node.name(),
+                    node.host(),
+                    env.disk().freeBytes(),
+                    recorder.store.inflow.perSecond(env.nanoTime())))
         .answer(NodeStatus.DETAIL, _ -> recorder.detail());
     return recorder
         .store

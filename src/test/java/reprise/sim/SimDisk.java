@@ -176,6 +176,11 @@ public final class SimDisk {
     }
 
     @Override
+    public long freeBytes() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
     public void rename(String from, String to) {
       if (!files.containsKey(from) && !folders.contains(from)) {
         throw new UncheckedIOException(new NoSuchFileException(from));
