@@ -8,6 +8,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
@@ -196,6 +198,64 @@ class ProbesIT {
     try (Connection direct = rig.production.connect()) {
       assertThat(run(direct, "SELECT last_value FROM reads")).containsExactly(900L);
     }
+  }
+
+  /** The gateway has learnt that the query is brief by the time that a view replaces its table. */
+  @Test
+  void aJoinThatHasGainedAnEffectRunsOnce() throws Exception {
+    rig.reset(
+        """
+        CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE replaced AS SELECT 1 AS id, 1::bigint AS n;
+        CREATE SEQUENCE reads
+        """);
+    String capture = rig.start();
+    try (Connection client = rig.connect()) {
+      Rig.Work reads =
+          () -> {
+            for (int i = 0; i < 100; i++) {
+              run(client, "SELECT sum(n) FROM t JOIN replaced USING (id)");
+            }
+          };
+      reads.run();
+      rig.cluster
+          .psql(
+              Rig.OTHER_GATEWAY,
+              "DROP TABLE replaced; CREATE VIEW replaced AS SELECT 1 AS id, nextval('reads') AS n")
+          .expect(0);
+      TransparencyIT.amidCommits(rig, reads);
+      assertThat(run(client, "SELECT last_value FROM reads")).containsExactly(100L);
+    }
+    rig.cluster.run("capture", "abort", capture).expect(0);
+  }
+
+  /** Each migration waits for a read's lock, and so comes between that try and the next. */
+  @Test
+  void aReadThatRunsAgainOutlivesAMigration() throws Exception {
+    rig.reset("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    String capture = rig.start();
+    try (Connection client = rig.connect();
+        Connection migrator = rig.cluster.connect(Rig.OTHER_GATEWAY);
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      client.unwrap(PGConnection.class).setPrepareThreshold(0);
+      Future<?> migrations =
+          threads.submit(
+              () -> {
+                for (int i = 0; i < 200; i++) {
+                  execute(migrator, "ALTER TABLE t ADD n int");
+                  execute(migrator, "ALTER TABLE t DROP n");
+                }
+                return null;
+              });
+      TransparencyIT.amidCommits(
+          rig,
+          () -> {
+            while (!migrations.isDone()) {
+              assertThat(run(client, "SELECT * FROM t WHERE (id = 1)")).containsExactly(1);
+            }
+          });
+      migrations.get();
+    }
+    rig.cluster.run("capture", "abort", capture).expect(0);
   }
 
   private static void insertAndCount(Connection client, long rows) throws SQLException {

@@ -62,7 +62,7 @@ final class Batch {
       case 'B' -> {
         Fields.string(in);
         Prepared statement = tap.statement(Fields.string(in));
-        yield statement == null ? null : tap.recording.shapes.of(statement.shapeText());
+        yield statement == null ? null : tap.recording.shapes.of(statement);
       }
       case 'D' -> in.int8() == 'P' ? unrunPortal(in) : null;
       case 'E' -> unrunPortal(in);

@@ -15,6 +15,8 @@ import reprise.sqltext.Lexer;
  * gateway's workers share it.
  */
 final class Deallocation {
+  private static final Cue WORTH_A_LOOK = new Cue("", "create|alter|deallocate", "\\s");
+
   /** A definition, or a command in a string for some routine to execute. */
   private static final Pattern BRINGS_CODE =
       Pattern.compile("(?i)\\b(create|alter)\\s|'\\s*deallocate\\s");
@@ -46,7 +48,7 @@ final class Deallocation {
 
   /** Whether a client's query may bring such code. */
   static boolean isBroughtBy(String query, Set<String> deallocating) {
-    return BRINGS_CODE.matcher(query).find()
+    return WORTH_A_LOOK.isIn(query)
         && Lexer.statements(query).stream()
             .filter(text -> BRINGS_CODE.matcher(text).find())
             .anyMatch(text -> Hints.mayDeallocate(text, deallocating));

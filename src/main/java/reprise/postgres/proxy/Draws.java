@@ -21,6 +21,7 @@ final class Draws {
   private final Positions positions;
   private final List<Long> sequences;
   private final long setBacks;
+  private final long[] reads;
 
   /** Where they stood before the statement, as far as is known. */
   private final Map<Long, List<Long>> earlier = new HashMap<>();
@@ -31,6 +32,7 @@ final class Draws {
   Draws(Tap tap, List<Long> sequences) {
     this.tap = tap;
     this.sequences = sequences;
+    reads = new long[sequences.size()];
     positions = tap.recording.positions;
     setBacks = positions.setBacks();
   }
@@ -49,13 +51,14 @@ final class Draws {
             probed++;
           });
     }
-    tap.probes.beforeDraws(sequences, failed, timed);
+    tap.probes.beforeDraws(sequences, reads, failed, timed);
   }
 
   /** Returns a list that the replies will fill. */
   List<Exchange.Draw> probeAfter(Consumer<Frame> failed) {
     var found = new ArrayList<Exchange.Draw>();
-    tap.probes.afterDraws(sequences, failed, (sequence, drawn) -> found.add(draw(sequence, drawn)));
+    tap.probes.afterDraws(
+        sequences, reads, failed, (sequence, drawn) -> found.add(draw(sequence, drawn)));
     return found;
   }
 

@@ -39,6 +39,9 @@ final class Execution {
    */
   private @Nullable Frame heldColumns;
 
+  /** Whether it began with the Parse of its statement. */
+  private boolean parsed;
+
   private boolean bound;
   private boolean described;
   private boolean executed;
@@ -57,10 +60,10 @@ final class Execution {
     this.prepared = prepared;
     diary = tap.diary;
     pipe = tap.pipe;
-    shape = tap.recording.shapes.of(prepared.shapeText());
+    shape = tap.recording.shapes.of(prepared);
     rules = new ProbeRules(shape, diary, tap.reported);
     batched = tap.running != null;
-    transcript = new Transcript(prepared, shape, tap.recording.hints);
+    transcript = new Transcript(prepared, shape);
     limit = new TimeLimit(tap, () -> isUnderWay() || (pin != null && tap.binding == pin));
     exchange = diary.newExchange(Exchange.Type.STATEMENT);
     startedNanos = tap.recording.env.nanoTime();
@@ -97,7 +100,7 @@ final class Execution {
   /** Whether the server infers types for its parameters that can outlast a migration. */
   boolean keepsInferredTypes() {
     return prepared.named
-        && (tokens().isAny(0, Shapes.ROW_STATEMENTS) || tokens().is(0, "call"))
+        && (shape.isOnRows() || tokens().is(0, "call"))
         && prepared.lacksTypes(tokens());
   }
 
@@ -121,11 +124,13 @@ final class Execution {
    * waits, since the server would count it as a pipeline's first statement.
    */
   void parse(Piece piece, SessionMemory.Parsing parsing) {
+    parsed = true;
+    prepared.parsedAt = pipe.readiesAsked();
     if (tokens().is(0, "prepare")) {
       tap.notePrepare(prepared.sql.text());
     }
-    boolean takesSnapshot = verb() == Verb.QUERY || shape.tokens().isAny(0, Shapes.ROW_STATEMENTS);
-    if (rules.isProbed() && takesSnapshot && diary.transaction.needsFirstProbe()) {
+
+    if (rules.isProbed() && shape.isOnRows() && diary.transaction.needsFirstProbe()) {
       if (tap.probeWouldBeginPipeline()) {
         diary.transaction.parsing(exchange.start);
       } else {
@@ -158,7 +163,7 @@ final class Execution {
       return;
     }
     if (rules.isProbed() && !diary.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
-      pin = new Pin(tap, this, exchange, piece, bind.portal());
+      pin = new Pin(tap, this, exchange, piece, bind.portal(), prepared);
       pin.start(piece);
       return;
     }
@@ -166,6 +171,15 @@ final class Execution {
       probeBefore(piece);
     }
     pipe.send(piece.frame(), relay(piece, _ -> {}));
+    if (rules.isProbed() && !diary.transaction.hasOneSnapshot() && shape.locksAsItReads()) {
+      probe(piece, it -> exchange.bound = it.readCommitted() ? it.snapshot() : null);
+      limit.listen();
+    }
+  }
+
+  /** Whether its Bind makes a plan that the server keeps for the next one. */
+  boolean plansOnce() {
+    return parsed && exchange.arguments.isEmpty();
   }
 
   /**
@@ -178,12 +192,19 @@ final class Execution {
 
   void describe(Piece piece) {
     described = true;
+    if (pin != null) {
+      pin.describing(piece);
+    }
     pipe.send(
         piece.frame(),
         listener(
             piece,
             frame -> {
-              prepared.describe(frame);
+              if (pin != null && pin.missed()) {
+                pin.drop(piece, frame);
+                return;
+              }
+              prepared.describe(frame, tap.recording.descriptions);
               if (shape.storesRows() && piece.audience() == Piece.Audience.SIMPLE) {
                 heldColumns = frame.copy();
               } else {
@@ -192,10 +213,9 @@ final class Execution {
             }));
   }
 
-  void execute(Piece sent, String portal) {
+  void execute(Piece piece, String portal) {
+    boolean ahead = pin != null && pin.executing(piece);
 
-    boolean ahead = pin != null && pin.executing();
-    Piece piece = ahead ? sent.copy() : sent;
     limit.sending();
     tap.batch.executing();
     if (tap.running != null) {
@@ -215,7 +235,7 @@ final class Execution {
       if (rules.isProbed() && !diary.transaction.hasOneSnapshot()) {
         probeAheadOfExecute(piece);
       }
-      if (prepared.columns == null
+      if (prepared.result == null
           && !described
           && verb().isProbed()
           && !diary.transaction.isAborted()) {
@@ -230,12 +250,16 @@ final class Execution {
       tap.probes.markTransaction(failed(piece));
     }
     if (verb() == Verb.SCHEMA) {
-      tap.recording.plainTables.distrust(tokens());
+      tap.recording.plainNames.distrust(tokens());
     }
     boolean probed =
         rules.isProbed()
             ? !ahead
             : (diary.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
+    if (pin != null && pin.wantsTiming()) {
+      probe(piece, pin::began);
+      limit.listen();
+    }
     boolean closes = piece.isOfAQuery() && verb() != Verb.COPY;
     stepsLeft = 1 + (closes ? 1 : 0) + (probed ? 1 : 0);
     pipe.send(piece.frame(), results(piece, probed));
@@ -450,7 +474,14 @@ final class Execution {
     }
     probe(
         piece,
+        SnapshotProbe.TIMEOUT
+            | SnapshotProbe.LOG
+            | (shape.mayReturnWrittenRows() ? SnapshotProbe.STYLE : 0),
+        List.of(),
         reading -> {
+          if (pin != null) {
+            pin.ended(reading);
+          }
           exchange.draws = drawn;
           if (draws != null) {
             draws.describeBounds(exchange);
@@ -469,19 +500,22 @@ final class Execution {
   }
 
   private void probe(Piece piece, Consumer<Probes.Reading> found) {
-    probe(piece, null, found);
+    probe(piece, 0, List.of(), found);
   }
 
-  /** {@code table} is the name of one to ask about too. */
-  void probe(Piece piece, @Nullable String table, Consumer<Probes.Reading> found) {
+  /** As {@link Probes#snapshot}. It adds the parts whose last answers may be out of date. */
+  void probe(Piece piece, int parts, List<byte[]> tables, Consumer<Probes.Reading> found) {
+    boolean mayBeFirst = diary.transaction.needsFirstProbe() || !shape.isOnRows();
     if (tap.recording.hazards.pooled() && diary.transaction.needsFirstProbe()) {
       tap.probes.process(failed(piece), tap::noteProcess);
     }
     long start = diary.transaction.probing(tap.recording.now());
     tap.probes.snapshot(
         tap.recording,
-        table,
-        shape.mayReturnWrittenRows(),
+        parts
+            | (mayBeFirst ? SnapshotProbe.TRANSACTION : 0)
+            | (mayBeFirst || tap.mayTimeOut() ? SnapshotProbe.TIMEOUT : 0),
+        tables,
         failed(piece),
         reading -> {
           requireSameTransaction(diary.transaction.note(reading, start));
@@ -505,7 +539,9 @@ final class Execution {
         piece,
         frame -> {
           if (pin != null && pin.missed()) {
-            if (frame.type() != 'D') {
+            if (frame.type() == 'D') {
+              pin.drop(piece, frame);
+            } else {
               stepDone(piece);
             }
             return;
@@ -526,7 +562,7 @@ final class Execution {
               if (tokens().isAny(0, Verb.CHANGES) && !tokens().has("returning")) {
                 tap.recording.gap(Tap.RULE_ANSWERED);
               }
-              prepared.describe(frame);
+              prepared.describe(frame, tap.recording.descriptions);
               transcript.noteFormats();
               tap.show(piece, frame);
             }
@@ -565,8 +601,11 @@ final class Execution {
     }
     if (pin != null && pin.missed()) {
       end();
-      tap.repeat(pin.repeat(piece));
+      pin.repeat(false);
       return;
+    }
+    if (pin != null) {
+      pin.succeeded();
     }
     if (!piece.last()) {
       tap.showTag();
@@ -591,6 +630,14 @@ final class Execution {
 
   void fail(Piece piece, Frame reply) {
     spoilt = true;
+    if (pin != null && !bound && pin.isOutdatedBy(reply)) {
+      end();
+      pin.repeat(true);
+      return;
+    }
+    if (pin != null) {
+      pin.showDropped();
+    }
     Frame error = limit.explain(reply);
     tap.showError(piece.placed(error));
     if (exchange.type == Exchange.Type.MORE_ROWS) {

@@ -13,7 +13,6 @@ import reprise.model.Done;
 import reprise.model.Outcome;
 import reprise.postgres.raw.Exposure;
 import reprise.postgres.raw.Hazards;
-import reprise.postgres.text.Tokens;
 import reprise.runtime.Futures;
 
 /**
@@ -52,10 +51,10 @@ final class Exposures {
     return passwords.areIn(outcome.sample()) ? Exposure.BARE : Exposure.NONE;
   }
 
-  Exposure ofNamesIn(Tokens sql) {
+  Exposure ofNames(List<String> names) {
     Exposure worst = Exposure.NONE;
-    for (int i = 0; !byName.isEmpty() && i < sql.size(); i++) {
-      worst = worst.or(of(sql.name(i)));
+    for (int i = 0; !byName.isEmpty() && i < names.size(); i++) {
+      worst = worst.or(of(names.get(i)));
     }
     return worst;
   }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import reprise.postgres.raw.Exposure;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
@@ -17,7 +16,7 @@ import reprise.sqltext.Lexer;
  * @param uses the names in that text
  */
 record NewCode(String name, Exposure exposure, Set<String> uses) {
-  private static final Pattern WORTH_A_LOOK = Pattern.compile("(?i)\\b(create|rename)\\b");
+  private static final Cue WORTH_A_LOOK = new Cue("\\b", "create|rename", "\\b");
   private static final Set<String> KINDS = Tokens.words("view function procedure routine");
   private static final Set<String> BEFORE_KIND =
       Tokens.words("or replace local global temp temporary unlogged recursive materialized");
@@ -27,7 +26,7 @@ record NewCode(String name, Exposure exposure, Set<String> uses) {
       Tokens.words("as select with table from where group order limit and or not in on user");
 
   static List<NewCode> in(String query) {
-    if (!WORTH_A_LOOK.matcher(query).find()) {
+    if (!WORTH_A_LOOK.isIn(query)) {
       return List.of();
     }
     var found = new ArrayList<NewCode>();

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashSet;
 import java.util.Set;
-import java.util.regex.Pattern;
 import reprise.postgres.text.Credentials;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
@@ -13,13 +12,13 @@ import reprise.sqltext.Lexer;
 
 /** Finds the passwords that a query gives to user mappings, servers, wrappers and subscriptions. */
 final class NewPasswords {
-  private static final Pattern WORTH_A_LOOK = Pattern.compile("(?i)options|subscription");
+  private static final Cue WORTH_A_LOOK = new Cue("", "options|subscription", "");
 
   private NewPasswords() {}
 
   /** Each has a character for each byte. */
   static Set<String> in(Sql query) {
-    if (!WORTH_A_LOOK.matcher(query.text()).find()) {
+    if (!WORTH_A_LOOK.isIn(query.text())) {
       return Set.of();
     }
     var found = new HashSet<String>();

@@ -1,9 +1,12 @@
 package reprise.postgres.proxy;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
@@ -13,11 +16,13 @@ import reprise.postgres.raw.Snapshot;
  * Finds the snapshot of a READ COMMITTED query, which takes it somewhere inside Bind. If the probes
  * on both sides of the Bind agree, that is the snapshot. If not, the query is bound again.
  *
- * <p>Waiting for the probes costs a round trip, so a {@link KeyLookup} runs ahead of them. Their
- * replies come before its row: if they differ, the row is dropped and the query starts over. The
- * second probe also confirms that the table is still plain, or else the row stands.
+ * <p>Waiting for the probes costs a round trip, so a brief {@link PlainQuery} runs ahead of them.
+ * Their replies come before its rows: if they differ, the rows are dropped and the query starts
+ * over. The second probe also confirms that the tables are still plain, or else the rows stand.
  */
 final class Pin {
+  private static final String RESULT_CHANGED = "0A000";
+  private static final int MAX_KEPT_BYTES = 64 << 10;
   private static final int MAX_BINDS = 20;
   private static final int LEAST_BINDS = 3;
   private static final long MAX_BINDING_MICROS = 20_000;
@@ -29,36 +34,87 @@ final class Pin {
   private final Tap tap;
   private final Exchange exchange;
   private final Piece again;
-  private final Piece close;
-  private @Nullable String lookedUp;
+  private final String portal;
+  private final Prepared statement;
+  private final List<Piece> describes = new ArrayList<>(1);
+
+  /**
+   * The first of the replies that a miss has dropped. An error behind them cannot be taken back.
+   */
+  private final List<Runnable> dropped = new ArrayList<>(0);
+
+  private long droppedBytes;
+  private @Nullable Piece execute;
+  private List<byte[]> tables = List.of();
   private boolean mayRunAhead;
   private boolean ranAhead;
   private boolean missed;
+  private boolean timed;
+
+  /** Whether its first try ends the transaction that holds the locks of its Parse. */
+  private boolean losesParseLocks;
+
   private long planned;
-  private @Nullable Snapshot first;
+
+  /** How many transactions had ended before its first Bind, or 0. */
+  private long first;
+
   private int binds;
   private long bindingMicros;
 
-  Pin(Tap tap, Execution execution, Exchange exchange, Piece bind, String portal) {
+  /** The server's clock ahead of its Execute, or 0. */
+  private long began;
+
+  Pin(
+      Tap tap,
+      Execution execution,
+      Exchange exchange,
+      Piece bind,
+      String portal,
+      Prepared statement) {
     this.tap = tap;
     this.execution = execution;
     this.exchange = exchange;
+    this.portal = portal;
+    this.statement = statement;
     again = new Piece(bind.frame().copy(), Piece.Audience.PROXY_MUTED, bind.offset(), bind.last());
-    close = new Piece(new Frontend.Close(true, portal), Piece.Audience.PROXY);
   }
 
   void start(Piece bind) {
-    if (execution.shape.keyLookup()
-        && tap.diary.syncCommitsNothing()
-        // Behind its Sync, the statement's name may be another client's.
-        && !tap.recording.hazards.pooled()
-        && bind.audience() != again.audience()) {
-      lookedUp = tap.recording.plainTables.readBy(execution.tokens());
+    Pin earlier = tap.repeated;
+    PlainQuery query = execution.shape.plain();
+    tap.repeated = null;
+    if (earlier != null) {
+      tables = earlier.tables;
+      losesParseLocks = earlier.losesParseLocks;
+      first = earlier.first;
+      binds = earlier.binds;
+      bindingMicros = earlier.bindingMicros;
+    } else if (query != null && canStartOver(query)) {
+      timed = !query.byKey() && !execution.shape.brevity().allowsRun();
+      tables = timed ? List.of() : query.tables();
     }
-    mayRunAhead = lookedUp != null;
+    mayRunAhead = !tables.isEmpty();
     planned = tap.recording.planned;
     tap.binding = this;
-    bind(bind);
+    if (mayRunAhead && execution.plansOnce() && tap.recording.commits.isHigh()) {
+      // A commit would most likely land while it is planned, so that goes ahead of the probes.
+      first = first == 0 ? tap.recording.commits.finished() : first;
+      tap.pipe.send(bind.frame(), execution.relay(bind, _ -> {}));
+      bindAgain();
+    } else {
+      bind(bind);
+    }
+  }
+
+  private boolean canStartOver(PlainQuery query) {
+    losesParseLocks = !tap.diary.inBlock && statement.parsedAt == tap.pipe.readiesAsked();
+    return tap.diary.syncCommitsNothing()
+        // Behind its Sync, the statement's name may be another client's.
+        && !tap.recording.hazards.pooled()
+        // It may have to be parsed again, with other columns.
+        && (!losesParseLocks || (!statement.named && statement.describedColumns.isEmpty()))
+        && tap.recording.plainNames.cover(query);
   }
 
   /** Whether its Describe and Execute need not wait for the probes. */
@@ -66,10 +122,39 @@ final class Pin {
     return mayRunAhead;
   }
 
+  void describing(Piece piece) {
+    if (mayRunAhead) {
+      describes.add(piece.copy());
+    }
+  }
+
   /** Notes that the Execute goes now. Returns whether that is ahead of the probes' replies. */
-  boolean executing() {
+  boolean executing(Piece piece) {
     ranAhead = tap.binding == this;
+    execute = ranAhead ? piece.copy() : null;
     return ranAhead;
+  }
+
+  /** Whether {@link #began} and {@link #ended} should get probes around its Execute. */
+  boolean wantsTiming() {
+    return timed;
+  }
+
+  void began(Probes.Reading reading) {
+    began = reading.timing().clock();
+  }
+
+  void ended(Probes.Reading reading) {
+    if (timed) {
+      timed = false;
+      execution.shape.brevity().timed(reading.timing().clock() - began);
+    }
+  }
+
+  void succeeded() {
+    if (ranAhead) {
+      execution.shape.brevity().ranAhead(tap.recording.now() - began);
+    }
   }
 
   /** Whether it has run with an unknown snapshot, so that its result must be dropped. */
@@ -77,15 +162,53 @@ final class Pin {
     return missed;
   }
 
-  /** The messages that run it once more. */
-  List<Piece> repeat(Piece execute) {
-    return List.of(close, again, execute);
+  /** Takes the columns or a row of a try that has missed. */
+  void drop(Piece piece, Frame reply) {
+    droppedBytes += reply.length() + reply.missingBytes();
+    if (droppedBytes <= MAX_KEPT_BYTES || reply.type() != 'D') {
+      Frame kept = reply.copy();
+      dropped.add(() -> tap.show(piece, kept));
+    }
+  }
+
+  /** It has failed, so there is no other try. */
+  void showDropped() {
+    dropped.forEach(Runnable::run);
+    dropped.clear();
+  }
+
+  /** Whether its Bind failed only because a migration came between two tries. */
+  boolean isOutdatedBy(Frame error) {
+    return losesParseLocks
+        && binds > 0
+        && statement.parsedAt < tap.pipe.readiesAsked() - 1
+        && ((Backend.Report) Backend.parse(error)).sqlState().equals(RESULT_CHANGED);
+  }
+
+  /** Runs it once more. */
+  void repeat(boolean fromItsParse) {
+    var pieces = new ArrayList<Piece>(List.of(close()));
+    if (fromItsParse) {
+      Frame parse = statement.sql.parse("", statement.parameterTypes);
+      pieces.add(new Piece(parse, again.audience(), again.offset(), again.last()));
+    } else {
+      succeeded();
+    }
+    pieces.add(again);
+    pieces.addAll(describes);
+    pieces.add(Objects.requireNonNull(execute));
+    tap.repeated = this;
+    tap.repeat(pieces);
+  }
+
+  private Piece close() {
+    return new Piece(new Frontend.Close(true, portal), Piece.Audience.PROXY);
   }
 
   private void bind(Piece piece) {
     execution.probeBefore(piece);
     tap.pipe.send(piece.frame(), execution.relay(piece, _ -> {}));
-    execution.probe(piece, mayRunAhead ? lookedUp : null, this::judge);
+    execution.probe(piece, 0, mayRunAhead ? tables : List.of(), this::judge);
     if (!mayRunAhead) {
       tap.pipe.flush();
     }
@@ -97,26 +220,28 @@ final class Pin {
     boolean pinned = before == null || before.finished() == bound.finished();
     long micros = before == null ? 0 : bound.clock() - before.clock();
     bindingMicros += micros;
-    if (first == null) {
-      first = before;
-    } else if (before != null) {
-      exchange.endedWhileBinding = (int) (before.finished() - first.finished());
+    if (before != null) {
+      first = first == 0 ? before.finished() : first;
+      exchange.endedWhileBinding = (int) (before.finished() - first);
     }
     exchange.set(Exchange.Flag.PINNED, pinned);
-    if (mayRunAhead && !reading.plainTable()) {
-      tap.recording.plainTables.distrust(execution.tokens());
+    if (mayRunAhead && !reading.plainTables()) {
+      tap.recording.plainNames.distrust(execution.tokens());
     }
     mayRunAhead = false;
+    boolean stands =
+        pinned
+            || ++binds >= MAX_BINDS
+            || (binds >= LEAST_BINDS && bindingMicros > MAX_BINDING_MICROS);
     if (ranAhead) {
-      missed = !pinned && reading.plainTable();
+      missed = !stands && reading.plainTables();
+      began(reading);
       execution.endsAt(reading);
     }
     if (tap.binding != this) {
       return;
     }
-    if (pinned
-        || ++binds == MAX_BINDS
-        || (binds >= LEAST_BINDS && bindingMicros > MAX_BINDING_MICROS)) {
+    if (stands) {
       tap.binding = null;
     } else if (micros > (planned == 0 ? MAX_BINDING_MICROS : SLOW_BIND_MICROS)) {
       bindAgainIfPlanStands();
@@ -151,6 +276,7 @@ final class Pin {
 
   private void bindAgain() {
     execution.limit.sending();
+    Piece close = close();
     tap.pipe.send(close.frame(), execution.relay(close, _ -> {}));
     bind(again);
   }

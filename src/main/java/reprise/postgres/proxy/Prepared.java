@@ -5,11 +5,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.raw.Hints;
-import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.Warnings;
-import reprise.postgres.text.Limit;
-import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Sql;
 import reprise.postgres.text.Tokens;
 import reprise.sqltext.Template;
@@ -24,14 +20,14 @@ final class Prepared {
   /** The numbers of the parameters that name a setting which it changes for the session. */
   List<Integer> settingNames = List.of();
 
+  /** How many Syncs its session had sent at its Parse, if that was recorded. */
+  long parsedAt = -1;
+
   /** Whether a capture has an execution of it. */
   boolean recorded;
 
   /** The result's columns, once the server has described them. */
-  @Nullable List<Backend.Column> columns;
-
-  /** Theirs, as {@link ResultColumns#modifiers} gives them. */
-  List<Integer> modifiers = List.of();
+  @Nullable Description result;
 
   /** What the client was told by a Describe of the statement. */
   List<Integer> describedParameters = List.of();
@@ -55,8 +51,7 @@ final class Prepared {
   /** For a simple query, the text's literals. */
   @Nullable Template template;
 
-  private @Nullable OrderBy orderBy;
-  private @Nullable Boolean limited;
+  private @Nullable String shapeKey;
 
   Prepared(Sql sql, List<Integer> parameterTypes, boolean named) {
     this.sql = sql;
@@ -69,13 +64,18 @@ final class Prepared {
     return template == null ? sql.text() : template.statement().text();
   }
 
+  /** That text as {@link Shapes#keyOf} gives it. */
+  String shapeKey() {
+    if (shapeKey == null) {
+      shapeKey = Shapes.keyOf(shapeText());
+    }
+    return shapeKey;
+  }
+
   /** Takes a RowDescription or a NoData, and ignores other messages. */
-  void describe(Frame frame) {
+  void describe(Frame frame, Description.Reader reader) {
     if (frame.type() == 'T' || frame.type() == 'n') {
-      columns =
-          Backend.parse(frame) instanceof Backend.RowDescription row ? row.columns() : List.of();
-      modifiers = ResultColumns.modifiers(columns);
-      orderBy = null;
+      result = reader.read(frame);
     }
   }
 
@@ -121,21 +121,7 @@ final class Prepared {
     parametersRecorded = false;
   }
 
-  List<Backend.Column> columnsOrNone() {
-    return columns == null ? List.of() : columns;
-  }
-
-  boolean hasLimit(Tokens tokens) {
-    if (limited == null) {
-      limited = Limit.isIn(tokens);
-    }
-    return limited;
-  }
-
-  OrderBy orderBy(Tokens tokens, Hints hints) {
-    if (orderBy == null) {
-      orderBy = OrderBy.of(tokens, columnsOrNone(), hints.plainText());
-    }
-    return orderBy;
+  Description resultOrNone() {
+    return result == null ? Description.NONE : result;
   }
 }

@@ -5,31 +5,19 @@ import static java.util.stream.Collectors.toSet;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.SessionState;
 
 /**
  * The text of each probe. It runs under the client's search path, so every name is qualified, and
- * the constructor does that for each operator between spaces. Those then bind from left to right.
+ * {@link ProbeStatement} does that for each operator between spaces. Those then bind from left to
+ * right.
  *
  * <p>It also runs under the client's planner settings. A plan with a step that those turn off seems
  * so costly that the server compiles it each time, so the frequent probes have no join.
  */
 public enum ProbeQuery {
-  SNAPSHOT(Texts.READING),
-  /** Also whether a name stands for a table, and reading that runs no policy. */
-  SNAPSHOT_AND_TABLE(
-      Texts.READING
-          + """
-          , (pg_catalog.pg_relation_filenode(pg_catalog.to_regclass($1)) IS NOT NULL
-              OR pg_catalog.pg_partition_root(pg_catalog.to_regclass($1)) IS NOT NULL)
-            AND NOT pg_catalog.row_security_active(pg_catalog.to_regclass($1)::pg_catalog.oid)
-          """),
-  /** Also the settings under which a value's text is not exact. */
-  SNAPSHOT_AND_STYLE(
-      Texts.READING
-          + ", pg_catalog.current_setting('extra_float_digits'),"
-          + " pg_catalog.current_setting('DateStyle')"),
   PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
   /**
    * Leaves its answer in a cursor. A subtransaction that fails gives the catalogs' locks back, and
@@ -59,8 +47,33 @@ public enum ProbeQuery {
       """),
   /**
    * A session's count of a sequence's block reads goes up by one with each {@code nextval}, and
-   * asking for it takes no lock.
+   * asking for it takes no lock. The last two parameters name settings that keep it and the file.
    */
+  BEFORE_DRAW(
+      """
+      SELECT pg_catalog.clock_timestamp(), pg_catalog.current_setting('statement_timeout'),
+        pg_catalog.current_setting('track_counts'),
+        pg_catalog.set_config($2, pg_catalog.pg_stat_get_xact_blocks_fetched($1)::pg_catalog.text, true),
+        pg_catalog.set_config($3, pg_catalog.pg_relation_filenode($1)::pg_catalog.text, true)
+      """),
+  /**
+   * It looks only at a sequence that the statement has read, and so locked. {@code currval} would
+   * fail if no read was a draw: the sequence was altered, was set back, or has run out.
+   */
+  AFTER_DRAW(
+      """
+      SELECT pg_catalog.current_setting('track_counts'), pg_catalog.pg_stat_get_xact_blocks_fetched($1),
+        CASE WHEN pg_catalog.pg_stat_get_xact_blocks_fetched($1)::pg_catalog.text <> pg_catalog.current_setting($2, true)
+          AND pg_catalog.pg_relation_filenode($1)::pg_catalog.text = pg_catalog.current_setting($3, true)
+          AND pg_catalog.has_sequence_privilege($1, 'SELECT, USAGE')
+        THEN CASE WHEN %1$s::numeric + %2$s.increment::numeric
+            <@ pg_catalog.numrange(%2$s.minimum_value::numeric, %2$s.maximum_value::numeric, '[]')
+          OR (%2$s.cycle_option AND %1$s IS NOT NULL)
+        THEN pg_catalog.currval($1) END END
+      """
+          .formatted(
+              "pg_catalog.pg_sequence_last_value($1)", "(pg_catalog.pg_sequence_parameters($1))")),
+  /** These two do the same for many sequences. Their arrays cost as much as four such pairs. */
   BEFORE_DRAWS(
       """
       SELECT pg_catalog.clock_timestamp(), pg_catalog.current_setting('statement_timeout'),
@@ -71,10 +84,6 @@ public enum ProbeQuery {
         pg_catalog.set_config('reprise.files', ARRAY(SELECT pg_catalog.pg_relation_filenode(s)
           FROM pg_catalog.unnest($1::pg_catalog.oid[]) AS s)::pg_catalog.text, true) IS NULL
       """),
-  /**
-   * It looks only at sequences that the statement has read, and so locked. {@code currval} would
-   * fail if no read was a draw: the sequence was altered, was set back, or has run out.
-   */
   AFTER_DRAWS(
       """
       SELECT n, CASE WHEN n > 0 AND file = pg_catalog.pg_relation_filenode(s)
@@ -133,10 +142,11 @@ public enum ProbeQuery {
 
   private static final Pattern FUNCTION = Pattern.compile("pg_catalog\\.(\\w+)\\(");
 
-  final String text;
+  @SuppressWarnings("ImmutableEnumChecker")
+  final ProbeStatement statement;
 
   ProbeQuery(String text) {
-    this.text = text.replaceAll(" ([-+=]|<>|[<>]=?|!~~) ", " OPERATOR(pg_catalog.$1) ");
+    statement = new ProbeStatement("reprise_" + ordinal(), text);
   }
 
   /**
@@ -145,17 +155,20 @@ public enum ProbeQuery {
    * @param ofDraws those for counting draws, or else those of the other probes
    */
   public static Set<String> functions(boolean ofDraws) {
-    return (ofDraws
-            ? EnumSet.range(POSITIONS, AFTER_DRAWS)
-            : EnumSet.range(SNAPSHOT, SAME_TRANSACTION))
-        .stream()
-            .flatMap(query -> FUNCTION.matcher(query.text).results())
-            .map(match -> match.group(1))
-            .collect(toSet());
+    Stream<ProbeStatement> probes =
+        ofDraws
+            ? range(POSITIONS, AFTER_DRAWS)
+            : Stream.concat(
+                range(PROCESS, SAME_TRANSACTION),
+                Stream.of(SnapshotProbe.of(SnapshotProbe.ALL, 1)));
+    return probes
+        .flatMap(probe -> FUNCTION.matcher(probe.text()).results())
+        .map(match -> match.group(1))
+        .collect(toSet());
   }
 
-  String statement() {
-    return "reprise_" + ordinal();
+  private static Stream<ProbeStatement> range(ProbeQuery first, ProbeQuery last) {
+    return EnumSet.range(first, last).stream().map(query -> query.statement);
   }
 
   private static final class Texts {
@@ -222,17 +235,6 @@ public enum ProbeQuery {
             OR pg_catalog.pg_my_temp_schema() <> '0' AND EXISTS (SELECT FROM pg_catalog.pg_depend
               WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass::pg_catalog.oid
                 AND refobjid = pg_catalog.pg_my_temp_schema()))::pg_catalog.text, 'UTF8')
-        """;
-
-    static final String READING =
-        """
-        SELECT pg_catalog.pg_current_snapshot(), pg_catalog.pg_current_xact_id_if_assigned(),
-          pg_catalog.clock_timestamp(), pg_catalog.now(),
-          pg_catalog.current_setting('transaction_isolation'),
-          CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
-            AND pg_catalog.current_setting('wal_level') = 'logical'
-            THEN pg_catalog.pg_current_wal_insert_lsn() END,
-          pg_catalog.current_setting('statement_timeout')
         """;
 
     /** A commit or a RESET inside the statement empties it. */

@@ -5,7 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
@@ -32,16 +34,18 @@ final class Probes {
 
   static final String PORTAL = "reprise_probe";
   static final String ANSWER = "reprise_answer";
-  private static final Frontend EXECUTE = new Frontend.Execute(PORTAL, 0);
-  private static final Frontend CLOSE = new Frontend.Close(true, PORTAL);
+  private static final Frame EXECUTE = Piece.frameOf(new Frontend.Execute(PORTAL, 0));
+  private static final Frame CLOSE = Piece.frameOf(new Frontend.Close(true, PORTAL));
   private static final List<Integer> BINARY = List.of(1);
+  private static final int FEW_SEQUENCES = 4;
 
   /**
    * What a snapshot probe found.
    *
    * @param xid 0 if the transaction has none
-   * @param logged where the server's log ends, if the transaction has an ID and may be decoded
-   * @param plainTable whether it asked about a table, and reading that runs no code
+   * @param logged where the server's log ends, if it asked, and the transaction has an ID and may
+   *     be decoded
+   * @param plainTables whether it asked about tables, and reading those runs no code
    * @param style how the session writes values, if it asked
    */
   record Reading(
@@ -51,7 +55,7 @@ final class Probes {
       String isolation,
       long logged,
       Timing timing,
-      boolean plainTable,
+      boolean plainTables,
       Style style) {
     boolean readCommitted() {
       return isolation.startsWith("read ");
@@ -91,7 +95,13 @@ final class Probes {
 
   private final Pipe pipe;
   private final Deallocation deallocation;
-  private final Set<ProbeQuery> prepared = EnumSet.noneOf(ProbeQuery.class);
+  private final Set<String> prepared = new HashSet<>();
+
+  /** The latest answers, which stand for a probe that does not ask. */
+  private long now;
+
+  private String isolation = "";
+  private String timeout = "0";
 
   Probes(Pipe pipe, Deallocation deallocation) {
     this.pipe = pipe;
@@ -105,45 +115,58 @@ final class Probes {
 
   /** Parses ahead what a first recorded statement needs. */
   void prepare(Consumer<Frame> failed) {
-    prepare(ProbeQuery.SNAPSHOT, listener(failed, _ -> {}));
-    prepare(ProbeQuery.SNAPSHOT_AND_TABLE, listener(failed, _ -> {}));
+    prepare(
+        SnapshotProbe.of(SnapshotProbe.TRANSACTION | SnapshotProbe.TIMEOUT, 0),
+        listener(failed, _ -> {}));
+    prepare(SnapshotProbe.of(0, 1), listener(failed, _ -> {}));
   }
 
-  /** {@code table} is the name of one to ask about too. */
+  /** {@code parts} are those of a {@link SnapshotProbe}, and {@code tables} names to ask about. */
   void snapshot(
       Recording recording,
-      @Nullable String table,
-      boolean withStyle,
+      int parts,
+      List<byte[]> tables,
       Consumer<Frame> failed,
       Consumer<Reading> found) {
-    ProbeQuery query =
-        table != null
-            ? ProbeQuery.SNAPSHOT_AND_TABLE
-            : withStyle ? ProbeQuery.SNAPSHOT_AND_STYLE : ProbeQuery.SNAPSHOT;
     long floor = recording.clock.earliest(recording.env.nanoTime());
-    ask(
-        query,
-        table == null ? List.of() : List.of(table),
-        failed,
-        row -> {
-          long xid = number(row.get(1), 0);
-          long clock = number(row.get(2), 0) + EPOCH_MICROS;
-          recording.observe(clock, floor);
-          found.accept(
-              new Reading(
-                  snapshot(new ByteReader(Objects.requireNonNull(row.get(0))), xid, clock),
-                  xid,
-                  number(row.get(3), 0) + EPOCH_MICROS,
-                  text(row.get(4)),
-                  number(row.get(5), 0),
-                  new Timing(clock, text(row.get(6))),
-                  table != null && isTrue(row.get(7)),
-                  query == ProbeQuery.SNAPSHOT_AND_STYLE
-                      ? new Style(
-                          Integer.parseInt(text(row.get(7))) < 1,
-                          !text(row.get(8)).startsWith("ISO"))
-                      : Style.EXACT));
-        });
+    run(
+        SnapshotProbe.of(parts, tables.size()),
+        new ArrayList<byte @Nullable []>(tables),
+        listener(
+            failed,
+            row -> {
+              Reading reading = read(parts, row.iterator());
+              recording.observe(reading.snapshot(), floor);
+              found.accept(reading);
+            }));
+  }
+
+  private Reading read(int parts, Iterator<byte @Nullable []> row) {
+    var snapshot = new ByteReader(Objects.requireNonNull(row.next()));
+    long clock = number(row.next(), 0) + EPOCH_MICROS;
+    long xid = number(row.next(), 0);
+    if ((parts & SnapshotProbe.TRANSACTION) != 0) {
+      now = number(row.next(), 0) + EPOCH_MICROS;
+      isolation = text(row.next());
+    }
+    if ((parts & SnapshotProbe.TIMEOUT) != 0) {
+      timeout = text(row.next());
+    }
+    long logged = (parts & SnapshotProbe.LOG) == 0 ? 0 : number(row.next(), 0);
+    Style style =
+        (parts & SnapshotProbe.STYLE) == 0
+            ? Style.EXACT
+            : new Style(
+                Integer.parseInt(text(row.next())) < 1, !text(row.next()).startsWith("ISO"));
+    return new Reading(
+        snapshot(snapshot, xid, clock),
+        xid,
+        now,
+        isolation,
+        logged,
+        new Timing(clock, timeout),
+        row.hasNext() && isTrue(row.next()),
+        style);
   }
 
   void process(Consumer<Frame> failed, LongConsumer found) {
@@ -166,9 +189,25 @@ final class Probes {
     ask(ProbeQuery.BEGIN, List.of(), failed, _ -> {});
   }
 
-  /** The client gets its notices, which come from deferred triggers. */
+  /**
+   * The client gets its notices, which come from deferred triggers, unless the BEGIN has failed.
+   */
   void commit(Consumer<Frame> failed) {
-    run(ProbeQuery.COMMIT, List.of(), replies(failed, _ -> {})::accept);
+    Consumer<Frame> replies = replies(failed, _ -> {});
+    run(
+        ProbeQuery.COMMIT.statement,
+        List.of(),
+        new Pipe.Listener() {
+          @Override
+          public void reply(Frame frame) {
+            replies.accept(frame);
+          }
+
+          @Override
+          public boolean mutesNotices() {
+            return pipe.status() != 'T';
+          }
+        });
   }
 
   /** Call it first in a transaction of the gateway's own. */
@@ -183,13 +222,14 @@ final class Probes {
 
   /** Notes the present transaction with no Execute, which would begin a pipeline. */
   void markTransaction(Consumer<Frame> failed) {
-    prepared.remove(ProbeQuery.SAME_TRANSACTION);
-    prepare(ProbeQuery.SAME_TRANSACTION, listener(failed, _ -> {}));
+    prepared.remove(ProbeQuery.SAME_TRANSACTION.statement.name());
+    prepare(ProbeQuery.SAME_TRANSACTION.statement, listener(failed, _ -> {}));
   }
 
   /** The answer is no if the mark may have been dropped. */
   void isMarkedTransaction(Consumer<Frame> failed, Consumer<Boolean> found) {
-    if (deallocation.isPossible() || !prepared.contains(ProbeQuery.SAME_TRANSACTION)) {
+    if (deallocation.isPossible()
+        || !prepared.contains(ProbeQuery.SAME_TRANSACTION.statement.name())) {
       found.accept(false);
       return;
     }
@@ -220,7 +260,20 @@ final class Probes {
         });
   }
 
-  void beforeDraws(List<Long> sequences, Consumer<Frame> failed, Consumer<Timing> found) {
+  /** It fills {@code reads} for {@link #afterDraws}. */
+  void beforeDraws(
+      List<Long> sequences, long[] reads, Consumer<Frame> failed, Consumer<Timing> found) {
+    if (sequences.size() <= FEW_SEQUENCES) {
+      askEach(
+          ProbeQuery.BEFORE_DRAW,
+          sequences,
+          failed,
+          (row, i) -> {
+            reads[i] = text(row.get(2)).equals("on") ? Long.parseLong(text(row.get(3))) : -1;
+            found.accept(timing(row));
+          });
+      return;
+    }
     ask(
         ProbeQuery.BEFORE_DRAWS,
         List.of(array(sequences)),
@@ -228,19 +281,49 @@ final class Probes {
         row -> found.accept(timing(row)));
   }
 
-  void afterDraws(List<Long> sequences, Consumer<Frame> failed, BiConsumer<Long, Drawn> found) {
+  void afterDraws(
+      List<Long> sequences, long[] reads, Consumer<Frame> failed, BiConsumer<Long, Drawn> found) {
+    if (sequences.size() <= FEW_SEQUENCES) {
+      askEach(
+          ProbeQuery.AFTER_DRAW,
+          sequences,
+          failed,
+          (row, i) -> {
+            boolean counted = reads[i] >= 0 && text(row.get(0)).equals("on");
+            found.accept(
+                sequences.get(i),
+                drawn(counted ? number(row.get(1), -1) - reads[i] : -1, row.get(2)));
+          });
+      return;
+    }
     ask(
         ProbeQuery.AFTER_DRAWS,
         List.of(array(sequences)),
         failed,
         values -> {
           for (int i = 0; i < sequences.size(); i++) {
-            long count = number(values.get(2 * i), -1);
-            byte[] last = values.get(2 * i + 1);
-            boolean known = count == 0 || (count > 0 && last != null);
-            found.accept(sequences.get(i), new Drawn(known ? count : -1, number(last, 0)));
+            found.accept(
+                sequences.get(i), drawn(number(values.get(2 * i), -1), values.get(2 * i + 1)));
           }
         });
+  }
+
+  private static Drawn drawn(long count, byte @Nullable [] last) {
+    boolean known = count == 0 || (count > 0 && last != null);
+    return new Drawn(known ? count : -1, number(last, 0));
+  }
+
+  private void askEach(
+      ProbeQuery query,
+      List<Long> sequences,
+      Consumer<Frame> failed,
+      ObjIntConsumer<List<byte @Nullable []>> found) {
+    for (int i = 0; i < sequences.size(); i++) {
+      int place = i;
+      List<String> arguments =
+          List.of(sequences.get(i).toString(), "reprise.reads" + i, "reprise.file" + i);
+      ask(query, arguments, failed, row -> found.accept(row, place));
+    }
   }
 
   /**
@@ -270,14 +353,14 @@ final class Probes {
       List<String> arguments,
       Consumer<Frame> failed,
       Consumer<List<byte @Nullable []>> found) {
-    run(query, arguments, listener(failed, found));
-  }
-
-  private void run(ProbeQuery query, List<String> arguments, Pipe.Listener listener) {
-    prepare(query, listener);
     var values = new ArrayList<byte @Nullable []>();
     arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
-    pipe.send(new Frontend.Bind(PORTAL, query.statement(), List.of(), values, BINARY), listener);
+    run(query.statement, values, listener(failed, found));
+  }
+
+  private void run(ProbeStatement query, List<byte @Nullable []> values, Pipe.Listener listener) {
+    prepare(query, listener);
+    pipe.send(new Frontend.Bind(PORTAL, query.name(), List.of(), values, BINARY), listener);
     pipe.send(EXECUTE, listener);
     pipe.send(CLOSE, listener);
   }
@@ -303,25 +386,25 @@ final class Probes {
     };
   }
 
-  private void prepare(ProbeQuery query, Pipe.Listener listener) {
-    if (!prepared.add(query) && !deallocation.isPossible()) {
+  private void prepare(ProbeStatement query, Pipe.Listener listener) {
+    if (!prepared.add(query.name()) && !deallocation.isPossible()) {
       return;
     }
-    pipe.send(new Frontend.Close(false, query.statement()), listener);
+    pipe.send(new Frontend.Close(false, query.name()), listener);
     pipe.send(
-        new Frontend.Parse(query.statement(), query.text, List.of()),
+        new Frontend.Parse(query.name(), query.text(), List.of()),
         new Pipe.Listener() {
           @Override
           public void reply(Frame frame) {
             if (frame.type() == 'E') {
-              prepared.remove(query);
+              prepared.remove(query.name());
             }
             listener.reply(frame);
           }
 
           @Override
           public void skipped() {
-            prepared.remove(query);
+            prepared.remove(query.name());
           }
         });
   }

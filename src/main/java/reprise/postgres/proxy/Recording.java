@@ -15,6 +15,7 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Heard;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.raw.Snapshot;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -31,16 +32,18 @@ final class Recording {
   record Shared(
       Control.Survey survey,
       ServerClock clock,
-      PlainTables plainTables,
+      PlainNames plainNames,
       Positions positions,
-      Pooler pooler) {
+      Pooler pooler,
+      PileUp pileUp) {
     Shared(Control.Survey survey, ServerClock clock) {
       this(
           survey,
           clock,
-          new PlainTables(survey.hazards().columns()),
+          new PlainNames(survey.hazards().columns().keySet()),
           new Positions(survey.hazards().sequences().positions()),
-          new Pooler());
+          new Pooler(),
+          new PileUp());
     }
   }
 
@@ -49,11 +52,13 @@ final class Recording {
   final Hints hints;
   final Shapes shapes;
   final Heard heard;
-  final PlainTables plainTables;
+  final PlainNames plainNames;
   final Positions positions;
   final Pooler pooler;
   final Hazards hazards;
   final Exposures exposures;
+  final Description.Reader descriptions = new Description.Reader();
+  final CommitRate commits = new CommitRate();
   Set<Integer> advisoryLockers = Set.of();
 
   /** The hashes of the recorded statements that were prepared before the capture. */
@@ -66,21 +71,25 @@ final class Recording {
   long planned;
 
   private final RawWriter.Feed feed;
+  private final Veto veto;
+  private final PileUp pileUp;
   private final Set<Diary> diaries = new LinkedHashSet<>();
   private final ArrayDeque<CompletableFuture<Done>> untaken = new ArrayDeque<>();
   private List<Exchange> batch = new ArrayList<>();
   private boolean ending;
   private boolean closed;
 
-  Recording(Env env, Shared shared, RawWriter.Feed feed, Exposures exposures) {
+  Recording(Env env, Shared shared, RawWriter.Feed feed, Worker.Commons commons) {
     this.env = env;
-    this.exposures = exposures;
+    exposures = commons.exposures();
+    veto = commons.veto();
+    pileUp = shared.pileUp;
     this.feed = feed;
     clock = shared.clock;
     heard = new Heard(Long.toHexString(env.random().nextLong()), this::store);
     hints = shared.survey.hints();
     shapes = new Shapes(shared.survey);
-    plainTables = shared.plainTables;
+    plainNames = shared.plainNames;
     positions = shared.positions;
     pooler = shared.pooler;
     hazards = shared.survey.hazards();
@@ -98,8 +107,14 @@ final class Recording {
     return clock.at(env.nanoTime());
   }
 
-  /** Takes the server's clock from a probe's answer, as {@link ServerClock#observe} does. */
-  void observe(long reading, long floor) {
+  /** Takes a probe's answer. {@code floor} is as for {@link ServerClock#observe}. */
+  void observe(Snapshot snapshot, long floor) {
+    commits.observe(snapshot);
+    if (pileUp.isDeepenedBy(snapshot) && veto.cause() == null) {
+      gap(Cause.OVERFLOW, PileUp.CAUSE);
+      Futures.detach(env, veto.announce(PileUp.CAUSE));
+    }
+    long reading = snapshot.clock();
     long answered = env.nanoTime();
     clock.jumpTo(reading, answered).ifPresent(jump -> store(jump.key(), new ByteWriter()));
     if (!clock.observe(reading, floor, answered)) {

@@ -142,7 +142,7 @@ final class Restatement {
   static boolean mayNeedOwnBlock(SimpleQuery query, Shapes shapes) {
     return !query.isSingle()
         && IntStream.range(0, query.parts.size())
-            .mapToObj(part -> shapes.of(query.readAhead(part).shapeText()))
+            .mapToObj(part -> shapes.of(query.readAhead(part)))
             .takeWhile(shape -> !shape.tokens().isAny(0, OPENS))
             .anyMatch(shape -> !shape.verb().isProbed() || noticesABlock(shape));
   }

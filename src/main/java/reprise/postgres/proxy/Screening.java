@@ -126,7 +126,7 @@ final class Screening {
     Shapes.Shape shape =
         query == null
             ? tap.batch.shapeOf(next)
-            : query.isSingle() ? tap.recording.shapes.of(query.readAhead(0).shapeText()) : null;
+            : query.isSingle() ? tap.recording.shapes.of(query.readAhead(0)) : null;
     return shape != null && shape.reliesOnProcedures();
   }
 
@@ -259,7 +259,7 @@ final class Screening {
         return Sql.read(in);
       }
       Prepared bound = tap.statement(Fields.string(in));
-      return bound == null || tap.recording.shapes.knows(bound.shapeText()) ? null : bound.sql;
+      return bound == null || tap.recording.shapes.knows(bound.shapeKey()) ? null : bound.sql;
     } catch (Failure malformed) {
       return null;
     }

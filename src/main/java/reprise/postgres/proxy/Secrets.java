@@ -132,6 +132,6 @@ final class Secrets {
   }
 
   private Exposure exposure(Shapes.Shape shape) {
-    return shape.exposure().or(exposures.ofNamesIn(shape.tokens()));
+    return shape.exposure().or(exposures.ofNames(shape.names()));
   }
 }

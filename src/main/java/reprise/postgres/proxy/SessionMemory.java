@@ -36,6 +36,8 @@ final class SessionMemory {
       Pattern.compile(
           "(?i)set(?:\\s+(?:session|local))?(?:\\s+\"?|_config\\s*\\(\\s*')(\\w+\\.[\\w.]+)");
 
+  private static final Cue MAY_SET = new Cue("", "set", "[\\s_]");
+
   private static final Pattern SETS_BY_PARAMETER =
       Pattern.compile("(?i)set_config\\s*\\(\\s*\\$(\\d{1,5})\\b");
 
@@ -256,7 +258,7 @@ final class SessionMemory {
     computesSettings |=
         (text.contains("_config") || text.contains("_CONFIG"))
             && SETS_COMPUTED_NAME.matcher(text).find();
-    if (text.indexOf('.') >= 0) {
+    if (text.indexOf('.') >= 0 && MAY_SET.isIn(text)) {
       Matcher names = CUSTOM_SETTING.matcher(text);
       while (names.find() && customSettings.size() < MAX_SETTINGS) {
         customSettings.add(names.group(1).toLowerCase(Locale.ROOT));

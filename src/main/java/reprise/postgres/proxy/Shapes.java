@@ -12,16 +12,20 @@ import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Exposure;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.text.Limit;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.Repeatable;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
+import reprise.sqltext.SqlShape;
 import reprise.sqltext.Token;
 
-/** Reads each statement text once, and keeps a bounded number of the results. */
+/**
+ * Reads each statement text once, whatever its comments, and keeps a bounded number of the results.
+ */
 final class Shapes {
   /** The first words of statements that the server analyses as it parses them. */
-  static final Set<String> ROW_STATEMENTS =
+  private static final Set<String> ROW_STATEMENTS =
       Tokens.words("select values table with insert update delete merge declare explain (");
 
   private static final int MAX_CACHED_CHARS = 8 << 20;
@@ -53,6 +57,10 @@ final class Shapes {
    * @param exposure by the catalogs that it names itself
    * @param executes the name of the prepared statement that it runs, if any
    * @param storesRows true if the server runs it to its end before it sends the first row
+   * @param isOnRows true if the server analyses it as it parses it, under a snapshot
+   * @param hasParameters true if its text has any
+   * @param names each of its names and keywords once
+   * @param plain set if it may run twice
    */
   record Shape(
       Tokens tokens,
@@ -67,7 +75,13 @@ final class Shapes {
       String executes,
       boolean storesRows,
       boolean mayReturnWrittenRows,
-      boolean keyLookup) {
+      boolean isOnRows,
+      boolean hasParameters,
+      boolean hasLimit,
+      List<String> names,
+      @Nullable PlainQuery plain,
+      Brevity brevity,
+      Sorting sorting) {
     /** Whether it ends a transaction and begins the next. */
     boolean chains() {
       return tokens.has("and", "chain");
@@ -83,13 +97,13 @@ final class Shapes {
 
     /** Whether its Bind may take a snapshot even if it has no arguments. */
     boolean mayBeAnalysed() {
-      return tokens.isAny(0, ROW_STATEMENTS) || tokens.isAny(0, HOLD_A_QUERY);
+      return isOnRows || tokens.isAny(0, HOLD_A_QUERY);
     }
 
     /** Whether it has a parameter that is not one of a routine or statement which it defines. */
     boolean wantsArguments() {
       return mayBeAnalysed()
-          && tokens.list().stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER)
+          && hasParameters
           && !(tokens.is(0, "create") && tokens.hasAny(ROUTINES));
     }
 
@@ -102,6 +116,11 @@ final class Shapes {
     /** Whether a rule may add rows to its result, which only a Query gets. */
     boolean mayMeetRules() {
       return verb == Verb.DATA && tokens.isAny(0, MEET_RULES);
+    }
+
+    /** Whether it takes its snapshot in its Bind, and may then wait for rows. */
+    boolean locksAsItReads() {
+      return verb == Verb.DATA && !storesRows;
     }
 
     /** Whether it may run deferred checks, which wait for locks. */
@@ -146,6 +165,7 @@ final class Shapes {
 
   private final Hints hints;
   private final Hazards.Sequences sequences;
+  private final Map<String, Set<String>> columns;
 
   /** Large ones that are in use. They count against the gateway's {@link Budget}. */
   private final Map<String, Shape> held = new HashMap<>();
@@ -158,6 +178,7 @@ final class Shapes {
   Shapes(Control.Survey survey) {
     hints = survey.hints();
     sequences = survey.hazards().sequences();
+    columns = survey.hazards().columns();
     atomic = hints.atomic();
   }
 
@@ -182,11 +203,24 @@ final class Shapes {
     }
   }
 
-  boolean knows(String text) {
-    return cache.containsKey(text) || held.containsKey(text);
+  /** Small texts that differ only in comments share a key. A backslash may hide a string's end. */
+  static String keyOf(String text) {
+    return Weight.isLarge(text) || text.indexOf('\\') >= 0 ? text : SqlShape.key(text);
+  }
+
+  boolean knows(String key) {
+    return cache.containsKey(key) || held.containsKey(key);
   }
 
   Shape of(String text) {
+    return withKey(keyOf(text));
+  }
+
+  Shape of(Prepared statement) {
+    return withKey(statement.shapeKey());
+  }
+
+  private Shape withKey(String text) {
     Shape shape = held.isEmpty() ? null : held.get(text);
     shape = shape == null ? cache.get(text) : shape;
     if (shape == null) {
@@ -229,7 +263,13 @@ final class Shapes {
         executes(tokens),
         verb == Verb.DATA && storesRows(tokens),
         tokens.has("returning") || tokens.is(0, "execute"),
-        verb == Verb.QUERY && KeyLookup.is(tokens, hints));
+        tokens.isAny(0, ROW_STATEMENTS),
+        tokens.list().stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER),
+        Limit.isIn(tokens),
+        IntStream.range(0, tokens.size()).mapToObj(tokens::name).distinct().toList(),
+        verb == Verb.QUERY ? PlainQuery.of(tokens, hints, columns) : null,
+        new Brevity(),
+        new Sorting(tokens, hints.plainText()));
   }
 
   private void keep(String text, Shape shape) {

@@ -25,7 +25,9 @@ final class SimpleQuery {
   private static final Pattern SETS = Pattern.compile("(?i)\\b((re)?set|set_config)\\b");
 
   /** The server's own view whose rule returns rows. */
-  private static final Pattern SETTINGS = Pattern.compile("pg_settings", Pattern.CASE_INSENSITIVE);
+  private static final String SETTINGS = "pg_settings";
+
+  private static final Cue NAMES_SETTINGS = new Cue("", SETTINGS, "");
 
   final Sql whole;
   final List<String> parts = new ArrayList<>(1);
@@ -63,7 +65,7 @@ final class SimpleQuery {
     Set<String> answering = hazards.answering();
     mayAnswer =
         mayWriteTo(text, answering)
-            || (SETTINGS.matcher(text).find() && mayWriteTo(text, Set.of(SETTINGS.pattern())));
+            || (NAMES_SETTINGS.isIn(text) && mayWriteTo(text, Set.of(SETTINGS)));
     mayExecute =
         !answering.isEmpty() && parts.stream().anyMatch(it -> Tokens.of(it).is(0, "execute"));
     unclear = innerSemicolon && text.contains("\\'") && !settings.hasPlainBackslashes();

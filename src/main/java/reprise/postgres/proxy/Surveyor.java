@@ -49,7 +49,7 @@ final class Surveyor {
     var shapes = new Shapes(survey);
     for (String sql : List.of("SELECT v FROM t WHERE k = 1 ORDER BY v", "UPDATE t SET v = 1")) {
       var prepared = new Prepared(new Sql(sql, false), List.of(), false);
-      var transcript = new Transcript(prepared, shapes.of(sql), survey.hints());
+      var transcript = new Transcript(prepared, shapes.of(sql));
       transcript.complete(new Exchange(Exchange.Type.STATEMENT, 0), transcript.success(0), false);
     }
     return Done.DONE;

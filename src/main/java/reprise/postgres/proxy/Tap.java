@@ -61,6 +61,9 @@ final class Tap {
   /** The query whose snapshot is being pinned. */
   @Nullable Pin binding;
 
+  /** The try of a query that the next Bind repeats. */
+  @Nullable Pin repeated;
+
   /** The last of the statements whose replies are due. */
   @Nullable Execution running;
 
@@ -435,6 +438,7 @@ final class Tap {
       case 'E' -> execute(piece, ((Frontend.Execute) Frontend.parse(frame)).portal());
       case 'C' -> close(piece, (Frontend.Close) Frontend.parse(frame));
       case 'S' -> {
+        repeated = null;
         diary.syncing();
         lastSync = piece.audience() == Piece.Audience.CLIENT ? CLIENT_SYNC : piece;
         pipe.send(frame, reply -> ready(piece, reply));

@@ -12,9 +12,7 @@ import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.raw.Hints;
 import reprise.postgres.raw.PortalNames;
-import reprise.postgres.server.ResultColumns;
 import reprise.postgres.server.ResultDigest;
 import reprise.postgres.text.OrderBy;
 import reprise.postgres.text.Outside;
@@ -31,17 +29,16 @@ final class Transcript {
 
   private final Prepared prepared;
   private final Shapes.Shape shape;
-  private final Hints hints;
+
   private List<Integer> parameterFormats = List.of();
   private List<Integer> resultFormats = List.of();
   private @Nullable ResultDigest digest;
   private @Nullable CopyIn copied;
   private @Nullable PortalNames portals;
 
-  Transcript(Prepared prepared, Shapes.Shape shape, Hints hints) {
+  Transcript(Prepared prepared, Shapes.Shape shape) {
     this.prepared = prepared;
     this.shape = shape;
-    this.hints = hints;
   }
 
   void bound(Frontend.Bind bind) {
@@ -51,7 +48,7 @@ final class Transcript {
 
   /** Call it once a simple query is described. Only a binary cursor answers one in binary. */
   void noteFormats() {
-    if (prepared.columnsOrNone().stream().anyMatch(column -> column.format() == 1)) {
+    if (prepared.resultOrNone().binary()) {
       resultFormats = List.of(1);
     }
   }
@@ -97,7 +94,8 @@ final class Transcript {
 
   /** Writes it all into the record. */
   void complete(Exchange exchange, Outcome outcome, boolean mayHoldPassword) {
-    List<Backend.Column> columns = prepared.columnsOrNone();
+    Description result = prepared.resultOrNone();
+    List<Backend.Column> columns = result.columns();
     Template template = prepared.template;
     boolean unreplayed = shape.verb() == Verb.UNREPLAYED;
     // Such text may hold a password, so only its first words, or all but its values, are kept.
@@ -112,7 +110,7 @@ final class Transcript {
             prepared.parameterTypes,
             parameterFormats,
             resultFormats,
-            columns.stream().map(Backend.Column::type).toList());
+            result.types());
     exchange.arguments = arguments(exchange);
     if (secret) {
       exchange.set(unreplayed ? Exchange.Flag.UNREPLAYED : Exchange.Flag.BLANKED, true);
@@ -134,8 +132,8 @@ final class Transcript {
     exchange.set(
         Exchange.Flag.DESCRIBED,
         !columns.isEmpty() && !(prepared.named && shape.tokens().is(0, "execute")));
-    exchange.columnNames = ResultColumns.hashOfNames(columns);
-    exchange.modifiers = prepared.modifiers;
+    exchange.columnNames = result.names();
+    exchange.modifiers = result.modifiers();
     exchange.warnings = prepared.warnings;
     exchange.keptParameters = prepared.keptParameters();
     exchange.set(
@@ -149,7 +147,7 @@ final class Transcript {
       if (orderBy().hides() && outcome.rowCount() > 1) {
         exchange.rowOrder = digest.rowOrder();
       }
-      if (exchange.is(Exchange.Flag.SUSPENDED) || prepared.hasLimit(shape.tokens())) {
+      if (exchange.is(Exchange.Flag.SUSPENDED) || shape.hasLimit()) {
         exchange.chosenRows = digest.rowOrder();
       }
       exchange.portals = portals == null ? List.of() : portals.all();
@@ -157,8 +155,7 @@ final class Transcript {
       exchange.orderHash = orderBy().isAbsent() ? digest.orderHash() : 0;
     }
     if (shape.verb() == Verb.DATA) {
-      exchange.origins =
-          columns.stream().map(c -> new Exchange.Origin(c.table(), c.attribute())).toList();
+      exchange.origins = result.origins();
     }
     if (copied != null && !exchange.is(Exchange.Flag.ABANDONED)) {
       exchange.copyData = copied.finish();
@@ -189,16 +186,14 @@ final class Transcript {
       if (shape.verb() == Verb.QUERY) {
         digest.sumColumns();
       }
-      for (Backend.Column column : prepared.columnsOrNone()) {
-        if (column.type() == PortalNames.REFCURSOR) {
-          portals = new PortalNames();
-        }
+      if (prepared.resultOrNone().types().contains(PortalNames.REFCURSOR)) {
+        portals = new PortalNames();
       }
     }
     return digest;
   }
 
   private OrderBy orderBy() {
-    return prepared.orderBy(shape.tokens(), hints);
+    return shape.sorting().of(prepared.resultOrNone());
   }
 }

@@ -75,7 +75,7 @@ final class UnrunStatements {
   }
 
   private void record(Prepared statement) {
-    Shapes.Shape shape = recording.shapes.of(statement.shapeText());
+    Shapes.Shape shape = recording.shapes.of(statement);
     if (shape.secret() || shape.verb() == Verb.UNREPLAYED || !shape.executes().isEmpty()) {
       // Its text may hold a password.
       return;

@@ -15,10 +15,10 @@ import reprise.sqltext.Lexer;
 
 /**
  * Ends all probing for the rest of a capture, once a client brings a change under which other
- * clients would notice it. A gateway's workers share it.
+ * clients would notice it, or in a {@link PileUp}. A gateway's workers share it.
  */
 final class Veto {
-  private static final Pattern WORTH_A_LOOK = Pattern.compile("(?i)rule|revoke|view|rename");
+  private static final Cue WORTH_A_LOOK = new Cue("", "rule|revoke|view|rename", "");
   private static final Pattern MAKES_A_RULE =
       Pattern.compile("(?i)\\bcreate\\s+(or\\s+replace\\s+)?rule\\b");
   private static final Pattern OF_A_VIEW = Pattern.compile("(?i)\\bas\\s+on\\s+select\\b");
@@ -54,7 +54,7 @@ final class Veto {
 
   /** The cause, if the query calls for a veto. {@code answering} is as in the hazards. */
   static @Nullable String calledForBy(String query, Set<String> answering) {
-    if (!WORTH_A_LOOK.matcher(query).find()) {
+    if (!WORTH_A_LOOK.isIn(query)) {
       return null;
     }
     for (String statement : Lexer.statements(query)) {

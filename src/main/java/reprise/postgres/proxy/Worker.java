@@ -149,7 +149,7 @@ final class Worker {
 
   void survey(Recording.Shared shared, RawWriter.Feed feed) {
     endSurvey();
-    var rehearsal = new Recording(env, shared, feed, commons.exposures);
+    var rehearsal = new Recording(env, shared, feed, commons);
     rehearsal.open(Set.of());
     rehearsal.discard();
     var mine = new Surveyor(env, shared.survey(), rehearsal, sessions);
@@ -183,7 +183,7 @@ final class Worker {
 
   /** The survey goes on, since it tells when a session must be greeted afresh. */
   void record(Recording.Shared shared, RawWriter.Feed feed) {
-    recording = new Recording(env, shared, feed, commons.exposures);
+    recording = new Recording(env, shared, feed, commons);
   }
 
   /** The capture's first snapshot has been taken. */

@@ -3,6 +3,7 @@ package reprise.postgres.proxy;
 import java.util.function.Consumer;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
+import reprise.postgres.server.Pipe;
 
 /**
  * Keeps a write that goes as a Query in one transaction with its probes, all in one round trip.
@@ -26,10 +27,14 @@ final class WriteBlock {
     }
   }
 
-  /** Call it behind a probe, whose error makes the server skip the commit of a failed write. */
+  /**
+   * The server skips all up to a Sync behind a failed write's probe. The COMMIT behind that rolls
+   * back, so the session is never idle in the block.
+   */
   void end() {
     tap.diary.syncing();
     if (own) {
+      tap.pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
       tap.probes.commit(error -> tap.ready(Tap.OWN_SYNC, error));
     }
     tap.pipe.send(Frontend.Signal.SYNC, this::synced);

@@ -111,7 +111,9 @@ public final class Exchange {
     /** The server itself gave the lower bound of each of its draws. */
     PROBED_BOUNDS,
     /** One of its draws had no room above any bound, so that sequence has gone back unseen. */
-    MET_SET_BACK
+    MET_SET_BACK,
+    /** Its record has {@link #bound}. */
+    PROBED_AFTER_BIND
   }
 
   /**
@@ -166,6 +168,9 @@ public final class Exchange {
 
   /** Under READ COMMITTED, just before the statement. Otherwise the transaction's, given once. */
   public @Nullable Snapshot before;
+
+  /** For a READ COMMITTED query that locks rows, after it took its snapshot and before it ran. */
+  public @Nullable Snapshot bound;
 
   public @Nullable Snapshot after;
 
@@ -261,6 +266,7 @@ public final class Exchange {
 
   /** Raw streams share the capture's block format, with the record's place as its key. */
   public Request toRequest(long place) {
+    set(Flag.PROBED_AFTER_BIND, bound != null);
     var out = new ByteWriter().int8(type.ordinal() | HAS_OPTIONAL).value(flags, FLAGS);
     out.varint(number).signed(end - start).signed(closing == 0 ? 0 : closing - start);
     out.signed(horizon - start).varint(xid).varint(now);
@@ -269,6 +275,9 @@ public final class Exchange {
       if (snapshot != null) {
         snapshot.writeTo(out, start);
       }
+    }
+    if (bound != null) {
+      bound.writeTo(out, start);
     }
     if (is(Flag.DESCRIBED)) {
       out.int32(columnNames);
@@ -315,6 +324,7 @@ public final class Exchange {
     exchange.now = in.varint();
     exchange.before = in.bool() ? snapshots.read(in, start) : null;
     exchange.after = in.bool() ? snapshots.read(in, start) : null;
+    exchange.bound = exchange.is(Flag.PROBED_AFTER_BIND) ? snapshots.read(in, start) : null;
     exchange.columnNames = exchange.is(Flag.DESCRIBED) ? in.int32() : 0;
     exchange.sortColumns = in.list(Codecs.NATURAL);
     exchange.origins = in.list(Origin.CODEC);

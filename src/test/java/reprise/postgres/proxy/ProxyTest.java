@@ -26,7 +26,7 @@ class ProxyTest {
   static final Control.Start START = new Control.Start("folder", 1, Set.of());
   static final Control.Survey SURVEY =
       new Control.Survey(
-          KeyLookupTest.HINTS,
+          PlainQueryTest.HINTS,
           new Hazards(
               Set.of(),
               Set.of(),

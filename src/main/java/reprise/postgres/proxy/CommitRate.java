@@ -1,0 +1,35 @@
+package reprise.postgres.proxy;
+
+import reprise.postgres.raw.Snapshot;
+
+/** How fast the server's transactions end, as one worker's probes show it. */
+final class CommitRate {
+  private static final long PERIOD_MICROS = 100_000;
+
+  /** With one end in this time, a fifth of the plans of brief queries meet one. */
+  private static final long HIGH_MICROS = 400;
+
+  private long finished;
+  private long periodBegan;
+  private long finishedThen;
+  private boolean high;
+
+  void observe(Snapshot snapshot) {
+    finished = Math.max(finished, snapshot.finished());
+    long micros = snapshot.clock() - periodBegan;
+    if (micros > PERIOD_MICROS) {
+      high = periodBegan != 0 && (finished - finishedThen) * HIGH_MICROS > micros;
+      periodBegan = snapshot.clock();
+      finishedThen = finished;
+    }
+  }
+
+  boolean isHigh() {
+    return high;
+  }
+
+  /** At least so many have ended by now. */
+  long finished() {
+    return finished;
+  }
+}
