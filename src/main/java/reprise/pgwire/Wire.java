@@ -144,7 +144,7 @@ public final class Wire {
    * #send(Message)}. A client that has a first result may block until it has the rest.
    */
   public void bufferAsAServer() {
-    buffered = new ByteWriter();
+    buffered = buffered == null ? new ByteWriter() : buffered;
   }
 
   public void send(Message message) {

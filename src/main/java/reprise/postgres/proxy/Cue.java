@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  */
 final class Cue {
   private static final int LETTERS = 3;
-  private static final int MASK = (1 << 5 * LETTERS) - 1;
+  private static final int MASK = (1 << (5 * LETTERS)) - 1;
 
   private final Pattern pattern;
 

@@ -92,8 +92,12 @@ final class Positions {
 
   /** Whether another statement has just drawn a value between these two, and so needs room too. */
   private boolean gaveBetween(long sequence, long before, long last) {
-    return of(sequence).stream()
-        .anyMatch(value -> value > Math.min(before, last) && value < Math.max(before, last));
+    for (long value : of(sequence)) {
+      if (value > Math.min(before, last) && value < Math.max(before, last)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private synchronized void forget() {

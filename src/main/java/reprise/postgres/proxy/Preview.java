@@ -9,6 +9,8 @@ import reprise.postgres.text.Sql;
 
 /** What is read from a message's text before a tap takes it. A large one is read off the loop. */
 final class Preview {
+  private static final List<String> ON_ROWS = List.of("select ", "insert ", "update ", "delete ");
+
   final @Nullable String veto;
   final boolean deallocates;
   final List<NewCode> newCode;
@@ -22,11 +24,23 @@ final class Preview {
 
   Preview(Sql sql, boolean simple, Recording recording, ReportedSettings settings) {
     String text = sql.text();
-    veto = Veto.calledForBy(text, recording.hazards.answering());
+    boolean onRows = isOneStatementOnRows(text);
+    veto = onRows ? null : Veto.calledForBy(text, recording.hazards.answering());
     deallocates = Deallocation.isBroughtBy(text, recording.hints.deallocating());
-    newCode = NewCode.in(text);
-    newPasswords = NewPasswords.in(sql);
+    newCode = onRows ? List.of() : NewCode.in(text);
+    newPasswords = onRows ? Set.of() : NewPasswords.in(sql);
     query = simple ? new SimpleQuery(sql, settings, recording.hazards) : null;
+  }
+
+  /** Most texts are plainly so, and define nothing. */
+  private static boolean isOneStatementOnRows(String text) {
+    int semicolon = text.indexOf(';');
+    for (String word : ON_ROWS) {
+      if (text.regionMatches(true, 0, word, 0, word.length())) {
+        return semicolon < 0 || semicolon == text.length() - 1;
+      }
+    }
+    return false;
   }
 
   void readLargeStatements(Sql sql, Shapes reader) {

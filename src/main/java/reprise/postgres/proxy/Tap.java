@@ -287,6 +287,11 @@ final class Tap {
     }
   }
 
+  /** Keeps replies back as a server would, until the Query has ended. */
+  void bufferReplies() {
+    client.bufferAsAServer();
+  }
+
   /** Keeps notices back from now on. An error brings them out. */
   void holdNotices() {
     heldNotices = new ArrayList<>(0);
@@ -478,7 +483,7 @@ final class Tap {
     } else if (query.canBeSplit) {
       restatement = new Restatement(this, query, reported);
       if (!query.isSingle()) {
-        client.bufferAsAServer();
+        bufferReplies();
       }
     } else {
       passUnrecorded(

@@ -22,6 +22,8 @@ final class WriteBlock {
   }
 
   void begin(Consumer<Frame> failed) {
+    // The server answers the flight in parts, and each would wake the client.
+    tap.bufferReplies();
     if (own) {
       tap.probes.begin(failed);
     }
