@@ -1,5 +1,6 @@
 package reprise.capture;
 
+import reprise.model.Failure;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
@@ -29,6 +30,16 @@ public interface CaptureSource {
 
   /** Keeps a start from using logical decoding, if this source has that. */
   default void withoutDecoding() {}
+
+  /** Keeps a start and its stop from reading the rows that a physical clone has. */
+  default void withoutCopy() {
+    throw Failure.badInput("--no-copy is for PostgreSQL: the store has no physical clones");
+  }
+
+  /** Empty if this source's captures are all alike in that. */
+  default CompletableFuture<Optional<Basis>> basisOf(Manifest capture) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /**
    * Starts recording into a vault folder, and saves the exact starting state there as blobs {@code

@@ -76,6 +76,14 @@ final class CaptureCommands {
         description = "On PostgreSQL, use no logical decoding, and so no replication slot.")
     boolean noRowChanges;
 
+    // Start and stop take seconds at any size, and the test database has production's bloat and
+    // statistics. Off, since the user must then recover a clone. Turn it on for a large database
+    // that has physical backups. See journal/physical-clones.md.
+    @Option(
+        names = "--no-copy",
+        description = "On PostgreSQL, copy no rows. You recover a physical clone for `adopt` instead.")
+    boolean noCopy;
+
     @Override
     CompletableFuture<Reply> run(Context context) {
       if (patience < 0) {
@@ -86,15 +94,13 @@ final class CaptureCommands {
       if (noRowChanges) {
         source.withoutDecoding();
       }
+      if (noCopy) {
+ source.withoutCopy();
+}
       context.progress().update("saving the base", 0, 0, "");
       return captures(context)
           .start(name, source)
-          .thenApply(
-              capture ->
-                  new Reply(
-                      0,
-                      CaptureText.json(capture),
-                      "Recording " + name + ". Stop it with 'reprise capture stop " + name + "'."));
+          .thenCompose(capture -> BasisText.add(source, new CaptureStatus(capture), "Recording " + name + ". Stop it with 'reprise capture stop " + name + "'."));
     }
   }
 
@@ -160,7 +166,7 @@ final class CaptureCommands {
       return captures(context)
           .get(name)
           .thenCompose(capture -> statusOf(context, capture))
-          .thenApply(it -> new Reply(0, CaptureText.json(it), CaptureText.details(it)));
+          .thenCompose(it -> BasisText.add(source(context), it, CaptureText.details(it)));
     }
   }
 

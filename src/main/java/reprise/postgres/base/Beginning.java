@@ -13,12 +13,18 @@ import reprise.vault.Vault;
  *
  * @param roster the incarnation of each gateway that began to record
  * @param parts null before format 4, where all the other parts are one dump
+ * @param recovery null unless the logged tables' rows were not copied
  */
 public record Beginning(
-    int version, Moment moment, Shell shell, List<String> roster, @Nullable Parts parts) {
+    int version, Moment moment, Shell shell, List<String> roster, @Nullable Parts parts, @Nullable RecoveryPoint recovery) {
   public static final String BACKEND = "postgres";
   public static final int VERSION = 8;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);
+
+  /** If not, the base has only the rows of unlogged tables, and a clone must give the others. */
+  public boolean hasRows() {
+    return recovery == null;
+  }
 
   public Format format() {
     return new Format(version);

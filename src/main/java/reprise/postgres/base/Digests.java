@@ -41,7 +41,7 @@ public final class Digests {
       "EXISTS (SELECT FROM pg_depend"
           + " WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')";
 
-  static final String USERS_OWN =
+  public static final String USERS_OWN =
       "nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'reprise') AND NOT "
           + OF_AN_EXTENSION;
 
@@ -81,6 +81,20 @@ public final class Digests {
         SELECT %1$s, CASE relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || %1$s, c.oid
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE relkind IN ('r', 'p') AND NOT relispartition AND %2$s
+        """
+            .formatted(NAME, USERS_OWN);
+    return sources(database.rows(query));
+  }
+
+  /** What a recovery empties. A partition has the name of its partitioned table. */
+  public static List<Source> unloggedSources(Database database) {
+    String query =
+        """
+        WITH named AS (SELECT c.oid, relkind, relpersistence, %s AS name
+          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p') AND %s)
+        SELECT root.name, 'ONLY ' || t.name, t.oid
+        FROM named t JOIN named root ON root.oid = coalesce(pg_partition_root(t.oid), t.oid)
+        WHERE t.relkind = 'r' AND t.relpersistence = 'u'
         """
             .formatted(NAME, USERS_OWN);
     return sources(database.rows(query));

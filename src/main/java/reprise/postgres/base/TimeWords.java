@@ -1,5 +1,8 @@
 package reprise.postgres.base;
 
+import reprise.postgres.objects.Catalog;
+import java.util.stream.Collectors;
+import java.util.function.Function;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +15,16 @@ import reprise.postgres.text.Tokens;
 
 /** Searches a base for words such as {@code now}, and for their parts. */
 public record TimeWords(List<Parts.Load> loads, Archive base) {
+  /** For a base whose rows were not copied, so that any column may have one. */
+  public static Function<String, Set<StoredTimes.Found>> anywhereIn(Catalog catalog) {
+    return table ->
+        catalog.relations().stream()
+            .filter(it -> it.qualified().equals(table))
+            .flatMap(it -> it.columns().stream())
+            .map(it -> new StoredTimes.Found(it.name(), TimeWordParts.WHOLE))
+            .collect(Collectors.toSet());
+  }
+
   /** It reads all of the table's rows. */
   public Set<StoredTimes.Found> in(String table) {
     Tokens wanted = Tokens.of(table);

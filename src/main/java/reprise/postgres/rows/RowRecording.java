@@ -20,10 +20,10 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
   private static final Duration GLANCE = Duration.ofSeconds(1);
   private static final Duration ANSWER = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
 
-  /** Comes before the capture's first snapshot, and holds up no client. */
-  public void begin(Database database, Duration patience) {
+  /** Comes before the capture's first snapshot, and holds up no client. Returns why it could not begin, or nothing. */
+  public String begin(Database database, Duration patience) {
     if (!database.text("SHOW wal_level").equals("logical")) {
-      return;
+      return "wal_level is not logical";
     }
     long millis = Math.clamp(patience.toMillis(), 1000, FOR_WRITERS.toMillis());
     var start = new RowRecorder.Start(folder, millis);
@@ -39,6 +39,7 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
     } else {
       LOG.warn("row changes are not recorded: {}", why);
     }
+    return why;
   }
 
   /** Comes after the last snapshot, and may be repeated. Empty unless the changes are whole. */
@@ -51,6 +52,12 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
       }
     }
     return RowLog.open(loop, vault, folder);
+  }
+
+  /** Whether it has begun, and the recorders know of no loss. */
+  public static boolean mayBeWhole(OffLoop loop, Vault vault, String folder) {
+    return loop.call(() -> vault.get(folder, BEGUN)).isPresent()
+        && RowLog.whyLost(loop, vault, folder).isEmpty();
   }
 
   /** Why those that it began to record are lost by now. A silent gateway may still have them. */

@@ -27,7 +27,7 @@ import reprise.vault.Vault;
  * as soon as it could harm the server. If the gateway stands still, the {@link SlotGuard} and the
  * server's timeouts do so.
  */
-final class Slot {
+public final class Slot {
   private static final Logger LOG = LoggerFactory.getLogger(Slot.class);
   private static final String UNSAFE = Database.script(Slot.class, "unsafe.sql");
   private static final Duration LOOK = Duration.ofSeconds(1);
@@ -160,8 +160,8 @@ final class Slot {
     return new RowLog.Seal(OffLoop.await(stream.ended), keys.and(RowKeys.read(database)), "");
   }
 
-  /** The stream lacks the commits from before its start, so the first snapshot must see them. */
-  private static boolean awaitEarlierCommits(Database database, long deadline) {
+  /** Waits until snapshots see each commit that is logged by now, such as those that a new stream lacks. */
+  public static boolean awaitEarlierCommits(Database database, long deadline) {
     String now = database.text("SELECT now()");
     var committing = new HashSet<>(database.column(MAY_BE_COMMITTING, now));
     while (!committing.isEmpty() && System.nanoTime() - deadline < 0) {

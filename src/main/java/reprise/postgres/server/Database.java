@@ -1,5 +1,6 @@
 package reprise.postgres.server;
 
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -244,6 +245,13 @@ public final class Database implements AutoCloseable {
 
   public List<String> column(String sql, Object... arguments) {
     return rows(sql, arguments).stream().map(List::getFirst).toList();
+  }
+
+  /** The second column by the first. */
+  public Map<String, String> pairs(String sql, Object... arguments) {
+    var pairs = new TreeMap<String, String>();
+    rows(sql, arguments).forEach(row -> pairs.put(row.get(0), row.get(1)));
+    return pairs;
   }
 
   public String text(String sql, Object... arguments) {

@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import reprise.postgres.base.Beginning;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -93,8 +94,9 @@ final class Bypass {
     minimalLog = database.text("SHOW wal_level").equals("minimal");
   }
 
-  Finding find(Trail trail, Catalog first) {
-    Map<Object, String> gone = fileless(first);
+  Finding find(Trail trail, Beginning beginning) {
+    List<Digests.Source> tables = beginning.hasRows() ? tables() : List.of();
+    Map<Object, String> gone = fileless(beginning.moment().catalog());
     gone.keySet().removeAll(fileless(ending.moment().catalog()).keySet());
     boolean dropped = !ledger.fileless.accountsFor(List.copyOf(gone.values()));
     ledger.unapplied.forEach(this::judgeUnapplied);
@@ -107,13 +109,13 @@ final class Bypass {
       ledger.strays().forEach(xid -> strays.set(bit(xid)));
       search(
           strays,
-          tables(),
+          tables,
           Cause.POSSIBLE_BYPASS,
           "the server's log could not be read (" + unread + ")");
     }
     search(
         early,
-        tables(),
+        tables,
         Cause.POSSIBLE_BYPASS,
         "a transaction of another client was open at the start");
     judgeUnlogged(log.madeUnlogged());

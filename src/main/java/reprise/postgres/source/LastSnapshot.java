@@ -39,13 +39,16 @@ final class LastSnapshot {
   private final ServerUrl url;
   private final Vault vault;
   private final String folder;
+  private final boolean logged;
   private final Tries tries;
   private final Optional<Outset> outset;
 
   /** The latest that a try has read. */
   private @Nullable Inventory inventory;
 
-  LastSnapshot(OffLoop loop, ServerUrl url, Vault vault, String folder) {
+  /** Unless {@code logged}, it reads only unlogged tables. */
+  LastSnapshot(OffLoop loop, ServerUrl url, Vault vault, String folder, boolean logged) {
+    this.logged = logged;
     this.loop = loop;
     this.url = url;
     this.vault = vault;
@@ -67,7 +70,7 @@ final class LastSnapshot {
   private Ending take(
       SnapshotReader reader, Snapshot first, TableDigests opening, ClockWitnesses witnesses) {
     Database present = reader.present();
-    Set<Long> contended = TableScans.families(present, tries.contended);
+    Set<Long> contended = TableScans.families(present, tries.contended, logged);
     Map<String, Survivors.Wanted> wanted =
         inventory == null ? Map.of() : Survivors.wanted(new Schema(inventory.catalog()));
     reader.lock(contended, tries.failures());
@@ -91,7 +94,7 @@ final class LastSnapshot {
     reader.unlock();
     Surroundings.Change around =
         outset.map(Outset::surroundings).map(it -> Surroundings.of(present).since(it)).orElse(null);
-    Inventory last = reader.read(Inventory::of);
+    Inventory last = reader.read(it -> Inventory.of(it, logged));
     inventory = last;
     if (!lenient) {
       reader.requireUnchanged(change -> !change.ofFile());

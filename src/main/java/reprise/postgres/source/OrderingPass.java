@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import reprise.postgres.base.Rows;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -95,7 +96,7 @@ final class OrderingPass {
             loop.call(() -> vault.keys(folder, ClockJumps.KEYS)),
             rows,
             unseenLockers(),
-            new StoredTimes(schema, timeWords()::in),
+            new StoredTimes(schema, beginning.hasRows() ? timeWords()::in : TimeWords.anywhereIn(beginning.moment().catalog())),
             ending.surroundings() == null ? List.of() : ending.surroundings().unlogged(),
             batches);
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();

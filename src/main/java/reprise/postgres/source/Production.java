@@ -1,5 +1,8 @@
 package reprise.postgres.source;
 
+import reprise.capture.Basis;
+import reprise.postgres.base.RecoveryPoint;
+import reprise.postgres.rows.RowRecording;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +42,7 @@ public final class Production implements CaptureSource {
   private final Rehearsal rehearsal;
   private Duration patience = Duration.ofSeconds(PATIENCE_SECONDS);
   private boolean rowChanges = true;
+  private boolean copy = true;
   private @Nullable Tries starts;
   private volatile @Nullable String unchecked;
 
@@ -65,6 +69,27 @@ public final class Production implements CaptureSource {
   }
 
   @Override
+  public void withoutCopy() {
+    copy = false;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Basis>> basisOf(Manifest capture) {
+    String folder = capture.folder();
+    return env.offload(
+        () -> {
+          if (!capture.opening().backend().equals(Beginning.BACKEND)) {
+            return Optional.empty();
+          }
+          RecoveryPoint point = Beginning.read(loop, vault, folder).recovery();
+          return Optional.of(
+              new Basis(
+                  RowRecording.mayBeWhole(loop, vault, folder),
+                  point == null ? null : new Basis.Target(point.time(), point.lsn())));
+        });
+  }
+
+  @Override
   public CompletableFuture<Opening> start(String folder) {
     Tries tries = starts == null ? new Tries(loop, patience) : starts;
     starts = tries;
@@ -73,7 +98,9 @@ public final class Production implements CaptureSource {
           tries.rest();
           try {
             Opening opening = open(folder, tries);
-            rehearsal.run(folder, opening);
+            if (copy) {
+ rehearsal.run(folder, opening);
+}
             return opening;
           } catch (Overtaken overtaken) {
             gateways.abandon(folder);
@@ -91,7 +118,7 @@ public final class Production implements CaptureSource {
         url,
         folder,
         reader ->
-            new Start(loop, vault, gateways, folder, reader, tries).run(patience, rowChanges));
+            new Start(loop, vault, gateways, folder, reader, tries).run(patience, rowChanges, copy));
   }
 
   @Override

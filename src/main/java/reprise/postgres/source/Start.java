@@ -1,5 +1,7 @@
 package reprise.postgres.source;
 
+import reprise.postgres.base.RecoveryPoint;
+import reprise.postgres.base.Outline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -80,24 +82,29 @@ final class Start {
   }
 
   /** Waits this long, at most, for the transactions that it cannot record. */
-  Opening run(Duration patience, boolean rowChanges) {
+  Opening run(Duration patience, boolean rowChanges, boolean copy) {
     Database database = reader.present();
     requireFit(database);
     gateways.requireTarget(Target.of(database));
     Dump.requireEveryRow(database);
     gateways.callRoll();
     followLog(database);
-    if (rowChanges) {
-      gateways.rowChanges(vault, folder).begin(database, patience);
+    String noChanges =
+        rowChanges ? gateways.rowChanges(vault, folder).begin(database, patience) : "they are turned off";
+    if (!copy && !noChanges.isEmpty()) {
+      throw Failure.refused(
+          "--no-copy needs row changes, which bring a clone to the capture's start, but %s. docs/postgres-row-changes.md lists what they need"
+              .formatted(noChanges));
     }
+    RecoveryPoint recovery = copy ? null : RecoveryPoints.set(loop, database, patience);
     List<String> processes = Outset.processes(database);
     Surroundings surroundings = Surroundings.of(database);
     reader.freeze();
-    Inventory earlier = reader.read(Inventory::of);
+    Inventory earlier = reader.read(it -> Inventory.of(it, copy));
     Hints hints = new Schema(earlier.catalog()).hints();
     Hazards hazards = reader.read(it -> HazardFinder.find(it, earlier.catalog(), hints));
     reader.thaw();
-    Set<Long> contended = TableScans.families(database, tries.contended);
+    Set<Long> contended = TableScans.families(database, tries.contended, copy);
     Map<String, Survivors.Wanted> wanted = Survivors.wanted(new Schema(earlier.catalog()));
     var base = new BaseCopy(loop, vault, folder, Rows.encodingOf(database));
     Begun begun = beginRecording(new Control.Survey(hints, hazards, startNow()), patience);
@@ -114,7 +121,7 @@ final class Start {
           List.of(
               base::copySchema,
               hand -> scans.first(hand, wanted, contended, Start::isRefreshed),
-              hand -> found.complete(hand.read(Inventory::of)),
+              hand -> found.complete(hand.read(it -> Inventory.of(it, copy))),
               base::copySequences);
       reader.crew().forEach(urgent, (hand, work) -> work.accept(hand));
       // The server describes some objects as they are by now. The scans check the rows.
@@ -124,14 +131,18 @@ final class Start {
     }
     Inventory inventory = found.resultNow();
     Shell shell = reader.read(Shell::of);
-    base.copyOthers(reader);
+    if (recovery == null) {
+      base.copyOthers(reader);
+    } else {
+      RecoveryPoints.requireSameSchema(recovery, reader.read(Outline::of));
+    }
     TableDigests digests = scans.all(reader, inventory, Start::isRefreshed);
     Parts parts = base.finish(reader, scans.pieces());
     new Outset(
             processes, reader.read(HeirFlags::parents), scans.saved(), surroundings, reader.xids())
         .save(loop, vault, folder);
     var moment = new Moment(begun.snapshot, inventory.catalog(), reader.read(CatalogVersions::of));
-    var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster, parts);
+    var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster, parts, recovery);
     loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));
     return new Opening(
         Beginning.BACKEND,

@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import reprise.postgres.base.RecoveryLimit;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -146,7 +147,7 @@ final class Stop {
    */
   private Ending end(Beginning beginning) {
     report("digesting production's tables", 0, 0);
-    return new LastSnapshot(loop, url, vault, folder)
+    return new LastSnapshot(loop, url, vault, folder, beginning.hasRows())
         .take(
             beginning.moment().snapshot(),
             opening.digests(),
@@ -156,6 +157,9 @@ final class Stop {
   private CaptureSource.Closing order(
       Beginning beginning, Ending ending, List<RawBlocks> streams, Consumer<String> gap) {
     report("reading the row changes", 0, 0);
+    if (!beginning.hasRows()) {
+      once(RecoveryLimit.KEY, RecoveryLimit.CODEC, () -> visit(it -> RecoveryLimit.write(it.present())));
+    }
     if (gateways.rowChanges(vault, folder).end().isPresent()) {
       once(OrderingPass.MENDS, OrderingPass.MENDS_CODEC, rehearsal::allowsMending);
     }
@@ -176,7 +180,7 @@ final class Stop {
                         pass.decodedTables())
                     .find(
                         new Trail(loop, vault, Control.rawFolder(folder)),
-                        beginning.moment().catalog()));
+                        beginning));
     Optional.ofNullable(bypass.gap()).ifPresent(gap);
     Optional<CaptureSource.Closing> agreed = agreedClosing();
     if (agreed.isPresent()) {

@@ -24,11 +24,28 @@ import reprise.postgres.server.Database;
 
 /** Reads production's tables piece by piece, for their digests and their {@link WrittenRows}. */
 final class TableScans {
-  /** What there is to scan under a snapshot. */
-  record Inventory(Catalog catalog, List<Digests.Source> sources, Map<String, Digest> sequences) {
-    static Inventory of(Database database) {
-      return new Inventory(
-          Catalog.read(database), Digests.sources(database), Digests.ofSequences(database));
+  /**
+   * What there is to scan under a snapshot.
+   *
+   * @param unscanned the digests of sequences, and {@link Digests#UNKNOWN} for what is not to be read whole
+   */
+  record Inventory(Catalog catalog, List<Digests.Source> sources, Map<String, Digest> unscanned) {
+    /** Unless {@code logged}, it leaves out all that a clone has. */
+    static Inventory of(Database database, boolean logged) {
+      Catalog catalog = Catalog.read(database);
+      List<Digests.Source> all = Digests.sources(database);
+      Map<String, Digest> unscanned = Digests.ofSequences(database);
+      if (logged) {
+        return new Inventory(catalog, all, unscanned);
+      }
+      List<Digests.Source> unlogged = Digests.unloggedSources(database);
+      all.stream()
+          .filter(it -> !unlogged.contains(it))
+          .forEach(it -> unscanned.put(it.name(), Digests.UNKNOWN));
+      if (database.rows("SELECT FROM pg_largeobject_metadata LIMIT 1").isEmpty()) {
+        unscanned.put(Digests.LARGE, Digests.EMPTY);
+      }
+      return new Inventory(catalog, unlogged, unscanned);
     }
   }
 
@@ -56,8 +73,8 @@ final class TableScans {
     this.digester = digester;
   }
 
-  /** The relations that share a partition tree or a line of heirs with any of these. */
-  static Set<Long> families(Database database, Set<Long> relations) {
+  /** The relations that share a partition tree or a line of heirs with any of these. Unless {@code logged}, only those that are unlogged and no partitions. */
+  static Set<Long> families(Database database, Set<Long> relations, boolean logged) {
     String query =
         """
         WITH RECURSIVE family (oid) AS (
@@ -67,9 +84,10 @@ final class TableScans {
           SELECT unnest(ARRAY[inhrelid, inhparent]) FROM family
             JOIN pg_inherits ON oid IN (inhrelid, inhparent))
         SELECT oid FROM family JOIN pg_class USING (oid) WHERE relkind IN ('r', 'p', 'm')
+          AND (? OR relkind = 'r' AND relpersistence = 'u' AND NOT relispartition AND NOT relhassubclass)
         """;
     long[] oids = relations.stream().mapToLong(Long::longValue).toArray();
-    return Set.copyOf(database.column(query, oids).stream().map(Long::valueOf).toList());
+    return Set.copyOf(database.column(query, oids, logged).stream().map(Long::valueOf).toList());
   }
 
   /** Scans some tables at once, before clients can change them. {@code wanted} may be older. */
@@ -97,6 +115,10 @@ final class TableScans {
   TableDigests all(
       SnapshotReader reader, Inventory inventory, Predicate<Digests.Source> dispensable) {
     Map<String, Survivors.Wanted> wanted = Survivors.wanted(new Schema(inventory.catalog));
+    if (inventory.unscanned.containsValue(Digests.UNKNOWN)) {
+      // Their rows may be in logged tables.
+      wanted.values().removeIf(it -> it.hasHeirs() || inventory.unscanned.containsKey(it.qualified()));
+    }
     digest(
         reader,
         inventory.sources.stream().filter(it -> !digests.containsKey(it)).toList(),
@@ -106,8 +128,8 @@ final class TableScans {
         .forEach(
             inventory.sources.stream().filter(it -> lacksRows(it, wanted)).toList(),
             (hand, source) -> saveRows(hand, source, wanted, dispensable));
-    var all = new TreeMap<>(inventory.sequences);
-    digests.forEach((source, digest) -> all.put(source.name(), digest));
+    var all = new TreeMap<>(inventory.unscanned);
+    digests.forEach((source, digest) -> all.putIfAbsent(source.name(), digest));
     return new TableDigests(all);
   }
 

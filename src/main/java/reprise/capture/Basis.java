@@ -1,0 +1,13 @@
+package reprise.capture;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+/**
+ * What a test database's rows can be made from, besides a capture's base.
+ *
+ * @param recoverTo null unless the base lacks the rows, and a clone of production must give them
+ */
+public record Basis(boolean rowChanges, @Nullable Target recoverTo) {
+  /** Either will do. */
+  public record Target(Instant time, String lsn) {}
+}

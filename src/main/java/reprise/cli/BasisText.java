@@ -1,0 +1,43 @@
+package reprise.cli;
+
+import reprise.capture.Basis;
+import reprise.capture.CaptureSource;
+import reprise.capture.CaptureStatus;
+import java.util.concurrent.CompletableFuture;
+import java.time.format.DateTimeFormatter;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.Optional;
+import java.time.ZoneOffset;
+/** Adds to what a command shows of a capture whether it has row changes, and where to recover a clone to. */
+final class BasisText {
+  /** PostgreSQL's recovery_target_time does not take a Z. */
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ssxxx").withZone(ZoneOffset.UTC);
+
+  private BasisText() {}
+
+  /** A capture whose base is damaged is shown without. */
+  static CompletableFuture<BaseCommand.Reply> add(
+      CaptureSource source, CaptureStatus status, String text) {
+    ObjectNode json = CaptureText.json(status);
+    return source
+        .basisOf(status.capture())
+        .exceptionally(_ -> Optional.empty())
+        .thenApply(
+            basis -> {
+              basis.ifPresent(
+                  it -> json.put("row_changes", it.rowChanges() && status.rowChangesLost() == null));
+              Basis.Target target = basis.map(Basis::recoverTo).orElse(null);
+              if (target == null) {
+                return new BaseCommand.Reply(0, json, text);
+              }
+              String time = TIME.format(target.time());
+              json.putObject("recover_to").put("time", time).put("lsn", target.lsn());
+              return new BaseCommand.Reply(
+                  0,
+                  json,
+                  "%s%nIt has no copy of the rows. Recover a clone of production to %s or to the LSN %s, for 'reprise adopt %s'."
+                      .formatted(text, time, target.lsn(), status.capture().name()));
+            });
+  }
+}

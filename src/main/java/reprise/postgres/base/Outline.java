@@ -1,0 +1,35 @@
+package reprise.postgres.base;
+
+import reprise.postgres.server.Database;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+/**
+ * A database's definitions in brief, which a physical copy of it has alike.
+ *
+ * @param objects by their names in words, what even pg_upgrade keeps of them
+ * @param versions what else shows a change to them, as long as there has been no pg_upgrade
+ */
+public record Outline(Map<String, String> objects, Map<String, String> versions) {
+  public static Outline of(Database database) {
+    Map<String, String> objects = database.pairs(Database.script(Outline.class, "outline.sql"));
+    var versions = new TreeMap<>(CatalogVersions.of(database).objects());
+    versions.keySet().retainAll(objects.keySet());
+    // The first aspect also changes with a TRUNCATE.
+    versions.replaceAll((_, aspects) -> aspects.substring(aspects.indexOf(' ') + 1));
+    return new Outline(objects, versions);
+  }
+
+  /** The objects that differ, or that only one has. */
+  public List<String> differences(Outline other, boolean upgraded) {
+    var all = new TreeSet<>(objects.keySet());
+    all.addAll(other.objects.keySet());
+    all.removeIf(
+        it ->
+            Objects.equals(objects.get(it), other.objects.get(it))
+                && (upgraded || Objects.equals(versions.get(it), other.versions.get(it))));
+    return List.copyOf(all);
+  }
+}

@@ -1,0 +1,63 @@
+package reprise.postgres.source;
+
+import java.time.temporal.ChronoUnit;
+import reprise.postgres.server.Database;
+import java.time.Duration;
+import reprise.runtime.Futures;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import reprise.postgres.base.Moment;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.base.RecoveryPoint;
+import reprise.postgres.base.Signature;
+import reprise.postgres.rows.Slot;
+import reprise.postgres.base.Outline;
+
+/** Sets the point to which a clone is to be recovered. It takes up to a second, and holds up nobody. */
+final class RecoveryPoints {
+  private static final long SECOND = 1_000_000;
+
+  private static final String UNDECODED =
+      """
+      SELECT 'what was written to ' || name || ' in the last moment before the capture' FROM (
+        (SELECT 'large objects' FROM pg_largeobject_metadata LIMIT 1) UNION ALL
+        SELECT oid::regclass::text FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p' AND relam <> 2) AS it (name)
+      """;
+
+  private RecoveryPoints() {}
+
+  /** Comes after the row changes have begun, and before the first snapshot. */
+  static RecoveryPoint set(OffLoop loop, Database production, Duration patience) {
+    Outline outline = Outline.of(production);
+    Map<String, String> files = RecoveryPoint.filesOf(production);
+    Signature signature = Signature.write(production);
+    long second = Moment.clock(production) / SECOND + 1;
+    for (long left; (left = second * SECOND - Moment.clock(production)) >= 0; ) {
+      Duration rest = Duration.of(Math.min(left + 1, SECOND), ChronoUnit.MICROS);
+      loop.call(() -> Futures.sleep(loop.env(), rest));
+    }
+    String lsn = production.text("SELECT pg_current_wal_insert_lsn()");
+    // A recovery to either target ends at this commit, at the latest.
+    production.flushLog();
+    if (!Slot.awaitEarlierCommits(production, System.nanoTime() + patience.plusSeconds(1).toNanos())) {
+      throw new Overtaken("a commit did not end");
+    }
+    return new RecoveryPoint(
+        production.url().database(),
+        Instant.ofEpochSecond(second),
+        lsn,
+        signature,
+        outline,
+        files,
+        production.column(UNDECODED));
+  }
+
+  /** Row changes would not bring a clone past a schema change. */
+  static void requireSameSchema(RecoveryPoint point, Outline atStart) {
+    List<String> changed = point.outline().differences(atStart, false);
+    if (!changed.isEmpty()) {
+      throw new Overtaken(changed.getFirst() + " was made, altered or dropped");
+    }
+  }
+}
