@@ -2,6 +2,7 @@ package reprise.capture;
 
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a test database's rows can be made from, besides a capture's base.
  *

@@ -1,6 +1,5 @@
 package reprise.capture;
 
-import reprise.model.Failure;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.runtime.Progress;
 

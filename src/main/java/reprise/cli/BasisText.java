@@ -1,14 +1,18 @@
 package reprise.cli;
 
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import reprise.capture.Basis;
 import reprise.capture.CaptureSource;
 import reprise.capture.CaptureStatus;
-import java.util.concurrent.CompletableFuture;
-import java.time.format.DateTimeFormatter;
 import tools.jackson.databind.node.ObjectNode;
-import java.util.Optional;
-import java.time.ZoneOffset;
-/** Adds to what a command shows of a capture whether it has row changes, and where to recover a clone to. */
+
+/**
+ * Adds to what a command shows of a capture whether it has row changes, and where to recover a
+ * clone to.
+ */
 final class BasisText {
   /** PostgreSQL's recovery_target_time does not take a Z. */
   private static final DateTimeFormatter TIME =
@@ -26,18 +30,21 @@ final class BasisText {
         .thenApply(
             basis -> {
               basis.ifPresent(
-                  it -> json.put("row_changes", it.rowChanges() && status.rowChangesLost() == null));
+                  it ->
+                      json.put("row_changes", it.rowChanges() && status.rowChangesLost() == null));
               Basis.Target target = basis.map(Basis::recoverTo).orElse(null);
               if (target == null) {
                 return new BaseCommand.Reply(0, json, text);
               }
               String time = TIME.format(target.time());
               json.putObject("recover_to").put("time", time).put("lsn", target.lsn());
+              String advice =
+                  json.get("row_changes").asBoolean()
+                      ? "Recover a clone of production to %s or to the LSN %s, for 'reprise adopt %s'."
+                          .formatted(time, target.lsn(), status.capture().name())
+                      : "Its row changes were lost, so no clone can be adopted.";
               return new BaseCommand.Reply(
-                  0,
-                  json,
-                  "%s%nIt has no copy of the rows. Recover a clone of production to %s or to the LSN %s, for 'reprise adopt %s'."
-                      .formatted(text, time, target.lsn(), status.capture().name()));
+                  0, json, text + "\nIt has no copy of the rows. " + advice);
             });
   }
 }

@@ -81,7 +81,8 @@ final class CaptureCommands {
     // that has physical backups. See journal/physical-clones.md.
     @Option(
         names = "--no-copy",
-        description = "On PostgreSQL, copy no rows. You recover a physical clone for `adopt` instead.")
+        description =
+            "On PostgreSQL, copy no rows. You recover a physical clone for `adopt` instead.")
     boolean noCopy;
 
     @Override
@@ -95,12 +96,17 @@ final class CaptureCommands {
         source.withoutDecoding();
       }
       if (noCopy) {
- source.withoutCopy();
-}
+        source.withoutCopy();
+      }
       context.progress().update("saving the base", 0, 0, "");
       return captures(context)
           .start(name, source)
-          .thenCompose(capture -> BasisText.add(source, new CaptureStatus(capture), "Recording " + name + ". Stop it with 'reprise capture stop " + name + "'."));
+          .thenCompose(
+              capture ->
+                  BasisText.add(
+                      source,
+                      new CaptureStatus(capture),
+                      "Recording " + name + ". Stop it with 'reprise capture stop " + name + "'."));
     }
   }
 

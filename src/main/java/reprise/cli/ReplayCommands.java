@@ -41,6 +41,7 @@ final class ReplayCommands {
   static final List<Class<?>> ALL =
       List.of(
           Restore.class,
+          AdoptCommand.class,
           ReplayCommand.class,
           Pause.class,
           Unpause.class,

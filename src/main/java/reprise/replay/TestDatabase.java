@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
@@ -100,6 +101,7 @@ public interface TestDatabase {
    * @param note sentences on what was not compared, and on what else a verdict should be read with
    * @param doubts those that come from the restore or the run
    * @param untested what keeps a run that matched from being consistent, or empty
+   * @param expected production's digests, if the test database knows more of them than the capture
    */
   record FinalState(
       TableDigests digests,
@@ -107,7 +109,18 @@ public interface TestDatabase {
       List<String> doubtful,
       String note,
       List<Uncertainty> doubts,
-      String untested) {
+      String untested,
+      @Nullable TableDigests expected) {
+    public FinalState(
+        TableDigests digests,
+        long foreignWrites,
+        List<String> doubtful,
+        String note,
+        List<Uncertainty> doubts,
+        String untested) {
+      this(digests, foreignWrites, doubtful, note, doubts, untested, null);
+    }
+
     public FinalState(TableDigests digests, long foreignWrites) {
       this(digests, foreignWrites, List.of(), "", List.of(), "");
     }
@@ -119,7 +132,12 @@ public interface TestDatabase {
           Stream.concat(doubtful.stream(), tables.stream()).toList(),
           note,
           Stream.concat(doubts.stream(), more.stream()).toList(),
-          untested);
+          untested,
+          expected);
+    }
+
+    public FinalState expecting(TableDigests production) {
+      return new FinalState(digests, foreignWrites, doubtful, note, doubts, untested, production);
     }
   }
 }

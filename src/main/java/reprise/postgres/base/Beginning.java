@@ -16,7 +16,12 @@ import reprise.vault.Vault;
  * @param recovery null unless the logged tables' rows were not copied
  */
 public record Beginning(
-    int version, Moment moment, Shell shell, List<String> roster, @Nullable Parts parts, @Nullable RecoveryPoint recovery) {
+    int version,
+    Moment moment,
+    Shell shell,
+    List<String> roster,
+    @Nullable Parts parts,
+    @Nullable RecoveryPoint recovery) {
   public static final String BACKEND = "postgres";
   public static final int VERSION = 8;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);

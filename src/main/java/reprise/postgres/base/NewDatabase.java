@@ -49,6 +49,13 @@ public final class NewDatabase {
     create(Database.quote(template) + (choice ? " STRATEGY FILE_COPY" : ""));
   }
 
+  /** Takes another's place, without a copy. */
+  public void rename(String template) {
+    server.execute(
+        "ALTER DATABASE %s RENAME TO %s; ALTER DATABASE %2$s RESET default_transaction_read_only"
+            .formatted(Database.quote(template), Database.quote(url.database())));
+  }
+
   /**
    * Both go in one flight, so a command that is killed during a long copy still leaves its mark.
    */

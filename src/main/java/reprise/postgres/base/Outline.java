@@ -1,11 +1,12 @@
 package reprise.postgres.base;
 
-import reprise.postgres.server.Database;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import reprise.postgres.server.Database;
+
 /**
  * A database's definitions in brief, which a physical copy of it has alike.
  *

@@ -1,8 +1,9 @@
 package reprise.postgres.base;
 
+import java.util.Map;
 import reprise.model.Codec;
 import reprise.postgres.server.Database;
-import java.util.Map;
+
 /**
  * What a stop notes of a capture with no copy of the rows. That is after the last snapshot, and
  * before the row changes end.
@@ -16,9 +17,9 @@ public record RecoveryLimit(Signature signature, Map<String, String> rowForms) {
 
   private static final String ROW_FORMS =
       """
-      SELECT coalesce(pg_partition_root(c.oid)::oid, c.oid), to_hex(hashtextextended(string_agg(concat_ws(' ', c.oid, relname,
+      SELECT coalesce(pg_partition_root(c.oid)::oid, c.oid), to_hex(hashtextextended(string_agg(concat_ws(' ', c.oid, c.oid::regclass,
           CASE relkind WHEN 'm' THEN relfilenode END,
-          ARRAY(SELECT (attname, atttypid, atttypmod) FROM pg_attribute
+          ARRAY(SELECT xmin FROM pg_attribute
             WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
           (SELECT ARRAY(SELECT concat(oid, enumlabel) FROM pg_enum
               UNION ALL SELECT concat(attrelid, ' ', atttypid) FROM pg_attribute JOIN pg_class t ON t.oid = attrelid

@@ -1,10 +1,11 @@
 package reprise.postgres.base;
 
-import reprise.postgres.server.Database;
-import reprise.model.Failure;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
+
 /**
  * Where to recover a clone of production to, for a capture with no copy of the rows. It lies after
  * the row changes began, and before the first snapshot. It is the start's only roughly, since
@@ -14,6 +15,7 @@ import java.util.Map;
  * @param time a whole second
  * @param signature from between the start of the row changes and that time
  * @param files as {@link #filesOf} gave them before the signature
+ * @param rowForms see {@link RecoveryLimit#rowFormsOf}
  * @param omissions what may have changed up to the first snapshot with no row change, in words
  */
 public record RecoveryPoint(
@@ -23,12 +25,14 @@ public record RecoveryPoint(
     Signature signature,
     Outline outline,
     Map<String, String> files,
+    Map<String, String> rowForms,
     List<String> omissions) {
 
   /** The file of each logged table, which a TRUNCATE replaces. */
   public static Map<String, String> filesOf(Database database) {
     return database.pairs(
-        "SELECT format('%I.%I', nspname, relname), relfilenode FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r' AND relpersistence = 'p' AND "
+        "SELECT format('%I.%I', nspname, relname), relfilenode FROM pg_class c JOIN pg_namespace n"
+            + " ON n.oid = relnamespace WHERE relkind = 'r' AND relpersistence = 'p' AND "
             + Digests.USERS_OWN);
   }
 

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 import reprise.postgres.text.Outside;
@@ -45,6 +47,47 @@ public final class Remotes {
   void cut() {
     database.muteEventTriggers();
     database.column(WRAPPERS).forEach(database::execute);
+    cutRoutines();
+  }
+
+  /**
+   * Does the same to a clone that has no user mappings any more, and returns, in words, what that
+   * leaves out. Only a superuser may alter a wrapper, and most do not work without a mapping.
+   */
+  public static List<String> cutInClone(Database clone, String production, Set<String> trusted) {
+    var remotes = new Remotes(clone, trusted);
+    remotes.noteProduction(production);
+    try {
+      clone
+          .column(WRAPPERS + (clone.isSuperuser() ? "" : " AND fdwhandler::text !~ 'postgres_fdw'"))
+          .forEach(clone::execute);
+      remotes.cutRoutines();
+    } catch (Failure denied) {
+      throw Failure.refused(
+          "the clone has code that may reach other servers, and that only its owner or a superuser"
+              + " can cut off. "
+              + Failure.describe(denied));
+    }
+    if (!remotes.neededByRows().isEmpty()) {
+      throw Failure.refused(remotes.needsTrust());
+    }
+    return Stream.concat(remotes.dropIndexes().stream(), remotes.unforeseen(true).stream())
+        .toList();
+  }
+
+  /** Notes the name of production's database, and whether the user trusts its logins. */
+  void noteProduction(String name) {
+    database.execute(
+        "CREATE TABLE reprise.production AS SELECT %s::text AS database, %s AS trusts_logins"
+            .formatted(Database.literal(name), trusted.contains("logins")));
+  }
+
+  String needsTrust() {
+    return "a restore must run code that may reach other servers, for %s: allow that with --trust and the functions that it needs, of %s"
+        .formatted(String.join(", ", neededByRows()), String.join(", ", immutable));
+  }
+
+  private void cutRoutines() {
     for (List<String> routine :
         database.rows(routines(trusted, "NULL", array(unknownCompiledCode())))) {
       database.execute(routine.get(0));
@@ -95,11 +138,6 @@ public final class Remotes {
         "SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang"
             + " WHERE lanname = 'c' AND p.oid >= 16384 LIMIT 1";
     return database.rows(own).isEmpty() ? List.of() : Catalog.read(database).unknownCompiledCode();
-  }
-
-  /** The immutable functions that are cut off. */
-  Set<String> immutable() {
-    return immutable;
   }
 
   /**

@@ -117,14 +117,12 @@ public final class Restore {
       List<Entry> entries =
           listing.entries().stream().filter(it -> withRows || !it.is(DATA)).toList();
       var remotes = new Remotes(database, trusted);
-      database.execute(
-          "CREATE TABLE reprise.production AS SELECT %s::text AS database, %s AS trusts_logins"
-              .formatted(Database.literal(listing.database()), trusted.contains("logins")));
+      remotes.noteProduction(listing.database());
       var paths = new SearchPaths(database, shell, production);
       var owners = new OwnersRights(database);
       define(database, entries, () -> prepareCode(remotes, paths, owners));
       if (withRows && !remotes.neededByRows().isEmpty()) {
-        throw Failure.refused(needsTrust(remotes));
+        throw Failure.refused(remotes.needsTrust());
       }
       var checks = LiftedChecks.changeable(database);
       if (withRows) {
@@ -165,7 +163,7 @@ public final class Restore {
           List.of("--section=post-data"),
           it -> detached && it.is("TRIGGER|COMMENT"));
       if (!remotes.neededByRows().isEmpty()) {
-        LOG.warn("{}", needsTrust(remotes));
+        LOG.warn("{}", remotes.needsTrust());
       }
     } finally {
       target.drop();
@@ -225,12 +223,6 @@ public final class Restore {
         hasNewCode |= entries.get(to).is("FUNCTION|EXTENSION");
       }
     }
-  }
-
-  private static String needsTrust(Remotes remotes) {
-    return "a restore must run code that may reach other servers, for %s: allow that with --trust and the functions that it needs, of %s"
-        .formatted(
-            String.join(", ", remotes.neededByRows()), String.join(", ", remotes.immutable()));
   }
 
   private void load(Database database) {

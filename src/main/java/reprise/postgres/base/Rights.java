@@ -44,6 +44,14 @@ public record Rights(String owner, List<List<String>> grants) {
         GRANT CONNECT ON DATABASE %1$s TO SESSION_USER; ALTER DATABASE %1$s ALLOW_CONNECTIONS true
         """
             .formatted(quoted, ownerOf(server, database)));
+    // A clone has production's.
+    server
+        .column(
+            "SELECT format('REVOKE CONNECT ON DATABASE %I FROM %s CASCADE', datname,"
+                + " grantee::regrole) FROM pg_database, aclexplode(datacl) WHERE datname = ? AND"
+                + " privilege_type = 'CONNECT' AND pg_get_userbyid(grantee) <> session_user",
+            database)
+        .forEach(server::execute);
     grant(server, database, grants.stream().filter(it -> !isToConnect(it)).toList());
   }
 

@@ -1,9 +1,10 @@
 package reprise.postgres.base;
 
 import java.util.ArrayList;
-import reprise.postgres.server.Database;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import reprise.postgres.server.Database;
+
 /**
  * Transactions that did nothing on production, and committed or rolled back at random. Only a
  * physical copy from after them has that pattern, even after pg_upgrade. One commit would prove

@@ -1,12 +1,12 @@
 package reprise.postgres.base;
 
-import reprise.postgres.objects.Catalog;
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.StoredTimes;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.text.CopiedTimes;

@@ -28,6 +28,7 @@ import reprise.postgres.base.Sequences;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
+import reprise.postgres.state.BaseState;
 import reprise.replay.TestDatabase.FinalState;
 import reprise.run.Baselines;
 import reprise.run.Finding;
@@ -44,8 +45,12 @@ record Finish(
     Attempt.Ticket ticket,
     Notifications notifications) {
   FinalState finalState(Database database) {
-    return finalState(
-        database, Objects.requireNonNull(capture.closing()).digests(), false, _ -> true);
+    TableDigests expected = base(database).last();
+    return finalState(database, expected, false, _ -> true).expecting(expected);
+  }
+
+  private BaseState base(Database database) {
+    return BaseState.of(database, capture, Beginning.read(loop, vault, capture.folder()));
   }
 
   /**
@@ -65,7 +70,7 @@ record Finish(
                 : catalog;
     var layout = new Layout(last, catalog);
     var contents = new Contents(database, expected, layout, ticket.added());
-    contents.excuseStaleViews(capture.opening().digests());
+    contents.excuseStaleViews(base(database).first());
     var notes = new ArrayList<>(format.caveat());
     var doubtful = new ArrayList<>(contents.views());
     Disturbances disturbances = disturbances(database);
@@ -190,6 +195,7 @@ record Finish(
   private Disturbances disturbances(Database database) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     Needs needs = Needs.read(loop, vault, capture.folder());
+    BaseState base = BaseState.of(database, capture, beginning);
     return Disturbances.of(
         database,
         needs.changesSchema(),
@@ -198,8 +204,8 @@ record Finish(
             beginning.format().hasEnd()
                 ? Optional.of(End.read(loop, vault, capture.folder()).moment())
                 : Optional.empty(),
-            capture.opening().digests(),
-            Objects.requireNonNull(capture.closing()).digests(),
+            base.first(),
+            base.last(),
             ticket.changedCode()));
   }
 

@@ -37,6 +37,7 @@ import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.state.BaseState;
 import reprise.postgres.state.Bases;
 import reprise.postgres.state.Templates;
 import reprise.replay.Cut;
@@ -243,7 +244,7 @@ public final class TestServer implements TestDatabase {
     var layout = new Layout(beginning.format().hasEnd() ? captured : catalog, catalog);
     Slice slice = asked.slice();
     if (start == null || slice == null) {
-      requireBase(database, capture, layout);
+      requireBase(database, BaseState.of(database, capture, beginning), layout);
     } else {
       slicer.begin(database, capture, layout, start, slice);
     }
@@ -319,14 +320,19 @@ public final class TestServer implements TestDatabase {
     return new Baselines(new Runs(env, vault), capture.folder());
   }
 
-  private static void requireBase(Database database, Manifest capture, Layout layout) {
+  private static void requireBase(Database database, BaseState base, Layout layout) {
+    if (base.position() > 1) {
+      throw Failure.refused(
+          "%s is a clone from inside the capture, so a replay on it must begin at request %d or later"
+              .formatted(database.url(), base.position()));
+    }
     Dump.hiddenRows(database, "the test URL")
         .ifPresent(
             why -> {
               throw Failure.refused(why);
             });
     List<String> differing =
-        new Contents(database, capture.opening().digests(), layout, layout.added()).differingRows();
+        new Contents(database, base.first(), layout, layout.added()).differingRows();
     if (!differing.isEmpty()) {
       throw Failure.refused(
           ("the rows of %s are not the capture's base, in %s: restore it first. A change to be"

@@ -1,10 +1,13 @@
 package reprise.postgres.rows;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reprise.model.ByteReader;
 import reprise.model.Codec;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.OffLoop;
@@ -104,6 +107,21 @@ public final class RowLog {
                             Part.piece(lines).changes().forEach(it -> visitor.visit(xid, it));
                           }
                         }));
+  }
+
+  /** The IDs of all its transactions, in the order of their commits. */
+  public LongList commits(Snapshot first) {
+    var commits = new LongArrayList();
+    blobs()
+        .forEachOrdered(
+            blob -> {
+              for (int low : Part.xids(new ByteReader(blob)).toIntArray()) {
+                if (commits.isEmpty() || commits.topLong() != first.widen(low)) {
+                  commits.add(first.widen(low));
+                }
+              }
+            });
+    return commits;
   }
 
   Stream<byte[]> blobs() {

@@ -20,7 +20,10 @@ public record RowRecording(OffLoop loop, Vault vault, RpcClient gateway, String 
   private static final Duration GLANCE = Duration.ofSeconds(1);
   private static final Duration ANSWER = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
 
-  /** Comes before the capture's first snapshot, and holds up no client. Returns why it could not begin, or nothing. */
+  /**
+   * Comes before the capture's first snapshot, and holds up no client. Returns why it could not
+   * begin, or nothing.
+   */
   public String begin(Database database, Duration patience) {
     if (!database.text("SHOW wal_level").equals("logical")) {
       return "wal_level is not logical";

@@ -160,7 +160,10 @@ public final class Slot {
     return new RowLog.Seal(OffLoop.await(stream.ended), keys.and(RowKeys.read(database)), "");
   }
 
-  /** Waits until snapshots see each commit that is logged by now, such as those that a new stream lacks. */
+  /**
+   * Waits until snapshots see each commit that is logged by now, such as those that a new stream
+   * lacks.
+   */
   public static boolean awaitEarlierCommits(Database database, long deadline) {
     String now = database.text("SELECT now()");
     var committing = new HashSet<>(database.column(MAY_BE_COMMITTING, now));

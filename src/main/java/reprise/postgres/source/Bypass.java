@@ -1,6 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.postgres.base.Beginning;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Uncertainty;
 import reprise.capture.Uncertainty.Cause;
+import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.PlannedCode;
 import reprise.postgres.objects.Catalog;

@@ -1,6 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.postgres.base.Rows;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -96,7 +95,11 @@ final class OrderingPass {
             loop.call(() -> vault.keys(folder, ClockJumps.KEYS)),
             rows,
             unseenLockers(),
-            new StoredTimes(schema, beginning.hasRows() ? timeWords()::in : TimeWords.anywhereIn(beginning.moment().catalog())),
+            new StoredTimes(
+                schema,
+                beginning.hasRows()
+                    ? timeWords()::in
+                    : TimeWords.anywhereIn(beginning.moment().catalog())),
             ending.surroundings() == null ? List.of() : ending.surroundings().unlogged(),
             batches);
     long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();

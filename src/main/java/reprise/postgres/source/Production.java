@@ -1,8 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.capture.Basis;
-import reprise.postgres.base.RecoveryPoint;
-import reprise.postgres.rows.RowRecording;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.Basis;
 import reprise.capture.CaptureSource;
 import reprise.capture.CaptureStatus;
 import reprise.capture.Captures;
@@ -18,6 +16,8 @@ import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.base.Beginning;
+import reprise.postgres.base.RecoveryPoint;
+import reprise.postgres.rows.RowRecording;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.wal.Alarm;
@@ -99,8 +99,8 @@ public final class Production implements CaptureSource {
           try {
             Opening opening = open(folder, tries);
             if (copy) {
- rehearsal.run(folder, opening);
-}
+              rehearsal.run(folder, opening);
+            }
             return opening;
           } catch (Overtaken overtaken) {
             gateways.abandon(folder);
@@ -118,7 +118,8 @@ public final class Production implements CaptureSource {
         url,
         folder,
         reader ->
-            new Start(loop, vault, gateways, folder, reader, tries).run(patience, rowChanges, copy));
+            new Start(loop, vault, gateways, folder, reader, tries)
+                .run(patience, rowChanges, copy));
   }
 
   @Override

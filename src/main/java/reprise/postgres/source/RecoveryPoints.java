@@ -1,20 +1,25 @@
 package reprise.postgres.source;
 
-import java.time.temporal.ChronoUnit;
-import reprise.postgres.server.Database;
 import java.time.Duration;
-import reprise.runtime.Futures;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.LoggerFactory;
+import reprise.model.TableDigests;
 import reprise.postgres.base.Moment;
-import reprise.postgres.server.OffLoop;
+import reprise.postgres.base.Outline;
+import reprise.postgres.base.RecoveryLimit;
 import reprise.postgres.base.RecoveryPoint;
 import reprise.postgres.base.Signature;
 import reprise.postgres.rows.Slot;
-import reprise.postgres.base.Outline;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.runtime.Futures;
 
-/** Sets the point to which a clone is to be recovered. It takes up to a second, and holds up nobody. */
+/**
+ * Sets the point to which a clone is to be recovered. It takes up to a second, and holds up nobody.
+ */
 final class RecoveryPoints {
   private static final long SECOND = 1_000_000;
 
@@ -25,10 +30,25 @@ final class RecoveryPoints {
         SELECT oid::regclass::text FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p' AND relam <> 2) AS it (name)
       """;
 
+  private static final String CHANGED_WITHOUT_KEY =
+      """
+      SELECT c.oid::regclass FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid
+      WHERE n_tup_upd + n_tup_del > 0 AND relpersistence = 'p' AND relreplident <> 'f'
+        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = relid AND (indisprimary OR indisreplident))
+      """;
+
   private RecoveryPoints() {}
 
   /** Comes after the row changes have begun, and before the first snapshot. */
   static RecoveryPoint set(OffLoop loop, Database production, Duration patience) {
+    List<String> keyless = production.column(CHANGED_WITHOUT_KEY);
+    if (!keyless.isEmpty()) {
+      LoggerFactory.getLogger(RecoveryPoints.class)
+          .warn(
+              "updates and deletes in {} cannot be applied to a clone without a key or REPLICA"
+                  + " IDENTITY FULL",
+              TableDigests.some(keyless));
+    }
     Outline outline = Outline.of(production);
     Map<String, String> files = RecoveryPoint.filesOf(production);
     Signature signature = Signature.write(production);
@@ -40,7 +60,8 @@ final class RecoveryPoints {
     String lsn = production.text("SELECT pg_current_wal_insert_lsn()");
     // A recovery to either target ends at this commit, at the latest.
     production.flushLog();
-    if (!Slot.awaitEarlierCommits(production, System.nanoTime() + patience.plusSeconds(1).toNanos())) {
+    if (!Slot.awaitEarlierCommits(
+        production, System.nanoTime() + patience.plusSeconds(1).toNanos())) {
       throw new Overtaken("a commit did not end");
     }
     return new RecoveryPoint(
@@ -50,6 +71,7 @@ final class RecoveryPoints {
         signature,
         outline,
         files,
+        RecoveryLimit.rowFormsOf(production),
         production.column(UNDECODED));
   }
 

@@ -1,7 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.postgres.base.RecoveryPoint;
-import reprise.postgres.base.Outline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +20,9 @@ import reprise.postgres.base.CatalogVersions;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Dump;
 import reprise.postgres.base.Moment;
+import reprise.postgres.base.Outline;
 import reprise.postgres.base.Parts;
+import reprise.postgres.base.RecoveryPoint;
 import reprise.postgres.base.Rows;
 import reprise.postgres.base.Shell;
 import reprise.postgres.objects.Schema;
@@ -90,7 +90,9 @@ final class Start {
     gateways.callRoll();
     followLog(database);
     String noChanges =
-        rowChanges ? gateways.rowChanges(vault, folder).begin(database, patience) : "they are turned off";
+        rowChanges
+            ? gateways.rowChanges(vault, folder).begin(database, patience)
+            : "they are turned off";
     if (!copy && !noChanges.isEmpty()) {
       throw Failure.refused(
           "--no-copy needs row changes, which bring a clone to the capture's start, but %s. docs/postgres-row-changes.md lists what they need"

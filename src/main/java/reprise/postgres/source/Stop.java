@@ -1,6 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.postgres.base.RecoveryLimit;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import reprise.model.Failure;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
 import reprise.postgres.base.Needs;
+import reprise.postgres.base.RecoveryLimit;
 import reprise.postgres.base.Sequences;
 import reprise.postgres.ordering.Ordering;
 import reprise.postgres.proxy.Control;
@@ -158,7 +158,10 @@ final class Stop {
       Beginning beginning, Ending ending, List<RawBlocks> streams, Consumer<String> gap) {
     report("reading the row changes", 0, 0);
     if (!beginning.hasRows()) {
-      once(RecoveryLimit.KEY, RecoveryLimit.CODEC, () -> visit(it -> RecoveryLimit.write(it.present())));
+      once(
+          RecoveryLimit.KEY,
+          RecoveryLimit.CODEC,
+          () -> visit(it -> RecoveryLimit.write(it.present())));
     }
     if (gateways.rowChanges(vault, folder).end().isPresent()) {
       once(OrderingPass.MENDS, OrderingPass.MENDS_CODEC, rehearsal::allowsMending);
@@ -178,9 +181,7 @@ final class Stop {
                         ending,
                         pass::statements,
                         pass.decodedTables())
-                    .find(
-                        new Trail(loop, vault, Control.rawFolder(folder)),
-                        beginning));
+                    .find(new Trail(loop, vault, Control.rawFolder(folder)), beginning));
     Optional.ofNullable(bypass.gap()).ifPresent(gap);
     Optional<CaptureSource.Closing> agreed = agreedClosing();
     if (agreed.isPresent()) {

@@ -27,7 +27,8 @@ final class TableScans {
   /**
    * What there is to scan under a snapshot.
    *
-   * @param unscanned the digests of sequences, and {@link Digests#UNKNOWN} for what is not to be read whole
+   * @param unscanned the digests of sequences, and {@link Digests#UNKNOWN} for what is not to be
+   *     read whole
    */
   record Inventory(Catalog catalog, List<Digests.Source> sources, Map<String, Digest> unscanned) {
     /** Unless {@code logged}, it leaves out all that a clone has. */
@@ -73,7 +74,10 @@ final class TableScans {
     this.digester = digester;
   }
 
-  /** The relations that share a partition tree or a line of heirs with any of these. Unless {@code logged}, only those that are unlogged and no partitions. */
+  /**
+   * The relations that share a partition tree or a line of heirs with any of these. Unless {@code
+   * logged}, only those that are unlogged and no partitions.
+   */
   static Set<Long> families(Database database, Set<Long> relations, boolean logged) {
     String query =
         """
@@ -117,7 +121,9 @@ final class TableScans {
     Map<String, Survivors.Wanted> wanted = Survivors.wanted(new Schema(inventory.catalog));
     if (inventory.unscanned.containsValue(Digests.UNKNOWN)) {
       // Their rows may be in logged tables.
-      wanted.values().removeIf(it -> it.hasHeirs() || inventory.unscanned.containsKey(it.qualified()));
+      wanted
+          .values()
+          .removeIf(it -> it.hasHeirs() || inventory.unscanned.containsKey(it.qualified()));
     }
     digest(
         reader,

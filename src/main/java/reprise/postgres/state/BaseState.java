@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import reprise.capture.Manifest;
+import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.TableDigests;
+import reprise.postgres.base.Beginning;
 import reprise.postgres.base.CatalogVersions;
 import reprise.postgres.server.Database;
 
@@ -40,8 +42,23 @@ public record BaseState(
         leftOut);
   }
 
+  /** That of a test database. */
+  public static BaseState of(Database database, Manifest capture, Beginning beginning) {
+    return beginning.hasRows()
+        ? copied(capture, List.of())
+        : read(database, capture)
+            .orElseThrow(
+                () ->
+                    Failure.refused(
+                        database.url() + " is not the capture's base: restore it first"));
+  }
+
+  BaseState withDigests(TableDigests atBase, TableDigests atEnd) {
+    return new BaseState(capture, position, commits, atBase, atEnd, leftOut);
+  }
+
   /** Empty if the database is no base of this capture. */
-  static Optional<BaseState> read(Database database, Manifest capture) {
+  public static Optional<BaseState> read(Database database, Manifest capture) {
     return database.text("SELECT to_regclass('reprise.base')").isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -56,10 +73,13 @@ public record BaseState(
     database.execute(
         """
         BEGIN READ WRITE;
-        DROP TABLE IF EXISTS reprise.base, reprise.base_unlogged;
-        CREATE TABLE reprise.base AS SELECT %s::text AS state, %s::text AS definitions, system_identifier,
-          EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u') AS has_unlogged FROM pg_control_system();
-        CREATE UNLOGGED TABLE reprise.base_unlogged AS SELECT true AS intact;
+        CREATE TABLE IF NOT EXISTS reprise.base (state text, definitions text, system_identifier bigint, has_unlogged bool);
+        CREATE UNLOGGED TABLE IF NOT EXISTS reprise.base_unlogged ();
+        TRUNCATE reprise.base, reprise.base_unlogged;
+        INSERT INTO reprise.base SELECT %s, %s, system_identifier,
+          EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u' AND relnamespace <> 'reprise'::regnamespace)
+        FROM pg_control_system();
+        INSERT INTO reprise.base_unlogged DEFAULT VALUES;
         COMMIT
         """
             .formatted(

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,6 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
@@ -21,7 +23,9 @@ import reprise.model.Failure;
 import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.NewDatabase;
+import reprise.postgres.base.RecoveryPoint;
 import reprise.postgres.base.Restore;
+import reprise.postgres.base.Unlogged;
 import reprise.postgres.server.Database;
 import reprise.runtime.Address;
 
@@ -73,9 +77,62 @@ public final class Bases {
    */
   public List<String> make(String name, Set<String> trusted, Consumer<List<String>> drop) {
     var target = new NewDatabase(server, name, beginning.shell());
-    var leftOut = new ArrayList<>(copyOrRestore(target, trusted, drop).leftOut());
+    var leftOut =
+        new ArrayList<>(
+            (beginning.hasRows()
+                    ? copyOrRestore(target, trusted, drop)
+                    : copyClone(target, trusted))
+                .leftOut());
     leftOut.addAll(orDrop(target, target::finish));
     return leftOut;
+  }
+
+  /** As {@link #make}, but it renames the adopted clone, which is then no template any more. */
+  public List<String> useUp(String name, BaseState state) {
+    var target = new NewDatabase(server, name, beginning.shell());
+    target.rename(freeClone());
+    return Stream.concat(state.leftOut().stream(), target.finish().stream()).toList();
+  }
+
+  private String freeClone() {
+    RecoveryPoint point = Objects.requireNonNull(beginning.recovery());
+    String clone =
+        templates
+            .adopted(server, capture)
+            .orElseThrow(
+                () ->
+                    Failure.refused(
+                        "%s has no copy of the rows, and %s has no adopted clone to copy. Recover one to %s, and run `reprise adopt %1$s`. After --in-place, replay with --no-restore"
+                            .formatted(capture.name(), server.url(), point.time())));
+    Templates.endWorkers(server, clone);
+    return clone;
+  }
+
+  private BaseState copyClone(NewDatabase target, Set<String> trusted) {
+    String clone = freeClone();
+    target.copy(clone);
+    return within(
+        target,
+        database -> {
+          if (BaseState.hasOtherDefinitions(database)) {
+            throw Objects.requireNonNull(beginning.recovery())
+                .refuse(
+                    "someone has changed the schema of the adopted clone "
+                        + clone
+                        + ", and not that of a restore");
+          }
+          if (BaseState.lostUnloggedRows(database)) {
+            database.execute("SET session_replication_role = replica");
+            Unlogged.restore(database, beginning, archive);
+          }
+          if (trusted.contains("logins")) {
+            // A publication of all tables would refuse the update otherwise.
+            database.execute(
+                "ALTER TABLE reprise.production REPLICA IDENTITY FULL; UPDATE reprise.production"
+                    + " SET trusts_logins = true");
+          }
+          return BaseState.of(database, capture, beginning);
+        });
   }
 
   private BaseState copyOrRestore(

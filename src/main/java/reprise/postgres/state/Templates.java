@@ -38,7 +38,30 @@ public final class Templates {
     return mark + idOf(capture) + "," + RESTORED + hash(terms);
   }
 
-  String adoptedMark(Manifest capture) {
+  /** The clone that was adopted for a capture. */
+  public Optional<String> adopted(Database server, Manifest capture) {
+    return find(server, adoptedMark(capture));
+  }
+
+  /** An earlier clone becomes the user's again. */
+  void adopt(Database server, String name, Manifest capture) {
+    adopted(server, capture).ifPresent(earlier -> NewDatabase.comment(server, earlier, ""));
+    seal(server, name, adoptedMark(capture));
+  }
+
+  /**
+   * A scheduler such as pg_cron stays connected to its database, and would keep it from being
+   * copied.
+   */
+  static void endWorkers(Database server, String name) {
+    server.rows(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = ? AND"
+            + " current_setting('is_superuser')::bool AND backend_type NOT IN ('client backend',"
+            + " 'parallel worker', 'autovacuum worker')",
+        name);
+  }
+
+  private String adoptedMark(Manifest capture) {
     return mark + idOf(capture) + "," + ADOPTED;
   }
 

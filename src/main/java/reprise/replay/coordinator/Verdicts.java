@@ -63,7 +63,10 @@ public final class Verdicts {
     RunInfo info = job.info();
     List<String> differing =
         requireNonNullElseGet(
-            standing.differingAtCut(), () -> job.finalDigests().differences(state.digests()));
+            standing.differingAtCut(),
+            () ->
+                requireNonNullElseGet(state.expected(), job::finalDigests)
+                    .differences(state.digests()));
     FinalState finalState = differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT;
     Counts counts = standing.counts();
     String spoiled = spoiled(capture, info, counts, state);

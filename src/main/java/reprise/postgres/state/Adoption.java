@@ -1,0 +1,268 @@
+package reprise.postgres.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Manifest;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.postgres.base.Archive;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Digests;
+import reprise.postgres.base.Dump;
+import reprise.postgres.base.End;
+import reprise.postgres.base.Needs;
+import reprise.postgres.base.NewDatabase;
+import reprise.postgres.base.Piece;
+import reprise.postgres.base.RecoveryLimit;
+import reprise.postgres.base.RecoveryPoint;
+import reprise.postgres.base.Remotes;
+import reprise.postgres.base.Restore;
+import reprise.postgres.base.Scan;
+import reprise.postgres.base.Unlogged;
+import reprise.postgres.cuts.CutIndex;
+import reprise.postgres.rows.RowLog;
+import reprise.postgres.rows.RowUse;
+import reprise.postgres.server.Crew;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
+
+/**
+ * Makes a physical clone of production a capture's base. It changes nothing on a server until that
+ * is proved to be such a clone. Once the clone is topped up, it may be killed and repeated.
+ */
+public final class Adoption {
+  private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final Database server;
+  private final Manifest capture;
+  private final Consumer<String> progress;
+  private final Beginning beginning;
+  private final RecoveryPoint point;
+  private final RecoveryLimit limit;
+  private final History history;
+  private final TopUp topUp;
+
+  /**
+   * @param allowedCut gives the last allowed cut up to a request
+   * @param progress takes the name of each stage
+   */
+  public Adoption(
+      OffLoop loop,
+      Vault vault,
+      Database server,
+      Manifest capture,
+      LongUnaryOperator allowedCut,
+      Consumer<String> progress) {
+    this.loop = loop;
+    this.vault = vault;
+    this.server = server;
+    this.capture = capture;
+    this.progress = progress;
+    String folder = capture.folder();
+    beginning = Beginning.read(loop, vault, folder);
+    point =
+        Optional.ofNullable(beginning.recovery())
+            .orElseThrow(
+                () ->
+                    Failure.refused(
+                        capture.name()
+                            + " was started without --no-copy, and so has its own rows: just replay"
+                            + " it"));
+    limit = RecoveryLimit.CODEC.decode(loop.require(vault, folder, RecoveryLimit.KEY));
+    CloneCheck.requireOrigin(server, point, limit);
+    progress.accept("making the clone harmless");
+    new Quarantine(server).impose();
+    progress.accept("reading the row changes");
+    history =
+        new History(
+            RowLog.open(loop, vault, folder)
+                .orElseThrow(
+                    () ->
+                        Failure.refused(
+                            capture.name()
+                                + " has lost its row changes, so no clone can be brought to its"
+                                + " start: capture again")),
+            beginning.moment().snapshot());
+    topUp =
+        new TopUp(
+            history,
+            point,
+            beginning.moment().snapshot(),
+            End.read(loop, vault, folder).moment().snapshot(),
+            () -> CutIndex.open(loop, vault, folder).orElseThrow(),
+            allowedCut);
+  }
+
+  /** The name of production's database. */
+  public String usualName() {
+    return point.database();
+  }
+
+  /**
+   * Leaves the database as the capture's template.
+   *
+   * @param mayCopy false if the server may have no room for a second one
+   */
+  public BaseState run(Templates templates, String name, Set<String> trusted, boolean mayCopy) {
+    requireOwned(name);
+    RowUse.requireAllowed(server);
+    var target = new NewDatabase(server, name, beginning.shell());
+    BaseState state;
+    try (var clone = new Database(target.url)) {
+      clone.execute(
+          "SET default_transaction_read_only = off; SET session_replication_role = replica");
+      state = toppedUp(clone).orElseGet(() -> verifyAndTopUp(clone, target, trusted));
+      if (state.first().equals(TableDigests.NONE)) {
+        progress.accept("digesting the clone's tables");
+        state = state.withDigests(digestsOf(clone), TableDigests.NONE);
+        state.saveIn(clone);
+      }
+    }
+    if (state.last().equals(TableDigests.NONE)) {
+      progress.accept("working out production's last rows");
+      state =
+          state.withDigests(state.first(), mayCopy ? lastByCopy(name, state) : last(target, state));
+      try (var clone = new Database(target.url)) {
+        state.saveIn(clone);
+      }
+    }
+    templates.adopt(server, name, capture);
+    List<String> unknown =
+        state.last().tables().entrySet().stream()
+            .filter(it -> it.getValue().equals(Digests.UNKNOWN))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!unknown.isEmpty()) {
+      LOG.warn(
+          "the last rows of {} do not follow from the row changes, and will not be compared",
+          TableDigests.some(unknown));
+    }
+    return state;
+  }
+
+  private void requireOwned(String name) {
+    List<String> owner =
+        server.column("SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = ?", name);
+    if (owner.isEmpty()) {
+      throw Failure.refused(
+          "the test server has no database " + name + ": name the clone with --database");
+    }
+    if (name.equals(server.url().database())) {
+      throw Failure.refused(
+          "the test URL must name another database than the clone, such as postgres: change it with"
+              + " `reprise up --test`");
+    }
+    if (!server.mayActAs(owner.getFirst())) {
+      throw Failure.refused(
+          "the test URL's user needs the role of the clone's owner: GRANT %s TO %s"
+              .formatted(Database.quote(owner.getFirst()), Database.quote(server.url().user())));
+    }
+  }
+
+  private Optional<BaseState> toppedUp(Database clone) {
+    Optional<BaseState> state =
+        BaseState.read(clone, capture)
+            .filter(_ -> clone.text("SELECT to_regclass('reprise.restored_on')").isEmpty())
+            .filter(_ -> !BaseState.hasOtherDefinitions(clone));
+    if (state.isEmpty() && !clone.text("SELECT to_regnamespace('reprise')").isEmpty()) {
+      throw point.refuse(
+          clone.url() + " is not as its recovery left it, since Reprise has worked on it before");
+    }
+    return state;
+  }
+
+  private BaseState verifyAndTopUp(Database clone, NewDatabase target, Set<String> trusted) {
+    progress.accept("verifying the clone");
+    Dump.hiddenRows(clone, "the test URL")
+        .ifPresent(
+            why -> {
+              throw Failure.refused(why);
+            });
+    var check = new CloneCheck(clone, point);
+    String system = clone.text("SELECT system_identifier || '/' FROM pg_control_system()");
+    check.requireUntouched(!capture.opening().database().startsWith(system));
+    int count = new ClonePosition(clone, history, point).find();
+    check.requireSameFiles(history, count);
+    long position = topUp.positionAfter(count);
+    List<Long> missing = topUp.missing(count, position);
+
+    progress.accept("topping the clone up");
+    clone.execute("BEGIN");
+    Quarantine.dropUserMappings(clone);
+    var leftOut = new ArrayList<>(Remotes.cutInClone(clone, point.database(), trusted));
+    clone.execute("COMMIT");
+    leftOut.addAll(point.omissions());
+    target.admitOnlyOwnUser();
+    try {
+      new RollForward(clone, history.keys).apply(missing.stream(), history::changes);
+    } catch (Failure failure) {
+      throw failure.kind == Failure.Kind.FAILED ? point.refuse(Failure.describe(failure)) : failure;
+    }
+    Unlogged.restore(clone, beginning, Archive.of(loop, vault, capture));
+    var state =
+        new BaseState(
+            Templates.idOf(capture),
+            position,
+            missing.size(),
+            TableDigests.NONE,
+            TableDigests.NONE,
+            leftOut);
+    state.saveIn(clone);
+    return state;
+  }
+
+  private TableDigests digestsOf(Database clone) {
+    if (BaseState.lostUnloggedRows(clone)) {
+      Unlogged.restore(clone, beginning, Archive.of(loop, vault, capture));
+    }
+    var digests = new ConcurrentSkipListMap<>(Digests.ofSequences(clone));
+    List<Digests.Source> sources = Digests.sources(clone);
+    sources.forEach(it -> digests.put(it.name(), Digests.EMPTY));
+    Crew.of(clone)
+        .forEach(
+            Piece.of(clone, sources),
+            (session, piece) -> {
+              Scan scan = Scan.of(session);
+              scan.open(piece.from());
+              digests.merge(piece.source().name(), Digests.of(scan, piece), Digests::sum);
+            });
+    return new TableDigests(new TreeMap<>(digests));
+  }
+
+  /** Keeps the dead rows of that work out of the template. */
+  private TableDigests lastByCopy(String name, BaseState state) {
+    var scratch = new NewDatabase(server, Restore.scratchName(), beginning.shell());
+    Templates.endWorkers(server, name);
+    scratch.copy(name);
+    try {
+      scratch.open().close();
+      return last(scratch, state);
+    } finally {
+      scratch.drop();
+    }
+  }
+
+  private TableDigests last(NewDatabase at, BaseState state) {
+    try (var database = new Database(at.url)) {
+      return new FinalDigests(database, history, point, limit)
+          .of(
+              state.first(),
+              topUp.from(state.position()),
+              Objects.requireNonNull(capture.closing()).digests(),
+              Needs.read(loop, vault, capture.folder()).changesSchema());
+    }
+  }
+}

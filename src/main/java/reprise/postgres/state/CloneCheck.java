@@ -1,0 +1,69 @@
+package reprise.postgres.state;
+
+import java.util.List;
+import java.util.TreeMap;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.postgres.base.Digests;
+import reprise.postgres.base.Outline;
+import reprise.postgres.base.RecoveryLimit;
+import reprise.postgres.base.RecoveryPoint;
+import reprise.postgres.server.Database;
+
+/** Refuses a database that is no clone of production from a capture's time. It only reads. */
+record CloneCheck(Database database, RecoveryPoint point) {
+  /** A recovery begins these counts anew. An extension's own jobs may have run since. */
+  private static final String WRITTEN =
+      """
+      SELECT c.oid::regclass FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid
+        JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE n_tup_ins + n_tup_upd + n_tup_del > 0 AND relpersistence = 'p' AND
+      """
+          + Digests.USERS_OWN;
+
+  /**
+   * Production, its standbys and any server that has taken its place all have the stop's signature.
+   */
+  static void requireOrigin(Database server, RecoveryPoint point, RecoveryLimit limit) {
+    if (server.text("SELECT pg_is_in_recovery()::text").equals("true")) {
+      throw Failure.refused(
+          server.url()
+              + " is a standby, or is still recovering. Leave production's standbys alone. A clone"
+              + " must have ended its recovery, as with recovery_target_action = promote");
+    }
+    if (limit.signature().isIn(server)) {
+      throw point.refuse(server.url() + " has production's commits from after the capture's end");
+    }
+    if (!point.signature().isIn(server)) {
+      throw point.refuse(
+          server.url() + " is no physical clone of production, or its recovery ended too early");
+    }
+  }
+
+  void requireUntouched(boolean upgraded) {
+    List<String> objects = point.outline().differences(Outline.of(database), upgraded);
+    if (!objects.isEmpty()) {
+      throw point.refuse(
+          "the clone does not have " + objects.getFirst() + " as the capture's start had it");
+    }
+    List<String> written = database.column(WRITTEN);
+    if (!written.isEmpty()) {
+      throw point.refuse("someone has written to " + TableDigests.some(written) + " in the clone");
+    }
+  }
+
+  /**
+   * A table may have another file only if one of the clone's {@code count} commits truncated it.
+   */
+  void requireSameFiles(History history, int count) {
+    var replaced = new TreeMap<>(RecoveryPoint.filesOf(database));
+    replaced.entrySet().removeAll(point.files().entrySet());
+    for (int place = 0; place < count && !replaced.isEmpty(); place++) {
+      history.changes(history.xid(place)).forEach(it -> it.truncated().forEach(replaced::remove));
+    }
+    if (!replaced.isEmpty()) {
+      throw point.refuse(
+          "someone has truncated or rewritten " + replaced.firstKey() + " in the clone");
+    }
+  }
+}

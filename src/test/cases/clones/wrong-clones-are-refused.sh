@@ -1,0 +1,27 @@
+# adopt refuses another server, a standby, and a clone that is too early, too late or edited, even if its own transactions
+# have made production's IDs look committed. No replay can then begin.
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_clones.sh"
+archiving_servers; accounts; backup
+early=$(now)
+setup -c 'SELECT pg_current_xact_id()' -c 'UPDATE account SET cents = 7 WHERE id = 1'
+start_without_copy; work; stop
+setup -c 'UPDATE account SET cents = 8 WHERE id = 1'
+late=$(now) right=$(recover_to lsn)
+refused 'no physical clone'
+unpack; pg touch "$W/test/standby.signal"; start_server "$OLD" test "$TP"
+refused 'is a standby'
+recover lsn "$early"; use_ids 500
+refused 'ended too early'
+recover lsn "$late"
+refused "after the capture's end"
+recover lsn "$right"; q "$CLONE" -c 'DELETE FROM account WHERE id = 2'
+counted() { [ "$(q "$CLONE" -c "SELECT n_tup_del FROM pg_stat_user_tables WHERE relname = 'account'")" = 1 ]; }
+await counted
+refused 'written to public.account'
+recover lsn "$right"; q "$CLONE" -c 'SET track_counts = off' -c 'UPDATE account SET cents = 0 WHERE id = 2'
+refused 'written to public.account'
+recover lsn "$right"; q "$CLONE" -c 'TRUNCATE queue'
+refused 'truncated or rewritten public.queue'
+q "$CLONE" -c 'ALTER TABLE entry ALTER at SET DEFAULT clock_timestamp()'
+refused 'the table public.entry'
+expect refused
