@@ -4,7 +4,7 @@ before_start() { echo "krb_server_keyfile = ''" >>"$W/test/postgresql.conf"; }
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup -c 'CREATE TABLE kept (id serial PRIMARY KEY, at timestamptz); CREATE VIEW shown AS SELECT id, at FROM kept; INSERT INTO kept DEFAULT VALUES' \
   -c 'CREATE TABLE loosened (id int PRIMARY KEY, at timestamptz CONSTRAINT once UNIQUE); INSERT INTO loosened VALUES (1)'
-capture -c 'UPDATE shown SET at = clock_timestamp() WHERE id = 1' -c 'UPDATE loosened SET at = clock_timestamp() WHERE id = 1'
+capture -c 'UPDATE shown SET at = coalesce(clock_timestamp()) WHERE id = 1' -c 'UPDATE loosened SET at = coalesce(clock_timestamp()) WHERE id = 1'
 expect inconclusive; cp "$(jq -r .undecidable_list "$W/run.json")" "$W/accepted.txt"
 change -c 'ALTER TABLE loosened DROP CONSTRAINT once'
 pg "$P15/pg_ctl" -s -D "$W/test" stop

@@ -6,7 +6,7 @@
 before_start() { echo "krb_server_keyfile = ''" >>"$W/test/postgresql.conf"; }
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup -c 'CREATE TABLE t (id int PRIMARY KEY, at timestamptz); INSERT INTO t VALUES (1)'
-capture -c 'UPDATE t SET at = clock_timestamp() WHERE id = 1'
+capture -c 'UPDATE t SET at = coalesce(clock_timestamp()) WHERE id = 1'
 expect inconclusive; cp "$(jq -r .undecidable_list "$W/run.json")" "$W/accepted.txt"
 restore() { r restore c >"$W/restore.log" 2>&1 || fail "set-up: restore"; }
 trigger restore

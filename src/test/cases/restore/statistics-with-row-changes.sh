@@ -10,7 +10,7 @@ setup -c "CREATE FUNCTION half(n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SEL
   -c 'CREATE TABLE t (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), n int, at timestamptz, kind regclass); INSERT INTO t (n) VALUES (1), (2)' \
   -c "UPDATE t SET kind = 't'" -c 'CREATE STATISTICS zones ON (zone(n)) FROM t'
 cluster; start
-q "$GW" -c 'INSERT INTO t (n) VALUES (3)' -c 'UPDATE t SET at = clock_timestamp() WHERE n = 1' -c 'INSERT INTO t VALUES (gen_random_uuid(), 4)'
+q "$GW" -c 'INSERT INTO t (n) VALUES (3)' -c 'UPDATE t SET at = coalesce(clock_timestamp()) WHERE n = 1' -c 'INSERT INTO t VALUES (coalesce(gen_random_uuid()), 4)'
 q "$DIRECT" -c 'UPDATE t SET n = 5 WHERE n = 2'
 q "$GW" -c 'SELECT id, n, at FROM t' -c 'INSERT INTO t (n) VALUES (fee())' >/dev/null
 stop

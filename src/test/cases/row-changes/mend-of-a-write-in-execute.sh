@@ -13,5 +13,5 @@ CREATE TABLE parcel_history (LIKE parcel);
 CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS \$f\$ BEGIN $copy; RETURN NULL; END \$f\$;
 CREATE TRIGGER keep AFTER INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION keep();
 SQL
-capture -c 'INSERT INTO parcel VALUES (1, clock_timestamp())' -c 'TABLE parcel_history'
+capture -c 'INSERT INTO parcel VALUES (1, coalesce(clock_timestamp()))' -c 'TABLE parcel_history'
 no_false_alarm 1

@@ -15,7 +15,10 @@ import java.util.regex.Pattern;
 /** Rewrites the plain inserts and updates of a script, so that each also writes the clock. */
 final class ClockColumns {
   private static final String COLUMN = "clocked";
-  private static final String CLOCK = "clock_timestamp()";
+
+  /** A bare call would mostly need no mending. */
+  private static final String CLOCK = "coalesce(clock_timestamp())";
+
   private static final String NAME = "\"?(\\w+)\"?";
   private static final Pattern TABLE = Pattern.compile("CREATE TABLE " + NAME + " \\(");
   private static final Pattern UPDATE = Pattern.compile("UPDATE " + NAME + "(?: \\w+)? SET ");

@@ -338,7 +338,7 @@ class RowChangesIT {
                     """
                     UPDATE rate SET cents = price(5) WHERE id = 1;
                     INSERT INTO quote SELECT 1, 0 WHERE random() < 2;
-                    UPDATE quote SET cents = fee(), at = clock_timestamp()
+                    UPDATE quote SET cents = fee(), at = coalesce(clock_timestamp())
                     """));
     JsonNode run = expectMended(capture);
     assertThat(run.get("undecidable").asLong()).as("the insert came out the same").isEqualTo(2);
@@ -368,7 +368,7 @@ class RowChangesIT {
         """);
     String capture =
         rig.capture(
-            () -> client("INSERT INTO stamp VALUES (1, clock_timestamp()); DELETE FROM stamp"));
+            () -> client("INSERT INTO stamp VALUES (1, coalesce(clock_timestamp())); DELETE FROM stamp"));
     JsonNode run = expectMended(capture);
     assertThat(run.get("seconds").asDouble()).isGreaterThanOrEqualTo(5);
     assertThat(rig.cluster.json("report", run.get("run").asString()).at("/speed/statements"))

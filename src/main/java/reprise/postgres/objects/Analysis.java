@@ -1,6 +1,8 @@
 package reprise.postgres.objects;
 
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -8,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
+import reprise.postgres.syntax.Expr;
 import reprise.postgres.syntax.Command.Locking;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.QueryRunners;
@@ -57,6 +60,11 @@ final class Analysis {
   /** The statement whose rows and row count the client gets. */
   private @Nullable Command own;
 
+  private @Nullable Code parsed;
+
+  /** Those of its calls whose values count as known, by identity. */
+  final Set<Expr> knownCalls = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
   private Trace trace = new Trace();
   private boolean unreadQueries;
   private boolean looksUpServerObject;
@@ -103,7 +111,7 @@ final class Analysis {
     noteWords(text);
     switch (effects.verb) {
       case QUERY, DATA, COPY, SCHEMA, MAINTENANCE, LOCK ->
-          statements(schema.parser.statements(text));
+          statements(parsed == null ? schema.parser.statements(text) : parsed);
       case SAVEPOINT -> effects.maySubcommit = true;
       case SESSION -> builtins.sessionCommand(sql);
       default -> {}
@@ -125,7 +133,21 @@ final class Analysis {
     repeats.judge();
     effects.badRows.judge(effects.accesses.size());
     choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));
+    effects.ownWrite = OwnWrite.of(schema, own, effects);
+    if (own != null && knownCalls.isEmpty()) {
+      effects.storedCalls = StoredCalls.of(schema, own, effects, calls -> knowing(calls).of(text, foreign));
+    }
     return effects;
+  }
+
+  /** Another of the same statement. */
+  private Analysis knowing(List<Expr> known) {
+    var again = new Analysis(schema);
+    again.parsed = parsed;
+    again.knownCalls.addAll(known);
+    again.followsDefinitions = followsDefinitions;
+    again.writes.followsAfterTriggers = writes.followsAfterTriggers;
+    return again;
   }
 
   /** Follows a statement, or a subquery. {@code locking} applies to the tables that it reads. */
@@ -267,6 +289,7 @@ final class Analysis {
 
   /** An EXECUTE comes behind the statement that it runs. */
   private void statements(Code code) {
+    parsed = code;
     for (Code.Step step : code.steps()) {
       var scope = new Scope(Scope.Context.CLIENT);
       if (step.command() instanceof Command.Execute(var arguments)) {

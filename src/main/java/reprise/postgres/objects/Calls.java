@@ -12,6 +12,9 @@ record Calls(Analysis analysis) {
 
   Term of(Expr.Call call, Scope scope) {
     String name = call.name();
+    if (analysis.knownCalls.contains(call)) {
+      return Term.fixed(call, name + analysis.nextNumber(), Builtins.resultType(name, List.of()));
+    }
     List<Expr> followed = new HarmlessChance(analysis.schema).arguments(call);
     if (name.equals("pg_notify") && !followed.isEmpty()) {
       analysis.effects.channels.add(followed.getFirst(), scope);

@@ -249,6 +249,9 @@ public final class Effects {
   /** How many rows its own INSERT lists. */
   int listedRows;
 
+  @Nullable OwnWrite ownWrite;
+  @Nullable StoredCalls storedCalls;
+
   /** Whether a replay would get another value, and loses nothing by taking production's instead. */
   boolean onlyMakesUpAValue() {
     return (doubts.contains(Doubt.VOLATILE)

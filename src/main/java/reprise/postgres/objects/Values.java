@@ -180,6 +180,9 @@ public final class Values {
       sparesMayFail |=
           !value.sequence().isEmpty()
               && new Spares(schema, table, value.column()).mayChange(call.outcome);
+      if (Set.copyOf(proposed(value, false)).equals(Set.of(OwnWrite.UNUSED))) {
+        return;
+      }
       long columns = table.mask(List.of(value.column())) | table.maskWhere(Catalog.Column::derived);
       // A trigger that reads the value may copy it to any column that it sets.
       var triggers = new Triggers(schema, table);
@@ -337,6 +340,7 @@ public final class Values {
     }
     List<String> values = returned(value);
     values = values.isEmpty() ? writer.inserted(table, value, effects, call) : values;
+    values = values.isEmpty() ? proposed(value, true) : values;
     boolean shown = !values.isEmpty();
     List<Effects.Access> inserts =
         effects.accesses.stream()
@@ -353,6 +357,20 @@ public final class Values {
     writer.noteGiven(value);
     given.add(new Given(target.qualified(), value.column(), values));
     return values.size() == 1 || (!values.isEmpty() && keepsOrder());
+  }
+
+  /**
+   * What its own upsert proposed for a column in each row that it changed, or none. With {@code
+   * all}, those must be all that it proposed.
+   */
+  private List<String> proposed(Effects.Generated value, boolean all) {
+    OwnWrite write = effects.ownWrite;
+    if (write == null
+        || write.table != value.table()
+        || (all && write.dropsRows && effects.listedRows != call.outcome.rowCount())) {
+      return List.of();
+    }
+    return write.proposed(write.changes(call, writer).orElse(List.of()), value.column());
   }
 
   private boolean wroteRows() {

@@ -130,6 +130,11 @@ public final class Writer {
     return values;
   }
 
+  /** When it committed, by the server's clock, once {@link #changes} has given any. */
+  long commitMicros() {
+    return commit == null ? 0 : commit.micros();
+  }
+
   void noteWritten(List<Footprint.Cells> changes) {
     changes.stream().limit(MAX_WRITTEN - written.size()).forEach(it -> written.add(it.rows()));
   }

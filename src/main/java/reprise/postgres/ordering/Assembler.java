@@ -15,6 +15,7 @@ import reprise.model.Statement;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.StoredCalls;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.objects.Writer;
 import reprise.postgres.raw.Exchange;
@@ -192,7 +193,7 @@ final class Assembler {
     if (transaction.doubtful && transaction.oneSnapshot) {
       call.before = null;
     }
-    var footprint = new Footprint(schema, effects.in(call), subject, writer);
+    var footprint = StoredCalls.footprint(schema, effects.in(call), subject, writer);
     if (sql.is(0, "set", "constraints") && sql.has("immediate")) {
       deferred.toList().forEach(footprint::need);
     }

@@ -12,6 +12,7 @@ import reprise.postgres.base.Definitions;
 import reprise.postgres.base.Definitions.Definition;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.text.FreshCalls;
 import reprise.postgres.text.Tokens;
 
 /** Finds the changes that a replay cannot test, because it hands out production's values. */
@@ -102,6 +103,9 @@ final class ReplacedValues {
         .map(Definition::id)
         .filter(this::hasValuesOf)
         .forEach(untested::add);
+    restored.changed().only("routine").all().stream()
+        .filter(it -> FreshCalls.isOne(it.name()))
+        .forEach(it -> untested.add("the columns that " + it.id() + " fills"));
     return untested;
   }
 

@@ -90,7 +90,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
 
   private Sql sql(Call call) {
     return new Sql(
-        link.portals.translate(attempt.shapes.text(call)),
+        link.portals.translate(attempt.shapes.text(call, directions)),
         directions.is(Directions.Flag.FOREIGN_TEXT));
   }
 

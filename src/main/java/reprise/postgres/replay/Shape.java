@@ -49,6 +49,9 @@ final class Shape {
   /** As its attempt has found. */
   boolean usesChangedTypes;
 
+  /** That of its text with stand-ins for its fresh calls, once a step has needed it. */
+  volatile @Nullable Shape withStandIns;
+
   final Sampling sampling = new Sampling();
 
   private final boolean prepares;

@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Statement;
+import reprise.postgres.objects.StoredCalls;
+import reprise.postgres.text.FreshCalls;
 import reprise.sqltext.SqlShape;
 
 /** Finds the {@link Shape} of each statement, whatever comments are around it. For one loop. */
@@ -43,13 +45,23 @@ final class Shapes {
   }
 
   /** The text to send, with its client's comments. */
-  String text(Call call) {
+  String text(Call call, Directions directions) {
     Found found = find(call.statement());
-    String text = found.shape.text.apply(call.arguments());
+    Shape shape = StoredCalls.areAmong(directions.given) ? withStandIns(found) : found.shape;
+    String text = shape.text.apply(call.arguments());
     SqlShape parts = found.parts;
     return parts.lead().isEmpty() && parts.tail().isEmpty()
         ? text
         : parts.lead() + text + parts.tail();
+  }
+
+  private Shape withStandIns(Found found) {
+    Shape shape = found.shape.withStandIns;
+    if (shape == null) {
+      shape = analyse(new Key(FreshCalls.withStandIns(found.parts.text()), found.shape.inline));
+      found.shape.withStandIns = shape;
+    }
+    return shape;
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal statement is only looked up again.

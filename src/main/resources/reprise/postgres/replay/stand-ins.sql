@@ -57,7 +57,7 @@ LANGUAGE sql IMMUTABLE AS $$
     pg_catalog.textcat('_', pg_catalog.to_hex(pg_catalog.hashtextextended(col COLLATE pg_catalog."C", 0))))
 $$;
 
--- Takes the next of the values that were given, which are separated by chr(31).
+-- Takes the next of the values that were given, which are separated by chr(31). One that had no effect is chr(30).
 CREATE OR REPLACE FUNCTION reprise.take(relation regclass, col text) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -66,7 +66,7 @@ DECLARE
   head text := pg_catalog.split_part(given, pg_catalog.chr(31), 1);
 BEGIN
   given := {setter}(slot, coalesce(pg_catalog.substr(given, pg_catalog.length(head) + 2), ''), true);
-  RETURN head;
+  RETURN nullif(head, pg_catalog.chr(30));
 END $$;
 
 -- Stands for a default that makes up a value. Being an argument, that is computed in any case.
@@ -74,6 +74,18 @@ CREATE OR REPLACE FUNCTION reprise.instead(given text, fresh anyelement) RETURNS
 LANGUAGE plpgsql AS $$
 BEGIN
   IF given IS NULL THEN
+    RETURN fresh;
+  END IF;
+  RETURN given;
+END $$;
+
+-- Stands for the n-th of a statement's own calls that make up a value. See StoredCalls.java.
+CREATE OR REPLACE FUNCTION reprise.stored(n int, fresh anyelement) RETURNS anyelement
+LANGUAGE plpgsql AS $$
+DECLARE
+  given text := pg_catalog.split_part(pg_catalog.current_setting(reprise.slot('-', 'calls')), pg_catalog.chr(31), n);
+BEGIN
+  IF given = pg_catalog.chr(30) THEN
     RETURN fresh;
   END IF;
   RETURN given;

@@ -7,16 +7,16 @@ CREATE FUNCTION enqueue() RETURNS void LANGUAGE sql AS $$ SELECT pg_advisory_xac
 \clients 2 2
 BEGIN
 SELECT pg_advisory_xact_lock(hashtext(current_database()))
-INSERT INTO jobs VALUES (gen_random_uuid(), 'a')
+INSERT INTO jobs VALUES (coalesce(gen_random_uuid()), 'a')
 COMMIT
 BEGIN
 SELECT pg_advisory_xact_lock('jobs'::regclass::oid::int)
 SELECT pg_try_advisory_xact_lock(1)
-INSERT INTO jobs VALUES (gen_random_uuid(), 'b')
+INSERT INTO jobs VALUES (coalesce(gen_random_uuid()), 'b')
 INSERT INTO parcels VALUES (10 * :client + :round, price(5))
 COMMIT
 SELECT pg_advisory_lock(pg_backend_pid())
-INSERT INTO jobs VALUES (gen_random_uuid(), 'c')
+INSERT INTO jobs VALUES (coalesce(gen_random_uuid()), 'c')
 SELECT pg_advisory_unlock(pg_backend_pid())
 SELECT enqueue()
 \accept

@@ -11,7 +11,7 @@ SELECT create_queue('mail');
 \clients 1 1
 SELECT create_queue('mail')
 DO $$ BEGIN CREATE TABLE IF NOT EXISTS queues (name text); END $$
-INSERT INTO jobs VALUES (gen_random_uuid())
+INSERT INTO jobs VALUES (coalesce(gen_random_uuid()))
 SELECT price(count(*)::int) FROM jobs
 \accept
 \expect consistent

@@ -8,7 +8,7 @@ CREATE TABLE t (id int PRIMARY KEY, kg int, cents int, at timestamptz); INSERT I
 UPDATE t SET kg = kg + 1 WHERE kg > 0 &
 @other SELECT pg_sleep(0.5)
 @other COMMIT
-UPDATE t SET cents = price(kg), at = clock_timestamp() WHERE id = 1
+UPDATE t SET cents = price(kg), at = coalesce(clock_timestamp()) WHERE id = 1
 \test
 CREATE OR REPLACE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg * 3'
 \expect regressions

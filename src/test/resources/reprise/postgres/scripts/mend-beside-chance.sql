@@ -26,25 +26,25 @@ CREATE FUNCTION bill(which int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE bega
 CREATE FUNCTION charge(which int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE began timestamptz := clock_timestamp(); BEGIN
   UPDATE t SET cents = price(kg), at = began WHERE id = which; END $$;
 \clients 1 1
-UPDATE t SET cents = price(kg), at = clock_timestamp() WHERE id = 1 RETURNING at
-UPDATE t SET (at, cents) = (clock_timestamp(), price(v.kg)) FROM (VALUES (2, 7)) v (id, kg) WHERE v.id = t.id
-UPDATE t SET cents = price(kg), at = clock_timestamp() WHERE id = 3 AND random() < 2
-INSERT INTO t VALUES (10, 1, price(1), clock_timestamp())
-INSERT INTO t SELECT id + 20, kg, price(kg), clock_timestamp() FROM t ORDER BY id
-INSERT INTO t (id, at) VALUES (4, clock_timestamp()) ON CONFLICT (id) DO UPDATE SET cents = price(t.kg), at = excluded.at
-INSERT INTO log VALUES (price(1), clock_timestamp()), (7, clock_timestamp())
-UPDATE keyless SET cents = price(kg), at = clock_timestamp()
-INSERT INTO job VALUES (gen_random_uuid(), price(1)) ON CONFLICT DO NOTHING
+UPDATE t SET cents = price(kg), at = coalesce(clock_timestamp()) WHERE id = 1 RETURNING at
+UPDATE t SET (at, cents) = (coalesce(clock_timestamp()), price(v.kg)) FROM (VALUES (2, 7)) v (id, kg) WHERE v.id = t.id
+UPDATE t SET cents = price(kg), at = coalesce(clock_timestamp()) WHERE id = 3 AND random() < 2
+INSERT INTO t VALUES (10, 1, price(1), coalesce(clock_timestamp()))
+INSERT INTO t SELECT id + 20, kg, price(kg), coalesce(clock_timestamp()) FROM t ORDER BY id
+INSERT INTO t (id, at) VALUES (4, coalesce(clock_timestamp())) ON CONFLICT (id) DO UPDATE SET cents = price(t.kg), at = excluded.at
+INSERT INTO log VALUES (price(1), coalesce(clock_timestamp())), (7, coalesce(clock_timestamp()))
+UPDATE keyless SET cents = price(kg), at = coalesce(clock_timestamp())
+INSERT INTO job VALUES (coalesce(gen_random_uuid()), price(1)) ON CONFLICT DO NOTHING
 UPDATE stamped SET cents = price(1) WHERE id = 1
 INSERT INTO stamped (cents) VALUES (price(2))
 INSERT INTO audited VALUES (1, 1)
-WITH done AS (UPDATE t SET cents = price(kg), at = clock_timestamp() WHERE id = 8 RETURNING *) SELECT json_agg(done) FROM done
+WITH done AS (UPDATE t SET cents = price(kg), at = coalesce(clock_timestamp()) WHERE id = 8 RETURNING *) SELECT json_agg(done) FROM done
 INSERT INTO queued SELECT t.id, j.id, price(kg) FROM (SELECT gen_random_uuid() AS id, 1 AS queue) j JOIN t ON t.id = j.queue ON CONFLICT DO NOTHING RETURNING id
 UPDATE t SET cents = j.cents, at = j.at FROM (SELECT clock_timestamp() AS at, price(4) AS cents) j WHERE id = 9
 SELECT bill(5)
 SELECT * FROM charge(6)
 DO $$ BEGIN UPDATE t SET cents = price(kg), at = clock_timestamp() WHERE id = 7; END $$
-UPDATE t SET at = clock_timestamp() WHERE price(kg) > 16
+UPDATE t SET at = coalesce(clock_timestamp()) WHERE price(kg) > 16
 SELECT *, (SELECT sum(cents) FROM log) FROM t, job, stamped, keyless
 \accept
 \expect consistent

@@ -6,8 +6,8 @@ CREATE TABLE note (id int PRIMARY KEY, body text, words tsvector, at timestamptz
 INSERT INTO note VALUES (1, 'delayed parcels');
 DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET default_text_search_config = english', current_database()); END $$;
 \clients 1 1
-INSERT INTO parcel (id, at) VALUES (1, clock_timestamp())
-UPDATE note SET words = to_tsvector(body), at = clock_timestamp() WHERE id = 1
+INSERT INTO parcel (id, at) VALUES (1, coalesce(clock_timestamp()))
+UPDATE note SET words = to_tsvector(body), at = coalesce(clock_timestamp()) WHERE id = 1
 \expect quiet
 \shows
 "mended":"it wrote at = 20

@@ -12,7 +12,7 @@ CREATE FUNCTION code() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.code := le
 CREATE TRIGGER code BEFORE INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION code();
 CREATE TABLE sample (lane int);
 \clients 1 1
-UPDATE door SET at = clock_timestamp()
+UPDATE door SET at = coalesce(clock_timestamp())
 BEGIN
 INSERT INTO box SELECT generate_series(1, 1000)
 UPDATE box SET inspect = true WHERE id = (SELECT id FROM box ORDER BY random() LIMIT 1)

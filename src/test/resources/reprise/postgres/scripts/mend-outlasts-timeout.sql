@@ -7,7 +7,7 @@ CREATE TABLE t (id int PRIMARY KEY, at timestamptz CHECK (at IS NULL OR slow_whe
 INSERT INTO t VALUES (1);
 \clients 1 1
 SET statement_timeout = '1s'
-UPDATE t SET at = clock_timestamp()
+UPDATE t SET at = coalesce(clock_timestamp())
 UPDATE t SET at = NULL
 \expect quiet
 \says

@@ -14,7 +14,7 @@ INSERT INTO van SELECT generate_series(1, 500); INSERT INTO parcel SELECT id, id
 \clients 1 3
 DELETE FROM orders WHERE id = (SELECT id FROM orders ORDER BY random() LIMIT 1)
 DELETE FROM van WHERE id = (SELECT id FROM van ORDER BY random() LIMIT 1)
-INSERT INTO visit VALUES (0, clock_timestamp())
+INSERT INTO visit VALUES (0, coalesce(clock_timestamp()))
 SELECT sum(cents), (SELECT count(*) FROM parcel) FROM refunds
 \expect quiet
 \says

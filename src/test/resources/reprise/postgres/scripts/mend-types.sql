@@ -8,11 +8,11 @@ CREATE TABLE kinds (id int PRIMARY KEY, a bool, b flag, c bit(2), d varbit, e ch
 CREATE TABLE keyless (LIKE kinds); ALTER TABLE keyless REPLICA IDENTITY FULL;
 \clients 1 1
 SET TimeZone = 'Asia/Tokyo'; SET IntervalStyle = 'iso_8601'; SET bytea_output = 'escape'; SET extra_float_digits = 0
-INSERT INTO kinds VALUES (1, true, false, '01', '1', 'a', 'x', '\x00ff', 1.5, 'NaN', 1 / 3::float8, 1.50, '1 mon -2 s', '1:00+3', '2020-01-01', 'infinity', '{"a":  "é"}', '{"a": 1.0}', '{1,NULL}', '{t}', '(1,"a b")', 'ok', '10.0.0.1', '[2020-01-01,)', '(1.1,2)', 'kinds', 'mood', 'null', (SELECT string_agg(md5(i::text), '' ORDER BY i) FROM generate_series(1, 500) i), clock_timestamp())
-INSERT INTO kinds (id, t, "odd ""name", at) VALUES (2, '(,)', '', clock_timestamp())
-INSERT INTO keyless SELECT id, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z, "odd ""name", big, clock_timestamp() FROM kinds
-UPDATE kinds SET big = big, t.a = 2, r[2] = 5, i = '-0', at = clock_timestamp()
-UPDATE keyless SET big = big, b = NOT b, at = clock_timestamp()
+INSERT INTO kinds VALUES (1, true, false, '01', '1', 'a', 'x', '\x00ff', 1.5, 'NaN', 1 / 3::float8, 1.50, '1 mon -2 s', '1:00+3', '2020-01-01', 'infinity', '{"a":  "é"}', '{"a": 1.0}', '{1,NULL}', '{t}', '(1,"a b")', 'ok', '10.0.0.1', '[2020-01-01,)', '(1.1,2)', 'kinds', 'mood', 'null', (SELECT string_agg(md5(i::text), '' ORDER BY i) FROM generate_series(1, 500) i), coalesce(clock_timestamp()))
+INSERT INTO kinds (id, t, "odd ""name", at) VALUES (2, '(,)', '', coalesce(clock_timestamp()))
+INSERT INTO keyless SELECT id, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z, "odd ""name", big, coalesce(clock_timestamp()) FROM kinds
+UPDATE kinds SET big = big, t.a = 2, r[2] = 5, i = '-0', at = coalesce(clock_timestamp())
+UPDATE keyless SET big = big, b = NOT b, at = coalesce(clock_timestamp())
 SELECT * FROM kinds, keyless
 \accept
 \expect consistent

@@ -13,14 +13,14 @@ CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 CREATE TRIGGER note AFTER UPDATE ON account FOR EACH ROW EXECUTE FUNCTION note();
 \clients 6 25
 BEGIN
-UPDATE account SET cents = (cents * 3 + :client) % 1000, at = clock_timestamp() WHERE id = :any % 3 + 1
-INSERT INTO entry (account, cents, at) VALUES (:any, :round, clock_timestamp())
-INSERT INTO event VALUES (gen_random_uuid(), :round)
+UPDATE account SET cents = (cents * 3 + :client) % 1000, at = coalesce(clock_timestamp()) WHERE id = :any % 3 + 1
+INSERT INTO entry (account, cents, at) VALUES (:any, :round, coalesce(clock_timestamp()))
+INSERT INTO event VALUES (coalesce(gen_random_uuid()), :round)
 COMMIT
-INSERT INTO visit VALUES (:any, 1, clock_timestamp()) ON CONFLICT (page) DO UPDATE SET n = visit.n + 1, at = excluded.at
-UPDATE job SET tries = tries + 1, at = clock_timestamp() WHERE id = (SELECT id FROM job ORDER BY tries, id LIMIT 1 FOR UPDATE SKIP LOCKED)
-UPDATE total SET cents = (SELECT sum(cents) FROM account), at = clock_timestamp() WHERE client = :client
-UPDATE visit SET n = n + 1, at = clock_timestamp() WHERE page = :any AND n % 2 = 0
+INSERT INTO visit VALUES (:any, 1, coalesce(clock_timestamp())) ON CONFLICT (page) DO UPDATE SET n = visit.n + 1, at = excluded.at
+UPDATE job SET tries = tries + 1, at = coalesce(clock_timestamp()) WHERE id = (SELECT id FROM job ORDER BY tries, id LIMIT 1 FOR UPDATE SKIP LOCKED)
+UPDATE total SET cents = (SELECT sum(cents) FROM account), at = coalesce(clock_timestamp()) WHERE client = :client
+UPDATE visit SET n = n + 1, at = coalesce(clock_timestamp()) WHERE page = :any AND n % 2 = 0
 SELECT (SELECT sum(cents) FROM history), (SELECT sum(n) FROM visit), (SELECT sum(tries) FROM job), sum(cents) FROM total
 \expect quiet
 \counts final_state="equal"

@@ -6,7 +6,7 @@ ALTER ROLE admin BYPASSRLS
 CREATE TABLE t (id int PRIMARY KEY, tenant int, at timestamptz); INSERT INTO t VALUES (1, 1), (2, 2);
 ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON t USING (tenant = 1);
 \clients 1 1
-UPDATE t SET at = clock_timestamp()
+UPDATE t SET at = coalesce(clock_timestamp())
 TABLE t
 \accept
 \expect consistent

@@ -15,7 +15,7 @@ LISTEN ticks
 LISTEN prices
 INSERT INTO jobs VALUES (1)
 INSERT INTO jobs VALUES (2) RETURNING price(id)
-INSERT INTO tokens VALUES (gen_random_uuid())
+INSERT INTO tokens VALUES (coalesce(gen_random_uuid()))
 SELECT tick()
 SELECT pg_notify('prices', price(4)::text)
 SELECT pg_sleep(1.5)

@@ -1,0 +1,202 @@
+package reprise.postgres.objects;
+
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.rows.RowChange;
+import reprise.postgres.syntax.Command;
+import reprise.postgres.syntax.Expr;
+import reprise.postgres.text.FreshCalls;
+
+/**
+ * A write whose {@link FreshCalls} each give a column its whole value, as in {@code SET at =
+ * clock_timestamp()}. If its row changes show what they gave, a replay hands that out, and they put
+ * nothing in doubt. See journal/cheap-steps.md.
+ */
+public final class StoredCalls {
+  private static final String NO_RELATION = "-";
+  private static final long TIMESTAMP = 1114;
+  private static final Set<Long> FOR_CLOCKS = Set.of(TIMESTAMP, 1184L);
+  private static final Set<Long> FOR_UUIDS = Set.of(2950L, 25L, 1043L);
+  private static final long SECOND = TimeUnit.SECONDS.toMicros(1);
+  private static final long ZONE_STEP = TimeUnit.MINUTES.toMicros(15);
+
+  /** In place of a row of VALUES. */
+  private static final int IN_SET = -1;
+
+  private static final int IN_SELECT = -2;
+
+  private record Site(Expr call, String column, long type, int row) {}
+
+  private final OwnWrite write;
+  private final List<Site> sites;
+
+  /** The statement's, where the calls' values are known. */
+  private final Effects known;
+
+  private StoredCalls(OwnWrite write, List<Site> sites, Effects known) {
+    this.write = write;
+    this.sites = sites;
+    this.known = known;
+  }
+
+  /** {@code without} gives the statement's effects without those of some calls. */
+  static @Nullable StoredCalls of(
+      Schema schema, Command command, Effects effects, Function<List<Expr>, Effects> without) {
+    OwnWrite write = effects.ownWrite;
+    int calls = write == null ? 0 : FreshCalls.in(effects.command).length;
+    if (write == null || calls == 0) {
+      return null;
+    }
+    var finder = new Finder(schema, write.table, new ArrayList<>());
+    if (command instanceof Command.Insert insert) {
+      finder.addRows(insert);
+      finder.addAssignments(insert.assignments(), effects.listedRows == 1);
+    } else if (command instanceof Command.Change update) {
+      finder.addAssignments(update.assignments(), effects.oneRow);
+    }
+    return finder.sites.size() == calls
+        ? new StoredCalls(
+            write, finder.sites, without.apply(finder.sites.stream().map(Site::call).toList()))
+        : null;
+  }
+
+  /** That of an execution of any statement. It has the values of such calls, if they are known. */
+  public static Footprint footprint(Schema schema, Effects effects, Exchange call, Writer writer) {
+    StoredCalls calls = effects.storedCalls;
+    List<String> values = calls == null ? List.of() : calls.values(call, writer);
+    if (calls == null || values.isEmpty()) {
+      return new Footprint(schema, effects, call, writer);
+    }
+    var footprint = new Footprint(schema, calls.known, call, writer);
+    footprint.values.given.add(new Values.Given(NO_RELATION, "calls", values));
+    return footprint;
+  }
+
+  /** Whether a step with these values needs {@link FreshCalls#withStandIns}. */
+  public static boolean areAmong(List<Values.Given> given) {
+    return !given.isEmpty() && given.getLast().relation().equals(NO_RELATION);
+  }
+
+  /** One for each call, or none. */
+  private List<String> values(Exchange call, Writer writer) {
+    List<RowChange> changes = write.changes(call, writer).orElse(null);
+    if (changes == null) {
+      return List.of();
+    }
+    var values = new ArrayList<String>(sites.size());
+    for (Site site : sites) {
+      String value = value(site, changes);
+      if (value != null && !value.equals(OwnWrite.UNUSED) && site.type == TIMESTAMP) {
+        value = instant(value, call.now, writer.commitMicros());
+      }
+      if (value == null) {
+        return List.of();
+      }
+      values.add(value);
+    }
+    return values;
+  }
+
+  /** Null unless the call gave all its rows the same, so that their order does not matter. */
+  private @Nullable String value(Site site, List<RowChange> changes) {
+    if (site.row >= 0) {
+      return changes.size() == known.listedRows && !changes.isEmpty() ? proposed(changes.get(site.row), site) : null;
+    }
+    String common = OwnWrite.UNUSED;
+    for (RowChange change : changes) {
+      if (site.row == IN_SELECT || change.kind() == RowChange.Kind.UPDATE) {
+        String value = write.given(change, site.column);
+        if (value == null || !(common.equals(OwnWrite.UNUSED) || common.equals(value))) {
+          return null;
+        }
+        common = value;
+      }
+    }
+    return changes.isEmpty() && known.indirect ? null : common;
+  }
+
+  private @Nullable String proposed(RowChange change, Site site) {
+    List<String> values = write.proposed(List.of(change), site.column);
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  /**
+   * The moment within a brief transaction that some time zone shows as this local time, or null. A
+   * replay converts it again, so that a changed zone shows.
+   */
+  private static @Nullable String instant(String local, long began, long committed) {
+    try {
+      Instant inUtc = LocalDateTime.parse(local.replace(' ', 'T')).toInstant(ZoneOffset.UTC);
+      long earliest = began - SECOND;
+      long micros =
+          earliest
+              + Math.floorMod(ChronoUnit.MICROS.between(Instant.EPOCH, inUtc) - earliest, ZONE_STEP);
+      return committed - began < 30 * SECOND && micros <= committed + SECOND
+          ? Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString()
+          : null;
+    } catch (DateTimeParseException otherEra) {
+      return null;
+    }
+  }
+
+  /** Collects sites in the order of the statement's text. */
+  private record Finder(Schema schema, Table table, List<Site> sites) {
+    void addRows(Command.Insert insert) {
+      var insertion = new Insertion(insert, table);
+      for (int row = 0; row < insertion.rows.size(); row++) {
+        addRow(insertion.rows.get(row), insertion.columns, row);
+      }
+      if (insert.onConflict() == Command.OnConflict.FAIL
+          && insert.rows() instanceof Command.Query query
+          && query.isBare()
+          && query.body() instanceof Command.Select select
+          && !select.distinct()
+          && select.distinctOn().isEmpty()
+          && select.groups().isEmpty()) {
+        List<Expr> values = select.targets().stream().map(Command.Target::value).toList();
+        addRow(values, insertion.columns, IN_SELECT);
+      }
+    }
+
+    void addAssignments(List<Command.Assignment> assignments, boolean once) {
+      for (Command.Assignment it : assignments) {
+        if (it.columns().size() == 1 && !it.partial()) {
+          add(it.value(), it.columns().getFirst(), IN_SET, once);
+        }
+      }
+    }
+
+    private void addRow(List<Expr> values, List<String> columns, int row) {
+      for (int i = 0; i < Math.min(Insertion.placed(values), columns.size()); i++) {
+        add(values.get(i), columns.get(i), row, row >= 0);
+      }
+    }
+
+    /** {@code once} is true if the text proves that no two rows get the value. */
+    private void add(Expr value, String column, int row, boolean once) {
+      if (!(value instanceof Expr.Call call) || !call.arguments().isEmpty()) {
+        return;
+      }
+      long type = table.typeOf(column).oid();
+      List<Catalog.Routine> own = schema.routines(call.name());
+      if (FreshCalls.CLOCKS.contains(call.name())
+          ? FOR_CLOCKS.contains(type) && own.isEmpty()
+          : FreshCalls.UUIDS.contains(call.name())
+              && FOR_UUIDS.contains(type)
+              && once
+              && own.stream().allMatch(it -> it.language().equals("c"))) {
+        sites.add(new Site(call, column, type, row));
+      }
+    }
+  }
+}
