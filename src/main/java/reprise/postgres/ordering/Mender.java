@@ -3,6 +3,7 @@ package reprise.postgres.ordering;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.postgres.objects.Chance;
@@ -35,8 +36,8 @@ final class Mender {
 
   private static final Set<Verb> VERBS = EnumSet.of(Verb.QUERY, Verb.DATA, Verb.COPY);
 
-  /** Whether any step may have to write production's rows. */
-  boolean hasEdits;
+  /** Those to which a step may have to write production's rows. */
+  final Set<String> tables = new TreeSet<>();
 
   private final Mends mends;
   private final Doubts doubts;
@@ -71,7 +72,8 @@ final class Mender {
     mend.ifPresent(
         it -> {
           tryOut(step, action, upsets);
-          hasEdits = true;
+          tables.addAll(it.tables());
+          it.edits().forEach(edit -> tables.add(edit.table()));
           step.directions.edits = Edit.encode(it.edits());
           step.directions.writtenTables = it.tables();
           if (open.isSteady() && !footprint.effects.maySubcommit()) {

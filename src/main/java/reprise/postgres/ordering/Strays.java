@@ -60,8 +60,8 @@ final class Strays {
     return Optional.of(stray);
   }
 
-  RowUse use(boolean mends) {
-    return new RowUse(transactions, List.copyOf(tables), first, mends, ledger.drops());
+  RowUse use(List<String> mended) {
+    return new RowUse(transactions, List.copyOf(tables), first, !mended.isEmpty(), mended, ledger.drops());
   }
 
   private Transaction transaction(RowIndex.Commit commit) {

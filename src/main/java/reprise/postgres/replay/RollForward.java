@@ -56,7 +56,7 @@ final class RollForward {
     database.execute(
         "SET default_transaction_read_only = off; SET synchronous_commit = off;"
             + " SET session_replication_role = replica");
-    RowFunctions.install(database, folder);
+    RowFunctions.install(database, folder, List.of());
     RowFunctions.waiveChecks(database, new AsRestored(database));
   }
 

@@ -3,6 +3,7 @@ package reprise.postgres.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import reprise.model.Json;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Sensitive;
@@ -32,9 +33,10 @@ final class RowFunctions {
 
   private RowFunctions() {}
 
-  static void install(Database database, String folder) {
+  /** Those tables get functions of their own, which are faster. */
+  static void install(Database database, String folder, List<String> tables) {
     database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
-    for (String script : List.of("rows.sql", "mend.sql", "runners.sql")) {
+    for (String script : List.of("rows.sql", "mend.sql", "runners.sql", "per-table.sql")) {
       database.execute(
           Database.script(RowFunctions.class, script)
               .replace("{schemas}", SearchPaths.EVERY_SCHEMA));
@@ -43,6 +45,7 @@ final class RowFunctions {
         "INSERT INTO reprise.rows_run VALUES (sha256(convert_to(?, 'UTF8')),"
             + " pg_current_xact_id()::xid) RETURNING true",
         folder);
+    database.rows("SELECT reprise.prepare_tables(?::jsonb)", Json.MAPPER.writeValueAsString(tables));
     var settings =
         new StringBuilder(
             "SET row_security = off SET jit = off SET plan_cache_mode = force_generic_plan SET"

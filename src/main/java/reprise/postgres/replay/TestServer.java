@@ -237,7 +237,7 @@ public final class TestServer implements TestDatabase {
     StandIns.install(database, asRestored, columnDefaults, replaced, token);
     Remotes.cutInReplays(database, trusted);
     Optional<RowUse> rows = RowUse.read(loop, vault, capture.folder());
-    rows.ifPresent(_ -> RowFunctions.install(database, capture.folder()));
+    rows.ifPresent(it -> RowFunctions.install(database, capture.folder(), it.allTables()));
     rows.filter(it -> it.strays() > 0)
         .ifPresent(_ -> RowFunctions.waiveChecks(database, asRestored));
     // Without production's last catalog, the final state can only be compared by whole rows.

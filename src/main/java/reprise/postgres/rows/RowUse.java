@@ -1,7 +1,9 @@
 package reprise.postgres.rows;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import reprise.model.Codec;
 import reprise.model.Failure;
@@ -16,13 +18,23 @@ import reprise.vault.Vault;
  * @param tables the qualified names of those that they wrote to
  * @param first the ID and time of the first of them, in words
  * @param mends whether any statement may be mended
+ * @param mended the tables that those write, which captures before format 8 lack
  * @param schemaChanged whether clients may have altered a table, which changes rows unrecorded
  */
 public record RowUse(
-    long strays, List<String> tables, String first, boolean mends, boolean schemaChanged) {
+    long strays, List<String> tables, String first, boolean mends, List<String> mended, boolean schemaChanged) {
   private static final String KEY = "postgres/rows/use";
   private static final Codec<RowUse> CODEC = Codec.json(RowUse.class);
   private static final int NAMED_TABLES = 10;
+
+  public RowUse {
+    mended = Objects.requireNonNullElse(mended, List.of());
+  }
+
+  /** Those that a replay may write rows to. */
+  public List<String> allTables() {
+    return Stream.concat(tables.stream(), mended.stream()).distinct().toList();
+  }
 
   /** Empty if the capture has no row changes. */
   public static CompletableFuture<Optional<RowUse>> read(Vault vault, String folder) {

@@ -7,19 +7,44 @@ CREATE TABLE IF NOT EXISTS reprise.mended (request bigint, tables text, tested b
 CREATE UNLOGGED TABLE IF NOT EXISTS reprise.tries ();
 TRUNCATE reprise.mended, reprise.tries;
 
+-- The transaction ID of the caller's savepoint. A try's brief timeout is not for the lock that extends this table.
+CREATE OR REPLACE FUNCTION reprise.savepoint_id() RETURNS text LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+DECLARE
+  id text;
+BEGIN
+  INSERT INTO reprise.tries DEFAULT VALUES RETURNING xmin::text INTO id;
+  RETURN id;
+END $$;
+
 -- How many rows of these tables and their heirs this session has written, or null if it does not count.
 CREATE OR REPLACE FUNCTION reprise.written(tables bytea) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  names jsonb := convert_from(tables, 'UTF8');
+  relation oid;
+  total bigint := CASE WHEN current_setting('track_counts')::boolean THEN 0 END;
 BEGIN
-  RETURN (WITH RECURSIVE tree (part) AS (
-      SELECT to_regclass(name)::oid FROM jsonb_array_elements_text(convert_from(tables, 'UTF8')::jsonb) AS name
-      UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = part)
-    SELECT sum(pg_stat_get_xact_tuples_inserted(part) + pg_stat_get_xact_tuples_updated(part)
-      + pg_stat_get_xact_tuples_deleted(part))
-    FROM tree WHERE current_setting('track_counts')::boolean);
+  FOR n IN 0..jsonb_array_length(names) - 1 LOOP
+    relation := to_regclass(names->>n);
+    IF (reprise.prepared(relation)).has_heirs IS NOT FALSE THEN
+      RETURN (WITH RECURSIVE tree (part) AS (SELECT to_regclass(jsonb_array_elements_text(names))::oid
+          UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = part)
+        SELECT sum(reprise.written_to(part)) FROM tree WHERE total IS NOT NULL);
+    END IF;
+    total := total + reprise.written_to(relation);
+  END LOOP;
+  RETURN total;
 END $$;
+
+CREATE OR REPLACE FUNCTION reprise.written_to(oid) RETURNS bigint LANGUAGE sql AS $$
+  SELECT pg_stat_get_xact_tuples_inserted($1) + pg_stat_get_xact_tuples_updated($1) + pg_stat_get_xact_tuples_deleted($1)
+$$;
 
 CREATE OR REPLACE FUNCTION reprise.names(list jsonb) RETURNS text[] LANGUAGE plpgsql AS $$
 BEGIN
+  -- Most are short, and a query costs several times as much as an expression.
+  IF jsonb_array_length(list) <= 2 THEN
+    RETURN array_remove(ARRAY[list->>0, list->>1], NULL);
+  END IF;
   RETURN ARRAY(SELECT jsonb_array_elements_text(list));
 END $$;
 
@@ -34,7 +59,7 @@ END $$;
 CREATE OR REPLACE FUNCTION reprise.kept(edit jsonb, key jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (SELECT jsonb_object_agg(c.key, encode(sha256(convert_to(c.value::text, 'UTF8')), 'hex'))
-    FROM reprise.find((edit->>'table')::regclass, key, true, reprise.names(edit->'check'->'kept')) AS r,
+    FROM reprise.find_by_key((edit->>'table')::regclass, key, reprise.names(edit->'check'->'kept')) AS r,
       jsonb_each(r.cells) AS c);
 END $$;
 
@@ -52,34 +77,44 @@ BEGIN
     FROM unnest((reprise.differing(own, theirs))[:5]) AS name);
 END $$;
 
+-- The condition that a row in some blocks was written since the savepoint. Its parameter is from reprise.new_rows.
+CREATE OR REPLACE FUNCTION reprise.is_new() RETURNS text LANGUAGE sql AS $$
+  SELECT $test$t.ctid >= ($2->>0)::tid AND t.ctid < ($2->>1)::tid AND CASE WHEN age(t.xmin) <= (SELECT ($2->2)::int)
+    THEN pg_xact_status((($2->3)::bigint - age(t.xmin))::text::xid8) = 'in progress'::text END$test$
+$$;
+
 -- The rows that this transaction has written since the savepoint. No index finds them, and new rows mostly
--- lie at a table's end, so it is read backwards until that many are found, or else its last 144 blocks.
+-- lie at a table's end, so it is read backwards until that many are found, or else its last 146 blocks.
 CREATE OR REPLACE FUNCTION reprise.new_rows(relation regclass, columns text[], savepoint xid, wanted int,
   whole boolean) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
   low bigint := pg_relation_size(relation) / current_setting('block_size')::int;
-  span bigint := 16;
+  span bigint := 2;
   newest bigint := pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid);
-  part jsonb[];
-  found jsonb[] := '{}';
-  oldest int := age(savepoint);
-  first tid;
-  last tid;
-  query text := format('SELECT pg_catalog.array_agg(jsonb_object($1, ARRAY[%s]::text[])) FROM ONLY %s WHERE ctid >= $2 AND ctid < $3'
-      ' AND CASE WHEN age(xmin) <= $4 THEN pg_xact_status(($5 - age(xmin))::text::xid8) = ''in progress'' END',
-    (SELECT string_agg(format('reprise.printed(%I)', name), ',') FROM unnest(columns) AS name), relation);
+  bounds jsonb;
+  part jsonb;
+  found jsonb := '[]';
+  query text;
 BEGIN
-  WHILE low > 0 AND cardinality(found) < wanted AND (whole OR span <= 128) LOOP
-    first := format('(%s,0)', greatest(0, low - span));
-    last := format('(%s,0)', low);
-    PERFORM reprise.path_for(relation);
-    EXECUTE query INTO part USING columns, first, last, oldest, newest;
-    PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
-    found := found || part;
+  IF (columns <@ (reprise.prepared(relation)).columns) IS NOT TRUE THEN
+    PERFORM reprise.open_table(relation);
+    query := format('SELECT pg_catalog.jsonb_agg(jsonb_object($1, ARRAY[%s]::text[])) FROM ONLY %s AS t WHERE %s',
+      (SELECT string_agg(format('reprise.printed(t.%I)', name), ',') FROM unnest(columns) AS name), relation, reprise.is_new());
+  END IF;
+  WHILE low > 0 AND jsonb_array_length(found) < wanted AND (whole OR span <= 128) LOOP
+    bounds := jsonb_build_array(format('(%s,0)', greatest(0, low - span)), format('(%s,0)', low), age(savepoint), newest);
+    IF query IS NULL THEN
+      part := (reprise.on_table(relation, 'new', bounds, columns, NULL)).cells;
+    ELSE
+      PERFORM reprise.path_for(relation);
+      EXECUTE query INTO part USING columns, bounds;
+      PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
+    END IF;
+    found := found || coalesce(part, '[]');
     low := low - span;
     span := span * 8;
   END LOOP;
-  RETURN found;
+  RETURN ARRAY(SELECT jsonb_array_elements(found));
 END $$;
 
 -- A row that the first list has more often than the second, without the ignored columns.
@@ -100,9 +135,9 @@ CREATE OR REPLACE FUNCTION reprise.compare_row(edit jsonb, before jsonb) RETURNS
 LANGUAGE plpgsql AS $$
 DECLARE
   key jsonb := edit->'check'->'left';
-  open text[] := reprise.names(edit->'check'->'open');
-  own record := reprise.find((edit->>'table')::regclass, key, true, reprise.columns_of(edit));
+  own reprise.found_row := reprise.find_by_key((edit->>'table')::regclass, key, reprise.columns_of(edit));
   place text := format('the row %s of %s', key, edit->>'table');
+  open text[];
   rewritten text[] := '{}';
 BEGIN
   IF (CASE edit->>'kind' WHEN 'delete' THEN own.place IS NOT NULL OR before->'missing' @> (edit->'position')
@@ -113,18 +148,20 @@ BEGIN
   IF before->'kept' ? concat(edit->'table', edit->'key') THEN
     rewritten := reprise.differing(reprise.kept(edit, key), before->'kept'->concat(edit->'table', edit->'key'));
   END IF;
-  IF reprise.differing(own.cells - open, edit->'row') <> '{}' THEN
+  IF edit->'row' @> coalesce(own.cells, '{}') AND rewritten = '{}' THEN
+    RETURN ('SAME'::text, ''::text, NULL::jsonb);
+  END IF;
+  open := reprise.names(edit->'check'->'open');
+  IF NOT edit->'row' @> (own.cells - open) THEN
     RETURN ('WRONG'::text, format('it wrote %s, in %s', reprise.contrast(own.cells - open, edit->'row'), place),
       NULL::jsonb);
   ELSIF rewritten <> '{}' THEN
     RETURN (CASE WHEN rewritten <@ open THEN 'OTHER_ROWS' ELSE 'WRONG' END,
       format('it changed %s, which production left unchanged, in %s', array_to_string(rewritten, ', '), place),
       NULL::jsonb);
-  ELSIF reprise.differing(own.cells, edit->'row') <> '{}' THEN
-    RETURN ('PATCHED'::text, format('it wrote %s, in %s', reprise.contrast(own.cells, edit->'row'), place),
-      jsonb_build_object('edit', edit, 'place', own.place, 'columns', reprise.differing(own.cells, edit->'row')));
   END IF;
-  RETURN ('SAME'::text, ''::text, NULL::jsonb);
+  RETURN ('PATCHED'::text, format('it wrote %s, in %s', reprise.contrast(own.cells, edit->'row'), place),
+    jsonb_build_object('edit', edit, 'place', own.place, 'columns', reprise.differing(own.cells, edit->'row')));
 END $$;
 
 -- Compares one table's rows that have no key, or a made-up one, as multisets.
@@ -164,18 +201,29 @@ CREATE OR REPLACE FUNCTION reprise.before_mending(key text, edits bytea, tables 
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
   savepoint text;
+  list jsonb := convert_from(edits, 'UTF8');
+  edit jsonb;
+  missing jsonb[] := '{}';
+  keeping jsonb[];
   found jsonb;
 BEGIN
   PERFORM reprise.require_key(key);
-  INSERT INTO reprise.tries DEFAULT VALUES RETURNING xmin::text INTO savepoint;
+  savepoint := reprise.savepoint_id();
   BEGIN
-    PERFORM reprise.open_tables(convert_from(edits, 'UTF8')::jsonb);
-    SELECT jsonb_build_object('written', reprise.written(tables),
-      'missing', coalesce(jsonb_agg(edit->'position') FILTER (WHERE reprise.note_old_row(edit) IS NULL), '[]'),
-      'kept', jsonb_object_agg(concat(edit->'table', edit->'key'), reprise.kept(edit, edit->'key'))
-        FILTER (WHERE edit->'check'->'kept' <> '[]'))
-    INTO found FROM jsonb_array_elements(convert_from(edits, 'UTF8')::jsonb) AS edit
-    WHERE edit->>'kind' <> 'insert' AND (edit->'unique')::boolean AND (edit->'check'->'first')::boolean;
+    FOR n IN 0..jsonb_array_length(list) - 1 LOOP
+      edit := list->n;
+      CONTINUE WHEN edit->>'kind' = 'insert' OR NOT edit @> '{"unique": true, "check": {"first": true}}';
+      IF (reprise.old_row(edit)).place IS NULL THEN
+        missing := array_append(missing, edit->'position');
+      END IF;
+      IF edit->'check'->'kept' <> '[]' THEN
+        keeping := array_append(keeping, edit);
+      END IF;
+    END LOOP;
+    IF keeping IS NOT NULL THEN
+      found := (SELECT jsonb_object_agg(concat(it->'table', it->'key'), reprise.kept(it, it->'key')) FROM unnest(keeping) AS it);
+    END IF;
+    found := jsonb_build_object('written', reprise.written(tables), 'missing', missing, 'kept', found);
   EXCEPTION WHEN OTHERS THEN
     found := jsonb_build_object('problem', SQLERRM);
   END;
@@ -185,14 +233,19 @@ END $$;
 -- The edits, where chance picks the rows of a partition if an open column may be in its key.
 CREATE OR REPLACE FUNCTION reprise.with_routing(list jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  routed text[] := ARRAY(
-    SELECT name FROM (SELECT DISTINCT edit->>'table' AS name, edit->'check'->'open' AS open
-      FROM jsonb_array_elements(list) AS edit) AS tables
-    WHERE open <> '[]' AND EXISTS (
-      SELECT FROM pg_partition_ancestors(to_regclass(name)) JOIN pg_partitioned_table ON partrelid = relid
-        JOIN pg_attribute ON attrelid = relid
-      WHERE 0 = ANY (partattrs) OR attnum = ANY (partattrs) AND open ? attname));
+  routed text[] := '{}';
 BEGIN
+  FOR n IN 0..jsonb_array_length(list) - 1 LOOP
+    CONTINUE WHEN pg_partition_root(to_regclass(list->n->>'table')) IS NULL OR list->n->'check'->'open' = '[]';
+    routed := ARRAY(
+      SELECT name FROM (SELECT DISTINCT edit->>'table' AS name, edit->'check'->'open' AS open
+        FROM jsonb_array_elements(list) AS edit) AS tables
+      WHERE open <> '[]' AND EXISTS (
+        SELECT FROM pg_partition_ancestors(to_regclass(name)) JOIN pg_partitioned_table ON partrelid = relid
+          JOIN pg_attribute ON attrelid = relid
+        WHERE 0 = ANY (partattrs) OR attnum = ANY (partattrs) AND open ? attname));
+    EXIT;
+  END LOOP;
   RETURN CASE WHEN routed = '{}' THEN list ELSE (
     SELECT jsonb_agg(CASE WHEN edit->>'table' = ANY (routed) THEN jsonb_set(edit, '{check,steady}', 'false') ELSE edit END)
     FROM jsonb_array_elements(list) AS edit) END;
@@ -201,22 +254,38 @@ END $$;
 -- The gravest finding about a statement's writes, and the patches for the values that depend on chance.
 CREATE OR REPLACE FUNCTION reprise.compare_write(list jsonb, written bigint, before jsonb, counted boolean)
 RETURNS reprise.finding LANGUAGE plpgsql AS $$
+DECLARE
+  gravity CONSTANT text[] := '{SAME,PATCHED,OTHER_ROWS,WRONG}';
+  gravest reprise.finding := ('SAME', '', NULL)::reprise.finding;
+  it reprise.finding;
+  edit jsonb;
+  patches jsonb[];
+  compared text[] := '{}';
 BEGIN
-  RETURN (WITH edits AS (
-      SELECT edit, place, reprise.has_key(edit) AS keyed FROM jsonb_array_elements(list) WITH ORDINALITY AS e (edit, place)
-      WHERE edit->'check'->'left' <> 'null'),
-    findings AS MATERIALIZED (
-      SELECT reprise.compare_row(edit, before) AS it, place FROM edits WHERE keyed
-      UNION ALL
-      SELECT reprise.compare_rows(array_agg(edit), before), min(place) FROM edits WHERE NOT keyed GROUP BY edit->>'table'
-      UNION ALL
-      SELECT (CASE WHEN written = jsonb_array_length(list) THEN 'SAME'
-          WHEN counted AND written IS NOT NULL THEN 'WRONG' ELSE 'OTHER_ROWS' END,
-        format('the number of rows that it wrote is %s, for production''s %s', coalesce(written::text, 'unknown'),
-          jsonb_array_length(list)), NULL)::reprise.finding, NULL)
-    SELECT ((it).kind, (it).words, (SELECT jsonb_agg((it).patch) FROM findings WHERE (it).kind = 'PATCHED'))::reprise.finding
-    FROM (SELECT it FROM findings ORDER BY array_position('{WRONG,OTHER_ROWS,PATCHED,SAME}', (it).kind), place LIMIT 1)
-      AS gravest);
+  FOR n IN 0..jsonb_array_length(list) LOOP
+    edit := list->n;
+    IF edit IS NULL THEN
+      EXIT WHEN written = n;
+      it := (CASE WHEN counted AND written IS NOT NULL THEN 'WRONG' ELSE 'OTHER_ROWS' END,
+        format('the number of rows that it wrote is %s, for production''s %s', coalesce(written::text, 'unknown'), n), NULL::jsonb);
+    ELSIF (edit->'check'->'left' <> 'null') IS NOT TRUE THEN
+      CONTINUE;
+    ELSIF reprise.has_key(edit) THEN
+      it := reprise.compare_row(edit, before);
+    ELSE
+      CONTINUE WHEN edit->>'table' = ANY (compared);
+      compared := compared || (edit->>'table');
+      it := reprise.compare_rows(ARRAY(SELECT other FROM jsonb_array_elements(list) AS other
+        WHERE other->'table' = edit->'table' AND other->'check'->'left' <> 'null' AND NOT reprise.has_key(other)), before);
+    END IF;
+    CONTINUE WHEN it.kind = 'SAME';
+    IF array_position(gravity, it.kind) > array_position(gravity, gravest.kind) THEN
+      gravest := it;
+    END IF;
+    patches := array_append(patches, it.patch);
+  END LOOP;
+  gravest.patch := to_jsonb(patches);
+  RETURN gravest;
 END $$;
 
 -- Compares what a statement has just written with the edits. Only if it has written those very rows, and all
@@ -235,7 +304,6 @@ BEGIN
     IF before ? 'problem' THEN
       RAISE USING MESSAGE = before->>'problem';
     END IF;
-    PERFORM reprise.open_tables(list);
     found := reprise.compare_write(list, reprise.written(tables) - (before->>'written')::bigint, before, counted);
     IF found.kind = 'PATCHED' THEN
       PERFORM reprise.turn_triggers_off(list);

@@ -1,6 +1,6 @@
 -- What a test database needs to take production's row changes. An edit is as in Edit.java.
 
--- One row for each step that wrote production's rows, or failed to.
+-- One row for each step that failed to write production's rows.
 CREATE TABLE IF NOT EXISTS reprise.applied (origin text, relation text, state text, problem text);
 -- What each update or delete found in the columns that it replaced, and whether this run had written that row.
 CREATE TABLE IF NOT EXISTS reprise.overwritten (position bigint, relation text, key jsonb, found jsonb,
@@ -9,14 +9,44 @@ CREATE TABLE IF NOT EXISTS reprise.overwritten (position bigint, relation text, 
 CREATE TABLE IF NOT EXISTS reprise.rows_run (key bytea, began xid);
 TRUNCATE reprise.applied, reprise.overwritten, reprise.rows_run;
 
+-- Most tables have a function of their own, from per-table.sql. Dynamic SQL does what that cannot.
+DO $$ BEGIN
+  -- Its age is that of the transaction that wrote it.
+  CREATE TYPE reprise.found_row AS (place tid, age int, cells jsonb);
+  -- The columns that such a function prints, leaves to the table, inserts, may update, and finds a row by.
+  CREATE TYPE reprise.prepared_table AS (columns text[], computed text[], inserted text[], settable text[], key text[],
+    has_heirs boolean);
+EXCEPTION WHEN duplicate_object THEN
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.printed(anyelement) RETURNS text
 LANGUAGE sql STABLE STRICT SET search_path = pg_catalog AS 'SELECT concat($1)';
 
+-- It is called immutable, so that a session reads it once.
+CREATE OR REPLACE FUNCTION reprise.key_hash() RETURNS bytea LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN (SELECT key FROM reprise.rows_run);
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.require_key(given text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM reprise.rows_run WHERE key = sha256(convert_to(given, 'UTF8'))) THEN
+  IF (reprise.key_hash() = sha256(convert_to(given, 'UTF8'))) IS NOT TRUE THEN
     RAISE insufficient_privilege;
   END IF;
+END $$;
+
+-- Whether a table's owner has the caller's rights anyway, and whether it can write any row through its runner.
+CREATE OR REPLACE FUNCTION reprise.rights_on(relation regclass,
+  OUT owner oid, OUT runner name, OUT is_trusted boolean, OUT is_able boolean) LANGUAGE plpgsql AS $$
+BEGIN
+  SELECT relowner, proname, pg_has_role(relowner, current_user, 'MEMBER'),
+    proname IS NOT NULL AND NOT (relrowsecurity AND relforcerowsecurity AND NOT rolbypassrls)
+      AND has_schema_privilege(relowner, relnamespace, 'USAGE')
+      AND (SELECT bool_and(has_table_privilege(relowner, c.oid, it)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS it)
+  INTO owner, runner, is_trusted, is_able
+  FROM pg_class c JOIN pg_roles r ON r.oid = relowner LEFT JOIN pg_proc ON proname = ('run_as_' || relowner)::name
+    AND pronamespace = 'reprise'::regnamespace AND proowner = relowner AND prosecdef
+  WHERE c.oid = relation;
 END $$;
 
 -- Runs a command on a table, whose checks, indexes and generated columns may call functions by bare names.
@@ -24,19 +54,10 @@ END $$;
 -- has no user's code, it runs as the caller.
 CREATE OR REPLACE FUNCTION reprise.as_owner(relation regclass, command text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  runner name;
-  is_trusted boolean;
-  is_able boolean;
+  rights record := reprise.rights_on(relation);
+  runner name := rights.runner;
 BEGIN
-  SELECT proname, pg_has_role(relowner, current_user, 'MEMBER'),
-    proname IS NOT NULL AND NOT (relrowsecurity AND relforcerowsecurity AND NOT rolbypassrls)
-      AND has_schema_privilege(relowner, relnamespace, 'USAGE')
-      AND (SELECT bool_and(has_table_privilege(relowner, c.oid, it)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS it)
-  INTO runner, is_trusted, is_able
-  FROM pg_class c JOIN pg_roles r ON r.oid = relowner LEFT JOIN pg_proc ON proname = ('run_as_' || relowner)::name
-    AND pronamespace = 'reprise'::regnamespace AND proowner = relowner AND prosecdef
-  WHERE c.oid = relation;
-  IF is_trusted OR (NOT is_able AND NOT reprise.has_users_code(relation)) THEN
+  IF rights.is_trusted OR (NOT rights.is_able AND NOT reprise.has_users_code(relation)) THEN
     runner := 'run';
   ELSIF runner IS NULL THEN
     RAISE insufficient_privilege USING MESSAGE = format('its code cannot be run as the owner of %s', relation);
@@ -64,11 +85,10 @@ BEGIN
         WHERE adrelid = relation AND attgenerated <> ''));
 END $$;
 
--- Has the session load the indexes of the edits' tables, so that planning a read of them calls no code.
-CREATE OR REPLACE FUNCTION reprise.open_tables(edits jsonb) RETURNS void LANGUAGE plpgsql AS $$
+-- Has the session load a table's indexes, so that planning a read of it calls no code.
+CREATE OR REPLACE FUNCTION reprise.open_table(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM reprise.as_owner(relation, format('SELECT FROM ONLY %s LIMIT 0', relation))
-  FROM (SELECT DISTINCT to_regclass(edit->>'table') FROM jsonb_array_elements(edits) AS edit) AS tables (relation)
   WHERE EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND num_nonnulls(indexprs, indpred) > 0);
 END $$;
 
@@ -91,10 +111,14 @@ END $$;
 
 -- The columns that an edit gives, apart from those that the table computes.
 CREATE OR REPLACE FUNCTION reprise.columns_of(edit jsonb) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  relation regclass := edit->>'table';
+  computed text[] := (reprise.prepared(relation)).computed;
 BEGIN
-  RETURN ARRAY(SELECT name FROM jsonb_object_keys(edit->'row') AS name WHERE NOT EXISTS (
-    SELECT FROM pg_attribute
-    WHERE attrelid = (edit->>'table')::regclass AND attname = name::name AND attgenerated <> ''));
+  IF computed IS NULL THEN
+    computed := ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND attgenerated <> '');
+  END IF;
+  RETURN ARRAY(SELECT jsonb_object_keys((edit->'row') - computed));
 END $$;
 
 -- A column's type, or the one under its domains, which has the operators.
@@ -125,29 +149,55 @@ BEGIN
   PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
 END $$;
 
+-- The same by a unique key, with no user's code run as the caller.
+CREATE OR REPLACE FUNCTION reprise.find_by_key(relation regclass, sought jsonb, columns text[]) RETURNS reprise.found_row
+LANGUAGE plpgsql AS $$
+DECLARE
+  prepared reprise.prepared_table := reprise.prepared(relation);
+BEGIN
+  IF sought ?& prepared.key AND sought - prepared.key = '{}' AND columns <@ prepared.columns THEN
+    RETURN reprise.on_table(relation, 'find', sought, columns, NULL);
+  END IF;
+  PERFORM reprise.open_table(relation);
+  RETURN reprise.find(relation, sought, true, columns);
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.set_columns(edit jsonb, place tid, columns text[]) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+  relation regclass := edit->>'table';
 BEGIN
-  IF columns <> '{}' THEN
-    PERFORM reprise.as_owner((edit->>'table')::regclass,
-      format('UPDATE ONLY %s SET %s WHERE ctid = %L', (edit->>'table')::regclass,
-        (SELECT string_agg(format('%I = %L', name, edit->'row'->>name), ',') FROM unnest(columns) AS name), place));
+  IF columns = '{}' THEN
+    RETURN;
+  ELSIF columns <@ (reprise.prepared(relation)).settable THEN
+    PERFORM reprise.on_table(relation, 'update', edit->'row', columns, place);
+  ELSE
+    PERFORM reprise.as_owner(relation, format('UPDATE ONLY %s SET %s WHERE ctid = %L', relation,
+      (SELECT string_agg(format('%I = %L', name, edit->'row'->>name), ',') FROM unnest(columns) AS name), place));
   END IF;
 END $$;
 
--- Finds the row that an edit is for by its unique key, and keeps what the edit is about to replace.
-CREATE OR REPLACE FUNCTION reprise.note_old_row(edit jsonb) RETURNS tid LANGUAGE plpgsql AS $$
-DECLARE
-  relation regclass := edit->>'table';
-  old record := reprise.find(relation, edit->'key', true, CASE edit->>'kind' WHEN 'delete'
-    THEN ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped
-      AND attgenerated <> 'v')
-    ELSE reprise.columns_of(edit) END);
+-- Keeps what an edit is about to replace. A try's brief timeout is not for the lock that extends this table.
+CREATE OR REPLACE FUNCTION reprise.note_overwritten(edit jsonb, old reprise.found_row) RETURNS reprise.found_row
+LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN
   INSERT INTO reprise.overwritten
   SELECT (edit->'position')::bigint, edit->>'table', edit->'key', old.cells, old.age < age(began)
   FROM reprise.rows_run WHERE old.place IS NOT NULL;
-  RETURN old.place;
+  RETURN old;
+END $$;
+
+-- Finds the row that an edit is for by its unique key, and notes it.
+CREATE OR REPLACE FUNCTION reprise.old_row(edit jsonb) RETURNS reprise.found_row LANGUAGE plpgsql AS $$
+DECLARE
+  relation regclass := edit->>'table';
+  columns text[] := CASE edit->>'kind' WHEN 'delete' THEN (reprise.prepared(relation)).columns ELSE reprise.columns_of(edit) END;
+BEGIN
+  IF columns IS NULL THEN
+    columns := ARRAY(SELECT attname::text FROM pg_attribute
+      WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v');
+  END IF;
+  RETURN reprise.note_overwritten(edit, reprise.find_by_key(relation, edit->'key', columns));
 END $$;
 
 -- Finds the rows for the edits from one number to another that have no unique key, in one scan of
@@ -164,6 +214,7 @@ BEGIN
     FROM generate_series(first, last) AS n
     WHERE list->n->>'kind' <> 'insert' AND NOT (list->n->'unique')::boolean GROUP BY 1
   LOOP
+    PERFORM reprise.open_table(part.relation);
     FOR hit IN EXECUTE (SELECT format($query$
         WITH sought AS (SELECT n, ARRAY[%s] COLLATE "C" AS cells FROM unnest($1, $2) AS edits (n, key)),
           present AS (SELECT ctid AS place, ARRAY[%s] COLLATE "C" AS cells FROM ONLY %s WHERE true %s)
@@ -190,18 +241,10 @@ END $$;
 
 -- The columns that an update need not assign, and must not. Under a BEFORE UPDATE row trigger, even one that
 -- is off, the server locks out foreign keys' checks for any unique column that is assigned.
-CREATE OR REPLACE FUNCTION reprise.unchanged_keys(edit jsonb, columns text[]) RETURNS text[] LANGUAGE plpgsql AS $$
-DECLARE
-  relation regclass := edit->>'table';
-  before_update_of_row CONSTANT int := 19;
-  old jsonb := edit->'key';
+CREATE OR REPLACE FUNCTION reprise.unchanged_keys(relation regclass, old jsonb, new jsonb) RETURNS text[]
+LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & before_update_of_row = before_update_of_row) THEN
-    RETURN '{}';
-  ELSIF (edit->'unique')::boolean THEN
-    old := (reprise.find(relation, edit->'key', true, columns)).cells;
-  END IF;
-  RETURN ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND old->attname::text = edit->'row'->attname::text
+  RETURN ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND old->attname::text = new->attname::text
     AND EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND indisunique AND attnum = ANY (indkey)));
 END $$;
 
@@ -209,26 +252,34 @@ END $$;
 CREATE OR REPLACE FUNCTION reprise.make(edit jsonb, place tid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   relation regclass := edit->>'table';
-  columns text[] := reprise.columns_of(edit);
+  kind text := edit->>'kind';
+  new jsonb := edit->'row';
+  prepared reprise.prepared_table := reprise.prepared(relation);
+  old reprise.found_row;
+  columns text[];
 BEGIN
-  IF edit->>'kind' = 'insert' THEN
+  IF kind <> 'insert' THEN
+    old := CASE WHEN (edit->'unique')::boolean THEN reprise.old_row(edit) ELSE (place, 0, edit->'key')::reprise.found_row END;
+    IF old.place IS NULL THEN
+      RAISE no_data_found USING MESSAGE = format('the row %s is missing', edit->'key');
+    END IF;
+  END IF;
+  IF (CASE kind WHEN 'insert' THEN new ?& prepared.inserted AND new - prepared.columns = '{}'
+      WHEN 'update' THEN old.cells @> (new - prepared.settable - prepared.computed) AND new <> '{}'
+      ELSE prepared.columns IS NOT NULL END) THEN
+    old := reprise.on_table(relation, kind, new, CASE kind WHEN 'update' THEN reprise.columns_of(edit) END, old.place);
+  ELSIF kind = 'insert' THEN
     PERFORM reprise.as_owner(relation, (SELECT format('INSERT INTO %s %s', relation, coalesce(
         '(' || string_agg(quote_ident(name), ',') || ') OVERRIDING SYSTEM VALUE VALUES ('
-          || string_agg(quote_nullable(edit->'row'->>name), ',') || ')', 'DEFAULT VALUES'))
-      FROM unnest(columns) AS name));
-    RETURN;
-  END IF;
-  IF (edit->'unique')::boolean THEN
-    place := reprise.note_old_row(edit);
-  END IF;
-  IF place IS NULL THEN
-    RAISE no_data_found USING MESSAGE = format('the row %s is missing', edit->'key');
-  ELSIF edit->>'kind' = 'delete' THEN
-    PERFORM reprise.as_owner(relation, format('DELETE FROM ONLY %s WHERE ctid = %L', relation, place));
+          || string_agg(quote_nullable(new->>name), ',') || ')', 'DEFAULT VALUES'))
+      FROM unnest(reprise.columns_of(edit)) AS name));
+  ELSIF kind = 'delete' THEN
+    PERFORM reprise.as_owner(relation, format('DELETE FROM ONLY %s WHERE ctid = %L', relation, old.place));
   ELSE
     -- An update that changes nothing must still make a new version of its row.
-    PERFORM reprise.set_columns(edit, place, coalesce(nullif(
-      ARRAY(SELECT unnest(columns) EXCEPT SELECT unnest(reprise.unchanged_keys(edit, columns))), '{}'), columns));
+    columns := reprise.columns_of(edit);
+    PERFORM reprise.set_columns(edit, old.place, coalesce(nullif(
+      ARRAY(SELECT unnest(columns) EXCEPT SELECT unnest(reprise.unchanged_keys(relation, old.cells, new))), '{}'), columns));
   END IF;
 END $$;
 
@@ -248,7 +299,7 @@ END $$;
 CREATE OR REPLACE FUNCTION reprise.apply(key text, origin text, edits bytea) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
-  usual text := current_setting('session_replication_role');
+  usual text;
   list jsonb := convert_from(edits, 'UTF8');
   last int := jsonb_array_length(list) - 1;
   edit jsonb;
@@ -256,8 +307,14 @@ DECLARE
   searched_at int := -last;
 BEGIN
   PERFORM reprise.require_key(key);
+  -- The session of the writes that passed no gateway does nothing else, and so keeps its plans.
+  usual := CASE origin WHEN 'STRAY' THEN set_config('session_replication_role', 'replica', false)
+    ELSE current_setting('session_replication_role') END;
   BEGIN
-    PERFORM reprise.turn_triggers_off(list), set_config('reprise.applying', 'on', true), reprise.open_tables(list);
+    IF usual <> 'replica' THEN
+      PERFORM reprise.turn_triggers_off(list);
+    END IF;
+    PERFORM set_config('reprise.applying', 'on', true);
     FOR n IN 0..last LOOP
       edit := list->n;
       IF edit->>'kind' <> 'insert' AND NOT (edit->'unique')::boolean AND places[n] IS NULL THEN
@@ -268,7 +325,6 @@ BEGIN
       PERFORM reprise.make(edit, places[n]);
     END LOOP;
     PERFORM set_config('session_replication_role', usual, true), set_config('reprise.applying', '', true);
-    INSERT INTO reprise.applied VALUES (origin);
     RETURN true;
   EXCEPTION WHEN OTHERS THEN
     INSERT INTO reprise.applied VALUES (origin, edit->>'table', SQLSTATE, SQLERRM);

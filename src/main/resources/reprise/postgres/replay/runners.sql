@@ -1,3 +1,15 @@
+-- Gives a routine to a role, and lets no other user call it.
+CREATE OR REPLACE PROCEDURE reprise.hand_over(routine regproc, owner regrole) LANGUAGE plpgsql AS $$
+DECLARE
+  who oid;
+BEGIN
+  FOR who IN SELECT 0 UNION SELECT grantee FROM pg_proc, aclexplode(proacl) WHERE oid = routine AND grantee <> proowner LOOP
+    EXECUTE format('REVOKE ALL ON ROUTINE %s FROM %s', routine, coalesce(nullif(who, 0)::regrole::text, 'PUBLIC'));
+  END LOOP;
+  EXECUTE format('GRANT CREATE ON SCHEMA reprise TO %2$s; ALTER ROUTINE %1$s OWNER TO %2$s;'
+    ' REVOKE CREATE ON SCHEMA reprise FROM %2$s', routine, owner);
+END $$;
+
 -- The procedures through which reprise.as_owner runs commands: one with its caller's rights, and one for
 -- each owner of tables. No other user may call them. Only they have the users' schemas on their path.
 DO $body$
@@ -6,7 +18,6 @@ DECLARE
     SET search_path = %s AS 'BEGIN EXECUTE command; END'$$;
   path text := concat_ws(', ', 'pg_catalog', {schemas}, 'pg_temp');
   runner text;
-  who oid;
   owner regrole;
 BEGIN
   FOR runner IN SELECT proname FROM pg_proc WHERE pronamespace = 'reprise'::regnamespace AND proname ~ '^run(_as_|$)' LOOP
@@ -20,13 +31,7 @@ BEGIN
     runner := 'run_as_' || owner::oid;
     BEGIN
       EXECUTE format(create_as, runner, 'DEFINER', path);
-      FOR who IN SELECT 0 UNION SELECT grantee FROM pg_proc, aclexplode(proacl)
-        WHERE pronamespace = 'reprise'::regnamespace AND proname = runner AND grantee <> proowner
-      LOOP
-        EXECUTE format('REVOKE ALL ON PROCEDURE reprise.%I FROM %s', runner, coalesce(nullif(who, 0)::regrole::text, 'PUBLIC'));
-      END LOOP;
-      EXECUTE format('GRANT CREATE ON SCHEMA reprise TO %2$s; ALTER PROCEDURE reprise.%1$I OWNER TO %2$s;'
-        ' REVOKE CREATE ON SCHEMA reprise FROM %2$s', runner, owner);
+      CALL reprise.hand_over(('reprise.' || runner)::regproc, owner);
     EXCEPTION WHEN insufficient_privilege THEN
       -- The test URL's user lacks that role.
     END;
