@@ -368,7 +368,10 @@ class RowChangesIT {
         """);
     String capture =
         rig.capture(
-            () -> client("INSERT INTO stamp VALUES (1, coalesce(clock_timestamp())); DELETE FROM stamp"));
+            () ->
+                client(
+                    "INSERT INTO stamp VALUES (1, coalesce(clock_timestamp())); DELETE FROM"
+                        + " stamp"));
     JsonNode run = expectMended(capture);
     assertThat(run.get("seconds").asDouble()).isGreaterThanOrEqualTo(5);
     assertThat(rig.cluster.json("report", run.get("run").asString()).at("/speed/statements"))

@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
-import reprise.postgres.syntax.Expr;
 import reprise.postgres.syntax.Command.Locking;
+import reprise.postgres.syntax.Expr;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.QueryRunners;
 import reprise.postgres.text.Sums;
@@ -135,7 +135,8 @@ final class Analysis {
     choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));
     effects.ownWrite = OwnWrite.of(schema, own, effects);
     if (own != null && knownCalls.isEmpty()) {
-      effects.storedCalls = StoredCalls.of(schema, own, effects, calls -> knowing(calls).of(text, foreign));
+      effects.storedCalls =
+          StoredCalls.of(schema, own, effects, calls -> knowing(calls).of(text, foreign));
     }
     return effects;
   }

@@ -121,7 +121,8 @@ final class OwnWrite {
     }
     for (Command.Assignment it : upsert.assignments()) {
       if (!it.partial()
-          && it.value().equals(new Expr.Name(List.of("excluded", it.columns().getFirst()), false))) {
+          && it.value()
+              .equals(new Expr.Name(List.of("excluded", it.columns().getFirst()), false))) {
         copied.add(it.columns().getFirst());
       }
     }

@@ -110,7 +110,9 @@ public final class StoredCalls {
   /** Null unless the call gave all its rows the same, so that their order does not matter. */
   private @Nullable String value(Site site, List<RowChange> changes) {
     if (site.row >= 0) {
-      return changes.size() == known.listedRows && !changes.isEmpty() ? proposed(changes.get(site.row), site) : null;
+      return changes.size() == known.listedRows && !changes.isEmpty()
+          ? proposed(changes.get(site.row), site)
+          : null;
     }
     String common = OwnWrite.UNUSED;
     for (RowChange change : changes) {
@@ -140,7 +142,8 @@ public final class StoredCalls {
       long earliest = began - SECOND;
       long micros =
           earliest
-              + Math.floorMod(ChronoUnit.MICROS.between(Instant.EPOCH, inUtc) - earliest, ZONE_STEP);
+              + Math.floorMod(
+                  ChronoUnit.MICROS.between(Instant.EPOCH, inUtc) - earliest, ZONE_STEP);
       return committed - began < 30 * SECOND && micros <= committed + SECOND
           ? Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString()
           : null;

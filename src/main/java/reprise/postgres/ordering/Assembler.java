@@ -13,7 +13,6 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.postgres.objects.Effects;
-import reprise.postgres.objects.Footprint;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.StoredCalls;
 import reprise.postgres.objects.Survivors;

@@ -214,7 +214,9 @@ public final class Ordering {
         needs,
         ledger,
         new BypassReach(horizons, doubts.aftermath, ids),
-        strays == null ? null : strays.use(mender == null ? List.of() : List.copyOf(mender.tables)));
+        strays == null
+            ? null
+            : strays.use(mender == null ? List.of() : List.copyOf(mender.tables)));
   }
 
   private void fire(Runnable event) {

@@ -61,7 +61,8 @@ final class Strays {
   }
 
   RowUse use(List<String> mended) {
-    return new RowUse(transactions, List.copyOf(tables), first, !mended.isEmpty(), mended, ledger.drops());
+    return new RowUse(
+        transactions, List.copyOf(tables), first, !mended.isEmpty(), mended, ledger.drops());
   }
 
   private Transaction transaction(RowIndex.Commit commit) {

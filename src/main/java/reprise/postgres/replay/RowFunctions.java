@@ -3,8 +3,8 @@ package reprise.postgres.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
-import reprise.model.Json;
 import reprise.model.Failure;
+import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.model.Sensitive;
 import reprise.pgwire.Fields;
@@ -45,7 +45,8 @@ final class RowFunctions {
         "INSERT INTO reprise.rows_run VALUES (sha256(convert_to(?, 'UTF8')),"
             + " pg_current_xact_id()::xid) RETURNING true",
         folder);
-    database.rows("SELECT reprise.prepare_tables(?::jsonb)", Json.MAPPER.writeValueAsString(tables));
+    database.rows(
+        "SELECT reprise.prepare_tables(?::jsonb)", Json.MAPPER.writeValueAsString(tables));
     var settings =
         new StringBuilder(
             "SET row_security = off SET jit = off SET plan_cache_mode = force_generic_plan SET"

@@ -3,8 +3,8 @@ package reprise.postgres.rows;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import reprise.model.Codec;
 import reprise.model.Failure;
 import reprise.postgres.server.Database;
@@ -22,7 +22,12 @@ import reprise.vault.Vault;
  * @param schemaChanged whether clients may have altered a table, which changes rows unrecorded
  */
 public record RowUse(
-    long strays, List<String> tables, String first, boolean mends, List<String> mended, boolean schemaChanged) {
+    long strays,
+    List<String> tables,
+    String first,
+    boolean mends,
+    List<String> mended,
+    boolean schemaChanged) {
   private static final String KEY = "postgres/rows/use";
   private static final Codec<RowUse> CODEC = Codec.json(RowUse.class);
   private static final int NAMED_TABLES = 10;
