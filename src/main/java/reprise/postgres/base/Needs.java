@@ -60,6 +60,9 @@ public record Needs(
     public static final long BAD_ROWS = Long.MIN_VALUE;
     public static final long RACES = ~BAD_ROWS;
 
+    /** The one bit of all races that leave nothing behind in any table. */
+    public static final long CONTAINED = 1L << 61;
+
     /** For a capture that does not tell them apart. */
     static Causes anyOf(List<String> racedTables, boolean followPlans) {
       var tables = new HashMap<>(Map.of(Touch.EVERY_TABLE, BAD_ROWS));

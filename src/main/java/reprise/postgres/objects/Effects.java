@@ -79,6 +79,9 @@ public final class Effects {
   /** The tables in which a row may be skipped after it has got its values. */
   final Set<Table> mayDropRows = new HashSet<>(0);
 
+  /** The tables in which it skips locked rows. */
+  final Set<Table> skipping = new LinkedHashSet<>(0);
+
   final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
 
   /** The sequences whose current values it asks for. An empty name may be any. */
@@ -372,6 +375,14 @@ public final class Effects {
   /** Whether it runs code that may read what it has written itself. */
   public boolean seesOwnWrites() {
     return manySnapshots || opaque;
+  }
+
+  public boolean isLoose() {
+    return loose || skipsConflicts;
+  }
+
+  public boolean skipsLockedRows() {
+    return !skipping.isEmpty();
   }
 
   public boolean isExclusive() {

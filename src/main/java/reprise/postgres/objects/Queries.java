@@ -94,7 +94,7 @@ record Queries(Analysis analysis) {
     }
     if (locking.skipsLocked()) {
       analysis.effects.doubts.add(Doubt.SKIPS_LOCKED);
-      analysis.effects.loose = true;
+      analysis.effects.skipping.add(table);
     }
   }
 

@@ -110,7 +110,7 @@ public final class RowObjects {
     return table.key().stream().map(column -> literal(row.get(column.name()))).toList();
   }
 
-  private static Rows.Value literal(@Nullable String value) {
+  static Rows.Value literal(@Nullable String value) {
     return value == null
         ? Rows.Value.UNKNOWN
         : new Rows.Literal("'" + value.replace("'", "''") + "'");

@@ -432,6 +432,11 @@ public final class Values {
     return table.root().or(() -> shown.stream().findFirst());
   }
 
+  /** A table's column in all rows of the result, if the sample has them. Otherwise none. */
+  List<String> shown(Catalog.Relation table, String name) {
+    return column(resultColumn(table, name));
+  }
+
   boolean showsKeyOf(Table table) {
     return table
         .root()

@@ -9,8 +9,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
 import reprise.model.Touch;
+import reprise.postgres.objects.Claim;
 import reprise.postgres.objects.Doubt;
+import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.LockedRows;
+import reprise.postgres.objects.Mends;
 import reprise.postgres.objects.NewestRows;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
@@ -60,11 +64,37 @@ final class Action {
   /** Whether it had no effect, though a replay may have one and give the same result. */
   final boolean insertedNothing;
 
+  /** Whether it locks rows, and what it does may depend on its exact {@link Placement}. */
+  final boolean seeksPlace;
+
+  /** Whether such a statement can take its snapshot in one place, and its locks in a later one. */
+  final boolean bindsItsSnapshot;
+
+  final List<Claim> claims;
+
+  /** What it may have waited for. */
+  final List<Touch> needs;
+
+  /** Set while such a statement runs. */
+  @Nullable Placement placement;
+
+  /** Whether the order has come to its end. */
+  boolean ended;
+
+  /** Whether it may lock other rows in a replay. */
+  boolean inDoubt;
+
+  /** Whether it may have kept locks on rows that it did not return. */
+  boolean mayHoldMore;
+
+  /** Whether it raced, and a replay leaves production's rows whatever comes of that. */
+  boolean contained;
+
   /** Whether its transaction had failed before it, so that it could do nothing. */
   boolean tooLate;
 
   /** Whether its rows were fetched in several goes, or some time after it was bound. */
-  boolean spread;
+  final boolean spread;
 
   /** What its failure rolls back to. */
   String savepoint = Directions.GUARD;
@@ -108,18 +138,64 @@ final class Action {
   /** How many commits that may have changed the schema came before it began. */
   long schemaChangesBefore;
 
+  private List<Touch> locks;
   private int tries;
   private int triesForItsRows;
 
-  Action(Transaction transaction, Exchange call, Footprint footprint, Verb verb) {
+  Action(Transaction transaction, Exchange call, Footprint footprint, Verb verb, boolean spread) {
+    this.spread = spread;
     this.transaction = transaction;
     this.call = call;
     this.footprint = footprint;
     this.verb = verb;
     insertedNothing = footprint.values.insertedNothing();
     hadNoEffect = insertedNothing || footprint.hadNoEffect();
-    loose = footprint.isLoose();
     failed = call.outcome.failed();
+    Effects effects = footprint.effects;
+    boolean skips = effects.skipsLockedRows();
+    seeksPlace =
+        !footprint.releases.isEmpty()
+            && (skips ? !effects.maySubcommit() : !footprint.exposed.isEmpty())
+            && canRunInSeveralPlaces()
+            && (skips || !hadNoEffect || LockedRows.areChosenAtBind(footprint));
+    bindsItsSnapshot = seeksPlace && LockedRows.areChosenAtBind(footprint);
+    claims = seeksPlace && skips ? Claim.of(footprint) : List.of();
+    loose = claims.isEmpty() ? skips || footprint.isLoose() : effects.isLoose();
+    needs = narrowed(footprint.needs);
+    locks = narrowed(footprint.releases);
+  }
+
+  private boolean canRunInSeveralPlaces() {
+    return (verb == Verb.QUERY || verb == Verb.DATA)
+        && !(failed || transaction.oneSnapshot || call.beforeBase || isSkipped())
+        && call.before != null
+        && call.after != null
+        && call.portals.isEmpty()
+        && Mends.canUndo(footprint.effects)
+        && !footprint.effects.usesAdvisoryLocks()
+        && !footprint.effects.command().is(0, "declare");
+  }
+
+  private List<Touch> narrowed(List<Touch> touches) {
+    return claims.size() == 1 ? claims.getFirst().narrow(touches) : touches;
+  }
+
+  @Nullable Claim claimIn(String table) {
+    for (Claim claim : claims) {
+      if (claim.table.equals(table)) {
+        return claim;
+      }
+    }
+    return null;
+  }
+
+  /** Adds locks that it may have kept on rows which it did not return. */
+  void mayAlsoHold(List<Touch> more) {
+    if (!more.isEmpty()) {
+      mayHoldMore = true;
+      locks = Touches.union(List.of(locks, more));
+      transaction.mayAlsoHold(more);
+    }
   }
 
   Request.Kind kind() {
@@ -154,7 +230,7 @@ final class Action {
 
   /** What it leaves its transaction holding. */
   List<Touch> locks() {
-    return tooLate ? List.of() : footprint.releases;
+    return tooLate ? List.of() : locks;
   }
 
   /** Whether it is a write that gives the same result at any point before its commit. */
@@ -166,6 +242,7 @@ final class Action {
         && footprint.exposed.isEmpty()
         && footprint.recomputed.isEmpty()
         && !loose
+        && claims.isEmpty()
         && !footprint.effects.defers();
   }
 
@@ -233,9 +310,18 @@ final class Action {
       return Directions.Race.UNSEEN;
     }
     // Only one that waited runs where it ended.
-    return waited && !metDoubledKey && footprint.countShowsItsRows()
+    return waited && !metDoubledKey && claims.isEmpty() && footprint.countShowsItsRows()
         ? Directions.Race.COUNTED
         : Directions.Race.SHOWN;
+  }
+
+  /** A commit frees its locks only once it is visible. */
+  boolean mayHaveAwaited(Transaction committed) {
+    return transaction.oneSnapshot
+        || spread
+        || call.after == null
+        || committed.xid == 0
+        || call.after.sees(committed.xid);
   }
 
   /** Whether it carries its transaction's one snapshot. */

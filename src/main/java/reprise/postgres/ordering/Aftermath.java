@@ -33,6 +33,7 @@ final class Aftermath {
   /** By their names in digests. */
   private final Map<String, Long> tables = new TreeMap<>();
 
+  private boolean hasContained;
   private long followingPlans;
   private long advisoryLocks;
 
@@ -74,7 +75,7 @@ final class Aftermath {
 
   /** The cause that stands for a statement's races. */
   long raceOf(Statement statement) {
-    int place = racesByText.size() % Long.bitCount(RACES);
+    int place = racesByText.size() % Long.numberOfTrailingZeros(Causes.CONTAINED);
     return racesByText.computeIfAbsent(SqlShape.key(statement.text()), _ -> 1L << place);
   }
 
@@ -108,8 +109,13 @@ final class Aftermath {
     advisoryLocks |= transaction.mayHoldAdvisoryLocks ? causes : 0;
   }
 
+  /** Notes a race that has no aftermath. */
+  void noteContained() {
+    hasContained = true;
+  }
+
   boolean hasRaces() {
-    return !racesByText.isEmpty();
+    return hasContained || !racesByText.isEmpty();
   }
 
   Causes summary() {
@@ -124,7 +130,9 @@ final class Aftermath {
   }
 
   private void taint(List<Touch> locked, long causes) {
-    for (long left = locked.isEmpty() ? 0 : causes; left != 0; left &= left - 1) {
+    for (long left = locked.isEmpty() ? 0 : causes & ~Causes.CONTAINED;
+        left != 0;
+        left &= left - 1) {
       long cause = Long.lowestOneBit(left);
       Taints own = taints.computeIfAbsent(cause, _ -> new Taints(schema));
       for (Touch rows : locked) {

@@ -202,9 +202,9 @@ final class Assembler {
     } else if (sql.is(0, "declare") || UnnamedPortals.areIn(call.statement)) {
       ofCursors.addAll(footprint.needs);
     }
-    var action = new Action(transaction, call, footprint, verb);
+    boolean spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);
+    var action = new Action(transaction, call, footprint, verb, spread);
     action.tooLate = aborted && failed;
-    action.spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);
     action.savepoint = Objects.requireNonNullElse(savepoints.peek(), Directions.GUARD);
     transaction.doomed |= failed && savepoints.isEmpty() && !action.isForced();
     transaction.block |=

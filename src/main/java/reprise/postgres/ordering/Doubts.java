@@ -14,6 +14,7 @@ import reprise.capture.CaptureSource;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.base.Needs;
 import reprise.postgres.objects.AdvisoryKeys;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Effects;
@@ -202,7 +203,10 @@ final class Doubts {
   void relateToRaces(Step step, Action action, Directions.Race own) {
     boolean raced = own != Directions.Race.NONE;
     if (raced) {
-      step.directions.ownRace = aftermath.raceOf(action.call.statement);
+      step.directions.ownRace =
+          RaceRules.endsWithItsTransaction(action)
+              ? Needs.Causes.CONTAINED
+              : aftermath.raceOf(action.call.statement);
     }
     long races = aftermath.follow(action, raced ? step.directions.ownRace : 0);
     if (races == 0) {

@@ -50,7 +50,8 @@ final class Mender {
   /** Adds to the step's directions. Returns whether it then leaves production's rows. */
   boolean mend(Step step, Action action, Set<Doubt> reasons) {
     Footprint footprint = action.footprint;
-    if ((reasons.isEmpty() && footprint.values.unknown.isEmpty()) || !canUndo(action, reasons)) {
+    boolean generates = !footprint.values.unknown.isEmpty();
+    if ((reasons.isEmpty() && !generates && !action.contained) || !canUndo(action, reasons)) {
       return false;
     }
     boolean upsets = !reasons.isEmpty() && Doubts.upsets(action, reasons);
@@ -85,11 +86,20 @@ final class Mender {
           if (afterRace && step.directions.race == Directions.Race.NONE) {
             step.directions.flags.add(Directions.Flag.MENDED_AFTER_RACE);
           }
-          if (reasons.isEmpty()) {
+          if (reasons.isEmpty() && generates) {
             doubts.count(Doubt.GENERATED, action.call.statement);
           }
         });
     return mend.isPresent();
+  }
+
+  /** Whether a write can be compared with production's row changes, and replaced by them. */
+  boolean covers(Action action, Set<Doubt> reasons) {
+    return canUndo(action, reasons)
+        && action.transaction.committed
+        && !action.hadNoEffect
+        && !action.footprint.changes.isEmpty()
+        && plan(action, mends.open(action.footprint, reasons)).isPresent();
   }
 
   private static boolean canUndo(Action action, Set<Doubt> reasons) {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import reprise.model.Touch;
 
@@ -54,11 +55,20 @@ final class OpenTransactions {
   }
 
   boolean isLockedByOthers(Transaction asker, List<Touch> needs) {
+    return locks().anyMatch(allColumns(needs), holder -> holder != asker);
+  }
+
+  /** Those that hold any of the locks. */
+  Set<Transaction> holders(List<Touch> needs) {
+    return locks().find(allColumns(needs));
+  }
+
+  private Watchlist<Transaction> locks() {
     while (!advanced.isEmpty()) {
       Transaction next = advanced.removeFirst();
       locks.watch(next, allColumns(next.held()));
     }
-    return locks.anyMatch(allColumns(needs), holder -> holder != asker);
+    return locks;
   }
 
   void forEach(Consumer<Transaction> visitor) {

@@ -250,7 +250,7 @@ public final class Ordering {
     if (transaction.runsAtItsCommit) {
       Action write = transaction.actions.getFirst();
       transaction.block = false;
-      timeline.observe(Objects.requireNonNull(write.call.before));
+      timeline.observe(Objects.requireNonNull(write.call.before), () -> stamper.postpone(write));
       client.lag.observe(write.call);
       Runnable run =
           () -> {
@@ -269,7 +269,7 @@ public final class Ordering {
     transaction.latestEnd = client.lag.latest(transaction.answered());
     boolean holdsNothing = transaction.doomed && !transaction.committed;
     Runnable close = () -> failures.then(client, holdsNothing, () -> stamper.close(transaction));
-    if (transaction.committed && transaction.xid != 0) {
+    if (transaction.xid != 0 && (transaction.committed || transaction.givesClaimsBack())) {
       timeline.atCommit(
           client.line,
           transaction.xid,
@@ -330,6 +330,10 @@ public final class Ordering {
     } else {
       timeline.at(client.line, call.start, () -> failures.then(client, mayWait, begin));
     }
+    if (action.seeksPlace) {
+      observeIfLater(call.bound, call);
+      observeIfLater(call.after, call);
+    }
     if (action.isRepeatedFailure()) {
       Runnable fail =
           () -> {
@@ -346,6 +350,12 @@ public final class Ordering {
             failures.then(client, mayWait, () -> stamper.end(action));
           };
       timeline.by(client.line, call.end, call.after == null ? 0 : call.after.finished(), end);
+    }
+  }
+
+  private void observeIfLater(@Nullable Snapshot probe, Exchange call) {
+    if (probe != null && probe.finished() > Objects.requireNonNull(call.before).finished()) {
+      timeline.observe(probe, () -> {});
     }
   }
 

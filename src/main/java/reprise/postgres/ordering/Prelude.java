@@ -45,6 +45,7 @@ record Prelude(Schema schema, Snapshot first) {
       old = record.before == null ? old : isOlder(record.before);
       record.beforeBase = old;
       record.before = clamp(record.before);
+      record.bound = clamp(record.bound);
       record.after = clamp(record.after);
       record.start = clamp(record.start);
       record.end = clamp(record.end);

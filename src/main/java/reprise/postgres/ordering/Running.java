@@ -81,8 +81,10 @@ final class Running {
     var release = new Release(source, commits);
     List<Cells> changes = commits ? source.changes : List.of();
     for (Action other : release.reached(mayWait, allColumns(locks))) {
-      other.waited = true;
-      mayWait.remove(other);
+      if (!commits || other.mayHaveAwaited(source)) {
+        other.waited = true;
+        mayWait.remove(other);
+      }
     }
     for (Action other : release.reached(mayRaceUnseen, changes)) {
       other.overtakenUnseen = true;
@@ -128,7 +130,7 @@ final class Running {
 
   private void watch(Action action) {
     Footprint footprint = action.footprint;
-    List<Cells> needs = footprint.needs.isEmpty() ? Step.SCHEMA_CELLS : allColumns(footprint.needs);
+    List<Cells> needs = action.needs.isEmpty() ? Step.SCHEMA_CELLS : allColumns(action.needs);
     mayWait.watch(action, needs);
     if (action.floats()) {
       mayRace.watch(action, footprint.exposed);

@@ -23,8 +23,9 @@ import reprise.postgres.text.Verb;
  * Turns events, in their order, into stamped steps that never wait for a lock in a replay.
  *
  * <p>A statement sits where it began, unless a lock that it needs was freed while it ran: then it
- * sits where it ended. A failure frees its transaction's locks where the statement began. A
- * statement with no effect that others got in the way of is tried after each of them.
+ * sits where it ended. If a commit leaves open what it saw, it has several {@link Places}. A
+ * failure frees its transaction's locks where the statement began. A statement with no effect that
+ * others got in the way of is tried after each of them.
  */
 final class Stamper {
   private final Output output;
@@ -36,6 +37,8 @@ final class Stamper {
 
   private final Running running = new Running();
   private final OpenTransactions open = new OpenTransactions();
+  private final Places places;
+  private final RaceRules raceRules;
   final Deferrals deferrals = new Deferrals(this::closeNow);
   private final LateCauses lateCauses = new LateCauses();
   private final DeferredCode deferredCode = new DeferredCode();
@@ -59,11 +62,14 @@ final class Stamper {
     this.deadlockTimeouts = deadlockTimeouts;
     this.ledger = ledger;
     this.horizons = horizons;
+    places = new Places(output, open, doubts.lockers);
+    raceRules = new RaceRules(doubts, mender);
   }
 
   /** Takes the next snapshot in the order, after all commits that it sees. */
   void observe(Snapshot snapshot) {
     deferrals.releaseAll();
+    places.observe(snapshot);
     lateCauses.observe(snapshot);
     stalePlans.observe(snapshot);
     serializationFailures.observe(snapshot);
@@ -80,7 +86,9 @@ final class Stamper {
     doubts.lockers.note(action);
     action.schemaChangesBefore = schemaChanges;
     stalePlans.begin(action);
-    running.add(action, output.reserve(transaction.client));
+    Output.Place start = output.reserve(transaction.client);
+    running.add(action, start);
+    places.begin(action, start);
     if (action.tooLate) {
       return;
     }
@@ -109,22 +117,39 @@ final class Stamper {
     deferrals.releaseBefore(action);
     Output.Place start = running.remove(action);
     Footprint footprint = action.footprint;
+    Placement placement = places.end(action);
     doubledKeys.follow(action);
     boolean early = action.endedUnderLock && isLockedByOthers(action);
     if (action.isForced()) {
       start.fill(forced(action));
+    } else if (placement != null) {
+      place(placement);
     } else if (early || (action.mayBeTried() && action.wasDisturbed())) {
       endTries(action, start, early);
     } else if (!action.tooLate && (action.waited || footprint.effects.isExclusive())) {
       action.transaction.block |= action.takesSnapshot();
-      Step step = run(action, action.overtaken);
+      Step step = run(action, action.overtaken, null);
       start.fill(action.takesSnapshot() ? opening(action, idle(action)) : null);
       Output.Place place = output.reserve(action.transaction.client);
       onceJudged(action, step, () -> place.fill(step));
     } else {
-      Step step = opening(action, run(action, action.raced));
+      Step step = opening(action, run(action, action.raced, null));
       onceJudged(action, step, () -> start.fill(step));
     }
+  }
+
+  private void place(Placement placement) {
+    Action action = placement.action;
+    var steps = new PlacedSteps(placement);
+    Output.Place place = steps.lastPlace(output);
+    Step last = run(action, placement.raced, placement);
+    steps.fillEarlier(placement.fitsAtStart() ? opening(action, last) : last);
+    action.mayAlsoHold(placement.rechecked);
+    placement.onceSettled(
+        () -> {
+          raceRules.settle(last, placement);
+          place.fill(last);
+        });
   }
 
   /** Runs {@code release} once no later commit can put the step in doubt. */
@@ -157,6 +182,11 @@ final class Stamper {
     }
   }
 
+  /** Takes a write for {@link #runAndCommit} where it began. */
+  void postpone(Action write) {
+    places.queues.postpone(write);
+  }
+
   /** An autocommit write that holds a lock on all it read can run where it committed. */
   void runAndCommit(Action action) {
     deferrals.releaseBefore(action);
@@ -164,7 +194,10 @@ final class Stamper {
     horizons.begin(action, output.next());
     doubts.lockers.note(action);
     action.schemaChangesBefore = schemaChanges;
-    output.add(run(action, false).touch(action.footprint.reads).touch(action.footprint.releases));
+    places.end(action);
+    places.beforeEnd(action.transaction);
+    output.add(
+        run(action, false, null).touch(action.footprint.reads).touch(action.footprint.releases));
     close(action.transaction);
   }
 
@@ -175,6 +208,7 @@ final class Stamper {
     advance(transaction);
     ledger.noteApplied(transaction.xid);
     doubts.followStray(write);
+    places.beforeEnd(transaction);
     for (byte[] edits : stray.steps()) {
       var directions = new Directions(Directions.Action.APPLY);
       directions.edits = edits;
@@ -203,6 +237,8 @@ final class Stamper {
 
   private void closeNow(Transaction transaction) {
     open.remove(transaction);
+    places.beforeEnd(transaction);
+    places.queues.closed(transaction);
     if (!transaction.deferred.isEmpty() || transaction.commitFailed) {
       horizons.await(transaction.client, output.next(), transaction.latestEnd);
       doubts.aftermath.closing(transaction);
@@ -238,8 +274,12 @@ final class Stamper {
   void finish(long time) {
     deferrals.releaseAll();
     lateCauses.releaseBefore(Long.MAX_VALUE);
+    places.queues.finish();
     running.forEach(
         (action, start) -> {
+          if (action.placement != null) {
+            new PlacedSteps(action.placement).abandon();
+          }
           action.transaction.block = true;
           boolean unanswered = action.verb.isProbed() && action.call.is(Exchange.Flag.ABANDONED);
           boolean fails = action.failed() && !action.tooLate && !unanswered;
@@ -292,6 +332,7 @@ final class Stamper {
     for (Action other : running.release(source, locks, inReplay, commits)) {
       output.add(attempt(other, Directions.Action.TRY));
     }
+    places.freed(source, locks, commits);
   }
 
   private void endTries(Action action, Output.Place start, boolean early) {
@@ -338,23 +379,19 @@ final class Stamper {
   }
 
   /** The step that runs a statement once. One that is in doubt and had no effect is undone. */
-  private Step run(Action action, boolean raced) {
+  private Step run(Action action, boolean raced, @Nullable Placement placement) {
     Footprint footprint = action.footprint;
     Set<Doubt> reasons = doubtsAbout(action);
-    Directions.Race race = Directions.Race.NONE;
-    if (raced || action.metDoubledKey || (action.waited && action.loose)) {
-      if (reasons.isEmpty() && !action.hadNoEffect && !footprint.releases.isEmpty()) {
-        race = action.race();
-      } else {
-        reasons.add(action.raceDoubt());
-      }
-    }
+    Directions.Race race = raceRules.classify(action, raced, placement, reasons);
     deferredCode.ran(action, !reasons.isEmpty() || !footprint.doubtsAboutMessages().isEmpty());
     boolean runsDeferredCode = footprint.effects.command().is(0, "set", "constraints");
     if (runsDeferredCode && deferredCodeRaced(action.transaction)) {
       race = Directions.Race.UNSEEN;
     }
-    boolean undone = !reasons.isEmpty() && action.leavesRowsAlone() && action.transaction.block;
+    boolean undone =
+        !reasons.isEmpty()
+            && ((action.leavesRowsAlone() && action.transaction.block)
+                || (action.contained && action.bindsItsSnapshot));
     // No probe may follow a LOCK, so the time of its grant is unknown. The graph keeps the order.
     boolean omitted = action.verb == Verb.LOCK && !action.failed();
     Directions.Action how =
@@ -383,6 +420,7 @@ final class Stamper {
     if (!mend(step, action, reasons) && !undone) {
       doubts.spread(action, reasons);
     }
+    raceRules.direct(step, action, race, placement, reasons);
     if (step.directions.action == Directions.Action.RUN
         && footprint.mayMeetBadRow()
         && action.mayBeTried()

@@ -76,7 +76,7 @@ final class Strays {
     transaction.accessMode = AccessMode.READ_WRITE;
     transaction.stray = true;
     transaction.actions.add(
-        new Action(transaction, call, objects.footprint(commit.changes(), call), Verb.DATA));
+        new Action(transaction, call, objects.footprint(commit.changes(), call), Verb.DATA, false));
     transaction.complete();
     return transaction;
   }

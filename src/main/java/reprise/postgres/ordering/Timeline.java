@@ -109,8 +109,8 @@ final class Timeline {
   }
 
   /** A snapshot that nothing runs under still tells which commits came first. */
-  void observe(Snapshot snapshot) {
-    atSnapshot(new Line(), snapshot, 0, () -> {});
+  void observe(Snapshot snapshot, Runnable fire) {
+    atSnapshot(new Line(), snapshot, 0, fire);
   }
 
   void atCommit(Line line, long xid, long time, boolean mayWait, Runnable fire) {

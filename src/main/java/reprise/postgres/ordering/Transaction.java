@@ -99,6 +99,9 @@ final class Transaction {
   /** What it has overwritten of tainted cells, with values that are in no doubt. */
   List<Footprint.Cells> restores = List.of();
 
+  /** Whether the order has come to its end. */
+  boolean ending;
+
   boolean begun;
   boolean opened;
   boolean closed;
@@ -147,6 +150,14 @@ final class Transaction {
     return causes & Aftermath.RACES;
   }
 
+  /** Others skip such a transaction's rows until a snapshot shows that its rollback has ended. */
+  boolean givesClaimsBack() {
+    return end != null
+        && !end.outcome.failed()
+        && actions.stream().noneMatch(Action::failed)
+        && actions.stream().anyMatch(it -> !it.claims.isEmpty());
+  }
+
   boolean failedDeferredCheck() {
     return commitFailed && !deferred.isEmpty();
   }
@@ -159,6 +170,13 @@ final class Transaction {
   /** About when its end was answered. */
   long answered() {
     return end == null ? closing : end.end;
+  }
+
+  void mayAlsoHold(List<Touch> more) {
+    heldAtEnd = Touches.union(List.of(heldAtEnd, more));
+    if (held != null) {
+      held.addAll(more);
+    }
   }
 
   /** Whether it has locked any of these so far. */

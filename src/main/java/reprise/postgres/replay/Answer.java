@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,18 @@ final class Answer implements Pipe.Listener {
 
   /** Whether it is a last try that was undone, with no row changes to compare its writes with. */
   boolean undone;
+
+  /** Whether it counts for nothing. A try that does what production's did clears this. */
+  boolean provisional;
+
+  /** Whether such a try had production's rows in another order. */
+  boolean misordered;
+
+  /** A portal that is only to be bound, or only to be run if it is {@link #bound}. Or empty. */
+  String portal = "";
+
+  /** What that portal's Bind took. */
+  long earlierMicros;
 
   /** Whether no other step was under way on its connection. */
   boolean alone = true;
@@ -112,6 +125,12 @@ final class Answer implements Pipe.Listener {
     }
   }
 
+  boolean hasOrderOf(Directions production) {
+    return production.rowOrder.length > 0
+        ? Arrays.equals(digest.rowOrder(), production.rowOrder)
+        : production.orderHash == 0 || production.orderHash == digest.orderHash();
+  }
+
   /** Whether one of production's rows is missing, going by the columns that are in no doubt. */
   boolean lacksSteadyValues() {
     return next instanceof SteadyColumns columns && columns.lackOneOfProductions();
@@ -124,7 +143,7 @@ final class Answer implements Pipe.Listener {
 
   Outcome outcome(Outcome captured, long micros) {
     return error == null
-        ? digest.outcomeBeside(captured, micros)
+        ? digest.outcomeBeside(captured, earlierMicros + micros)
         : new Outcome(error.sqlState(), 0, error.digest(), error.sample(), micros);
   }
 }

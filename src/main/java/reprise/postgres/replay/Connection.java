@@ -110,6 +110,29 @@ final class Connection implements Wire.Handler {
       Call call,
       Directions directions,
       Answer answer) {
+    boolean bound = !answer.portal.isEmpty() && answer.bound;
+    if (!bound) {
+      bind(sql, types, declared, call, directions, answer);
+    }
+    if (bound || answer.portal.isEmpty()) {
+      pipe.send(
+          new Frontend.Execute(answer.portal, directions.rowLimit),
+          directions.portals.isEmpty() ? answer : portals.renaming(directions.portals, answer));
+    }
+  }
+
+  /** The server answers with the next batch. */
+  void closePortal(String name) {
+    pipe.send(new Frontend.Close(true, name), Pipe.UNHEARD);
+  }
+
+  private void bind(
+      Sql sql,
+      List<Integer> types,
+      @Nullable List<Integer> declared,
+      Call call,
+      Directions directions,
+      Answer answer) {
     Statement statement = call.statement();
     boolean keep = directions.is(Directions.Flag.PREPARED);
     Named stale =
@@ -132,18 +155,19 @@ final class Connection implements Wire.Handler {
         statement.inline() ? List.of() : portals.translate(call.arguments());
     pipe.send(
         new Frontend.Bind(
-            "", named.name, statement.parameterFormats(), arguments, statement.resultFormats()),
+            answer.portal,
+            named.name,
+            statement.parameterFormats(),
+            arguments,
+            statement.resultFormats()),
         answer);
     if (answer.onBound != null) {
       pipe.flush();
     }
     if ((directions.hasColumns() || directions.rowOrder.length > 0)
         && named.description.columns.isEmpty()) {
-      pipe.send(new Frontend.Describe(true, ""), answer);
+      pipe.send(new Frontend.Describe(true, answer.portal), answer);
     }
-    pipe.send(
-        new Frontend.Execute("", directions.rowLimit),
-        directions.portals.isEmpty() ? answer : portals.renaming(directions.portals, answer));
   }
 
   /** Parses and describes a captured statement, and does not run it. */

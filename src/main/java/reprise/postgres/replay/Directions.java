@@ -95,7 +95,15 @@ public final class Directions {
     /** As {@link Exchange.Flag#EXTENDED}. */
     EXTENDED,
     /** Production may have inferred its {@link #keptParameters} under an earlier schema. */
-    AGED_TYPES
+    AGED_TYPES,
+    /** It is one of a statement's several steps, which a {@link PlaceSearch} runs. */
+    SEEKS_PLACE,
+    /** It is not the last of those. It is undone unless it does what production's did. */
+    PROVISIONAL,
+    /** If not, the statement is then bound, so that its last step can run under this snapshot. */
+    BINDS,
+    /** It may run only under such snapshots. */
+    RUNS_AS_BOUND
   }
 
   /** What a step has to do with writes that raced with commits in production. */
@@ -260,6 +268,16 @@ public final class Directions {
 
   public boolean is(Flag flag) {
     return flags.contains(flag);
+  }
+
+  /** Has another outcome count as a lost race, of the given kind unless it has one already. */
+  public void mayFitNowhere(Race kind) {
+    if (race == Race.NONE || race == Race.AFTER) {
+      boolean inherits = flags.remove(Flag.MENDED_AFTER_RACE) || race == Race.AFTER;
+      races = (inherits ? races : 0) | Causes.CONTAINED;
+      ownRace = Causes.CONTAINED;
+      race = kind;
+    }
   }
 
   /** Takes what a record says of its statement's text, parameters and columns. */

@@ -2,7 +2,6 @@ package reprise.postgres.replay;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -155,7 +154,9 @@ final class Judge {
       return work.check() == Request.Check.ROW_COUNT ? judgeChoice(outcome) : judgeSums(outcome);
     }
     Outcome noted = otherColumns.orElseGet(() -> compareNotices(outcome, notices));
-    return found.isEmpty() && !hasProductionsOrder() ? judgeOrder(outcome) : completedFuture(noted);
+    return found.isEmpty() && !answer.hasOrderOf(directions)
+        ? judgeOrder(outcome)
+        : completedFuture(noted);
   }
 
   /** Marks the step's last outcome as undecided if its doubts explain how that differs. */
@@ -315,12 +316,6 @@ final class Judge {
     // No other doubt may excuse it, or the failure of its transaction would be the first mismatch.
     found.clear();
     return RowErrors.excuse(position, work, directions, outcome, attempt.ticket.changedCode());
-  }
-
-  private boolean hasProductionsOrder() {
-    return directions.rowOrder.length > 0
-        ? Arrays.equals(answer.digest.rowOrder(), directions.rowOrder)
-        : directions.orderHash == 0 || directions.orderHash == answer.digest.orderHash();
   }
 
   /** For production's rows in another order. */

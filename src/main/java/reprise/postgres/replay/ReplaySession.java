@@ -36,6 +36,8 @@ final class ReplaySession implements ReplayBackend.Session {
   /** The try of the current statement that gave production's result. */
   private @Nullable Outcome matched;
 
+  private @Nullable PlaceSearch search;
+
   /** That of the last step sent, if another may be sent before it is in. */
   private @Nullable Answer followable;
 
@@ -89,6 +91,11 @@ final class ReplaySession implements ReplayBackend.Session {
     if (sendsNothing(directions, shape)) {
       return CompletableFuture.completedFuture(Exchange.NOTHING);
     }
+    if (directions.is(Directions.Flag.SEEKS_PLACE)) {
+      PlaceSearch current = search == null ? new PlaceSearch(link) : search;
+      search = directions.is(Directions.Flag.PROVISIONAL) ? current : null;
+      return current.run(directions, (how, its) -> send(link, position, work, how, shape, its));
+    }
     boolean alone = keptBack || shape.sampling.nextGoesAlone();
     keptBack = false;
     Answer answer = new Answer(directions);
@@ -111,6 +118,9 @@ final class ReplaySession implements ReplayBackend.Session {
       return false;
     }
     Directions directions = Directions.decode(work.call().context());
+    if (directions.is(Directions.Flag.SEEKS_PLACE)) {
+      return false;
+    }
     Shape shape = attempt.shapeOf(work.call().statement());
     if (sendsNothing(directions, shape)) {
       return sentAhead.add(CompletableFuture.completedFuture(Exchange.NOTHING));
@@ -202,11 +212,9 @@ final class ReplaySession implements ReplayBackend.Session {
       Sender sender, Shape shape, Answer answer, String text) {
     Connection link = sender.link();
     Directions directions = sender.directions();
-    long position = link.owner.position();
     Step.Work work = link.owner.work();
     Mending mending = answer.mending;
     Batch batch = sender.send(work, shape, answer, matched != null);
-    var judge = new Judge(attempt, link, position, work, directions, answer, text);
     return batch
         .answered
         .thenApply(
@@ -219,7 +227,23 @@ final class ReplaySession implements ReplayBackend.Session {
             })
         .thenCompose(new Waits(attempt, link, batch, directions, shape, answer, text)::judge)
         .thenCompose(outcome -> sender.endTry(work, shape, answer, outcome))
-        .thenCompose(outcome -> judge.compare(outcome, batch.notices))
+        .thenCompose(
+            outcome ->
+                answer.provisional
+                    ? CompletableFuture.completedFuture(outcome)
+                    : judge(sender, batch, answer, text, outcome));
+  }
+
+  private CompletableFuture<Outcome> judge(
+      Sender sender, Batch batch, Answer answer, String text, Outcome answered) {
+    Connection link = sender.link();
+    Directions directions = sender.directions();
+    long position = batch.owner.position();
+    Step.Work work = batch.owner.work();
+    Mending mending = answer.mending;
+    var judge = new Judge(attempt, link, position, work, directions, answer, text);
+    return judge
+        .compare(answered, batch.notices)
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
         .thenCompose(judge::excuse)
         .thenCompose(

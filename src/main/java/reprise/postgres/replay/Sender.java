@@ -221,7 +221,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   }
 
   private boolean staysUnlessItFails(Shape shape, Answer answer) {
-    return shape.verb == Verb.QUERY
+    return (shape.verb == Verb.QUERY || !answer.portal.isEmpty())
         && answer.mending == null
         && !directions.is(Directions.Flag.CHOOSES_ROWS);
   }
@@ -233,8 +233,12 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     if (!mayStay(work) || staysUnlessItFails(shape, answer)) {
       return CompletableFuture.completedFuture(outcome);
     }
+    answer.misordered =
+        answer.provisional
+            && outcome.sameResultAs(work.expected())
+            && !answer.hasOrderOf(directions);
     boolean fits =
-        !outcome.failed()
+        !(outcome.failed() || answer.misordered)
             && (outcome.sameResultAs(work.expected())
                 || !directions.is(Directions.Flag.CHOOSES_ROWS));
     Mending mending = answer.mending;
@@ -244,7 +248,8 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
         .thenCompose(
             sameRows -> {
               answer.undone = mending == null && !(fits && sameRows);
-              return endTry(fits && sameRows, mending);
+              answer.provisional &= !(fits && sameRows);
+              return endTry(fits && sameRows, answer.provisional ? null : mending);
             })
         .thenApply(_ -> outcome);
   }

@@ -1,0 +1,57 @@
+package reprise.postgres.objects;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import reprise.model.Touch;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.server.Raised;
+import reprise.postgres.text.Tokens;
+
+/** What READ COMMITTED does to a query that locks its rows. */
+public final class LockedRows {
+  private static final Set<String> QUERY_STARTS = Tokens.words("select with table (");
+
+  private LockedRows() {}
+
+  /** Whether it does nothing but read rows and lock some. */
+  public static boolean areAllOf(Footprint footprint) {
+    Effects effects = footprint.effects;
+    return !effects.mayWrite() && footprint.changesNothing();
+  }
+
+  /** Whether such a query reads only under its Bind's snapshot, and that Bind raises nothing. */
+  public static boolean areChosenAtBind(Footprint footprint) {
+    Effects effects = footprint.effects;
+    return areAllOf(footprint)
+        && effects.command.isAny(0, QUERY_STARTS)
+        && !effects.isExecute()
+        && !effects.seesOwnWrites()
+        && raisedNothing(footprint.call);
+  }
+
+  public static boolean raisedNothing(Exchange call) {
+    return call.notices == Raised.NONE && call.warnings.isEmpty();
+  }
+
+  /**
+   * The locks that it may keep on rows that another transaction updated while it ran. It takes them
+   * before it checks the new versions, so its result need not show them.
+   */
+  public static List<Touch> rechecked(Footprint query, Footprint writer, List<Touch> written) {
+    var locks = new ArrayList<Touch>();
+    for (Effects.Access access : query.effects.accesses) {
+      Table table = access.table();
+      if (access.mode() == Effects.Mode.LOCK
+          && writer.effects.count(table, Effects.Mode.UPDATE) > 0) {
+        for (Touch rows : written) {
+          if (rows.table().equals(table.name)) {
+            locks.add(rows);
+            locks.add(new Touch(rows.mode(), table.steadyLine, rows.low(), rows.high()));
+          }
+        }
+      }
+    }
+    return locks;
+  }
+}

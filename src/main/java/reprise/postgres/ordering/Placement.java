@@ -1,0 +1,169 @@
+package reprise.postgres.ordering;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Touch;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
+
+/**
+ * The places in the order that the probes allow a write or a locking query, under READ COMMITTED.
+ * Each lies just before another transaction's end, which the statement may not have seen.
+ */
+final class Placement {
+  /** Counts the places that turn out to be of no use too. */
+  private static final int MAX_SPOTS = 16;
+
+  /** The snapshot of a statement that queues for a row lies near its start. */
+  private static final int MAX_SPOTS_OF_A_WAITER = 3;
+
+  /** One such place. */
+  static final class Spot {
+    final Output.Place place;
+
+    /** Whether the last spot for one of the snapshots that it may have had is this one. */
+    final boolean ofSnapshot;
+
+    /** Whether a lock that it took was freed only later. */
+    boolean locked;
+
+    private Spot(Output.Place place, boolean ofSnapshot) {
+      this.place = place;
+      this.ofSnapshot = ofSnapshot;
+    }
+  }
+
+  final Action action;
+  final Output.Place start;
+  final List<Spot> spots = new ArrayList<>(0);
+
+  /** As {@link reprise.postgres.objects.LockedRows#rechecked}. */
+  final List<Touch> rechecked = new ArrayList<>(0);
+
+  /** Whether the order has passed a commit that changed what it read, and that it cannot see. */
+  boolean sealed;
+
+  /** Whether it may or may not have seen such a commit. */
+  boolean raced;
+
+  /** Whether such a commit came before it ended, so that it may have waited for that. */
+  boolean overtaken;
+
+  /** Whether it may have seen what no single place shows. */
+  boolean mayFitNowhere;
+
+  /** From where the rows that it claims were free. */
+  Output.Place claimable;
+
+  /** Whether another statement that skips locked rows of its table ran while it did. */
+  boolean hasRivals;
+
+  /** Whether such a statement has a place ahead of its last one, and must find its rows locked. */
+  boolean locksAhead;
+
+  /** Those of them that have ended. */
+  final List<Placement> dependants = new ArrayList<>(0);
+
+  private int awaited;
+  private @Nullable Runnable whenSettled;
+  private long lastRace = -1;
+
+  Placement(Action action, Output.Place start) {
+    this.action = action;
+    this.start = start;
+    claimable = start;
+  }
+
+  /**
+   * Takes a commit that changes what it read with no lock, before that gets its place.
+   *
+   * @param batch the same for commits that no snapshot tells apart
+   * @param frees whether the statement needs one of its locks
+   */
+  void beforeChange(Output output, Transaction source, long batch, boolean frees) {
+    overtaken |= action.mayHaveAwaited(source);
+    if (sealed) {
+      return;
+    }
+    sealed = source.xid != 0 && !latestSnapshot().sees(source.xid);
+    if (sealed) {
+      spots.add(new Spot(output.reserve(action.transaction.client), true));
+      return;
+    }
+    raced = true;
+    mayFitNowhere |= lastRace == batch || action.footprint.effects.seesOwnWrites();
+    lastRace = batch;
+    if (frees && !action.bindsItsSnapshot) {
+      mayFitNowhere = true;
+    } else {
+      add(output, true);
+    }
+  }
+
+  /** Takes any other end of a transaction whose locks it may have skipped. */
+  void beforeUnlock(Output output) {
+    if (sealed) {
+      mayFitNowhere = true;
+    } else {
+      add(output, false);
+    }
+  }
+
+  /** Notes that a lock that it needs is free only now. */
+  void waited() {
+    for (Spot spot : spots) {
+      spot.locked = true;
+      mayFitNowhere |= !action.bindsItsSnapshot || !action.claims.isEmpty();
+    }
+  }
+
+  /** Even a Bind takes table locks, which must not keep a schema change waiting. */
+  void dropSpots() {
+    mayFitNowhere |= !spots.isEmpty();
+    spots.forEach(spot -> spot.place.fill(null));
+    spots.clear();
+  }
+
+  /** Whether all that it did could have happened where it began. */
+  boolean fitsAtStart() {
+    return !overtaken && !action.waited && action.claims.isEmpty();
+  }
+
+  /** Runs the work once no rival that is still running can put it in doubt. */
+  void onceSettled(Runnable work) {
+    whenSettled = work;
+    awaited++;
+    rivalEnded();
+  }
+
+  void dependOn(Placement rival) {
+    rival.dependants.add(this);
+    awaited++;
+  }
+
+  void rivalEnded() {
+    if (--awaited == 0) {
+      Objects.requireNonNull(whenSettled).run();
+    }
+  }
+
+  private void add(Output output, boolean ofSnapshot) {
+    boolean queues = !spots.isEmpty() && spots.getLast().locked && action.claims.isEmpty();
+    if (spots.size() < (queues && action.bindsItsSnapshot ? MAX_SPOTS_OF_A_WAITER : MAX_SPOTS)) {
+      spots.add(new Spot(output.reserve(action.transaction.client), ofSnapshot));
+    } else {
+      mayFitNowhere = true;
+    }
+  }
+
+  /** One that skips locked rows meets them as they are by then, so its Bind settles nothing. */
+  private Snapshot latestSnapshot() {
+    Exchange call = action.call;
+    return Objects.requireNonNull(
+        (action.bindsItsSnapshot && action.claims.isEmpty() && call.bound != null)
+            ? call.bound
+            : call.after);
+  }
+}

@@ -1,0 +1,120 @@
+package reprise.postgres.ordering;
+
+import static reprise.postgres.ordering.Watchlist.allColumns;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Touch;
+import reprise.postgres.objects.LockedRows;
+import reprise.postgres.raw.Snapshot;
+
+/** Finds each running write's and locking query's {@link Placement}, as transactions end. */
+final class Places {
+  final Queues queues;
+  private final Output output;
+
+  /** Most end before any commit, and are never put on the watchlists. */
+  private final SequencedSet<Placement> unwatched = new LinkedHashSet<>();
+
+  private final Watchlist<Placement> readers = new Watchlist<>();
+  private final Watchlist<Placement> waiters = new Watchlist<>();
+
+  /** How many transactions the latest snapshot saw end. */
+  private long finished;
+
+  Places(Output output, OpenTransactions open, Lockers lockers) {
+    this.output = output;
+    queues = new Queues(output, open, lockers);
+  }
+
+  void observe(Snapshot snapshot) {
+    finished = snapshot.finished();
+    queues.observe(snapshot);
+  }
+
+  void begin(Action action, Output.Place start) {
+    if (action.seeksPlace) {
+      action.placement = new Placement(action, start);
+      unwatched.add(action.placement);
+    }
+    queues.begin(action);
+  }
+
+  /** Takes a transaction just before the step that ends it in a replay gets its place. */
+  void beforeEnd(Transaction source) {
+    if (source.ending || source.held().isEmpty()) {
+      return;
+    }
+    source.ending = true;
+    while (!unwatched.isEmpty()) {
+      Placement next = unwatched.removeFirst();
+      readers.watch(next, next.action.footprint.exposed);
+    }
+    if (readers.isEmpty()) {
+      return;
+    }
+    Set<Placement> changed = readers.find(source.changes);
+    var reached = new LinkedHashSet<>(changed);
+    reached.addAll(queues.mayHaveSkipped(source));
+    var inOrder = new ArrayList<>(reached);
+    inOrder.sort(Comparator.comparing(it -> it.start));
+    for (Placement placement : inOrder) {
+      Action action = placement.action;
+      int spots = placement.spots.size();
+      if (changed.contains(placement)) {
+        placement.beforeChange(output, source, finished, source.holds(action.needs));
+        noteRechecks(placement, source);
+      } else {
+        placement.beforeUnlock(output);
+      }
+      if (placement.spots.size() > spots) {
+        waiters.watch(
+            placement, action.needs.isEmpty() ? Step.SCHEMA_CELLS : allColumns(action.needs));
+        queues.runsHere(placement);
+      }
+    }
+  }
+
+  /** Notes that a transaction has freed locks. */
+  void freed(Transaction source, List<Touch> locks, boolean commits) {
+    if (!waiters.isEmpty()) {
+      for (Placement placement : waiters.find(allColumns(locks))) {
+        if (Touches.conflict(Step.SCHEMA, locks)) {
+          placement.dropSpots();
+        } else if (!commits || placement.action.mayHaveAwaited(source)) {
+          placement.waited();
+        }
+      }
+    }
+    queues.freed(source, locks, commits);
+  }
+
+  /** Null if nothing has come in its way that would leave its place open. */
+  @Nullable Placement end(Action action) {
+    Placement placement = action.placement;
+    queues.end(action);
+    action.placement = null;
+    if (placement == null) {
+      return null;
+    }
+    if (!unwatched.remove(placement)) {
+      readers.remove(placement);
+      waiters.remove(placement);
+    }
+    return placement.raced || placement.sealed || !action.claims.isEmpty() ? placement : null;
+  }
+
+  private static void noteRechecks(Placement placement, Transaction source) {
+    if (placement.action.bindsItsSnapshot && placement.action.mayHaveAwaited(source)) {
+      for (Action write : source.actions) {
+        placement.rechecked.addAll(
+            LockedRows.rechecked(placement.action.footprint, write.footprint, write.locks()));
+      }
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package reprise.postgres.ordering;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import reprise.model.Touch;
+import reprise.postgres.objects.Claim;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.replay.Directions;
+import reprise.postgres.text.Verb;
+
+/**
+ * Makes a statement with SKIP LOCKED find those rows locked that it skipped in production. Of two
+ * that overlap, either may have skipped the other's. So each locks its {@link Claim} where it
+ * began, and runs where it ended. Any other holder's lock is put ahead of it in the graph.
+ */
+final class Queues {
+  /** The running statements that skip in one table, and the claim of any of them. */
+  private record Queue(Claim any, Set<Placement> takers) {}
+
+  /** What is known of one transaction's locks in one table. */
+  private static final class Holding {
+    final Set<Touch> claimed = new HashSet<>();
+
+    /** The claims that may have locked further rows, which no longer met their conditions. */
+    final Set<String> rechecking = new HashSet<>(0);
+
+    /** How many of its statements that covers. */
+    int examined;
+
+    boolean any;
+
+    /** Whether a replay may hold fewer of them, or for less long. */
+    boolean unsure;
+  }
+
+  private final Output output;
+  private final OpenTransactions open;
+  private final Lockers lockers;
+  private final Map<String, Queue> byTable = new LinkedHashMap<>();
+  private final Map<Transaction, Map<String, Holding>> holdings = new HashMap<>();
+
+  /** Writes that hold their locks already, and that a replay runs only where they commit. */
+  private final Set<Action> postponed = new HashSet<>();
+
+  /** Rolled back in the order, and maybe not yet on the server. */
+  private final List<Transaction> aborting = new ArrayList<>();
+
+  Queues(Output output, OpenTransactions open, Lockers lockers) {
+    this.output = output;
+    this.open = open;
+    this.lockers = lockers;
+  }
+
+  /** Those who lock a table's rows amend this object, and those who skip them read it. */
+  static Touch locks(Touch.Mode mode, Claim claim) {
+    return Touch.wholeTable(mode, claim.table + "#row locks");
+  }
+
+  void observe(Snapshot snapshot) {
+    if (!aborting.isEmpty()) {
+      aborting.removeIf(it -> snapshot.sees(it.xid));
+    }
+  }
+
+  /** Takes an autocommit write as it begins, if it runs at its commit. */
+  void postpone(Action write) {
+    postponed.add(write);
+    begin(write);
+  }
+
+  void begin(Action action) {
+    if (!byTable.isEmpty() && !action.locks().isEmpty()) {
+      byTable.values().forEach(queue -> meet(queue, action));
+    }
+    for (Claim claim : action.claims) {
+      Placement taker = Objects.requireNonNull(action.placement);
+      Queue queue =
+          byTable.computeIfAbsent(claim.table, _ -> new Queue(claim, new LinkedHashSet<>()));
+      for (Placement rival : queue.takers) {
+        rival.hasRivals = true;
+        taker.hasRivals = true;
+        rival.mayFitNowhere |= !claim.whole || (!claim.rows.isEmpty() && !rival.spots.isEmpty());
+        taker.mayFitNowhere |= !claimOf(rival, queue).whole;
+      }
+      queue.takers.add(taker);
+      for (Transaction holder : open.holders(claim.obstacles)) {
+        if (holder != action.transaction) {
+          meet(taker, claim, holder);
+        }
+      }
+      taker.mayFitNowhere |=
+          postponed.stream().anyMatch(it -> obstructs(it, claim, Set.of()))
+              || aborting.stream().anyMatch(it -> it.holds(claim.obstacles));
+    }
+  }
+
+  /** Notes that a statement has got a place. */
+  void runsHere(Placement taker) {
+    for (Claim claim : taker.action.claims) {
+      queueOf(claim).takers.forEach(rival -> rival.locksAhead |= rival != taker);
+    }
+  }
+
+  /** The running statements for which a row may be free once this transaction has ended. */
+  List<Placement> mayHaveSkipped(Transaction holder) {
+    var found = new ArrayList<Placement>(0);
+    for (Queue queue : byTable.values()) {
+      if (holder.holds(queue.any.obstacles)
+          && holder.actions.stream().anyMatch(it -> obstructs(it, queue.any, Set.of()))) {
+        found.addAll(queue.takers);
+      }
+    }
+    return found;
+  }
+
+  void freed(Transaction source, List<Touch> locks, boolean commits) {
+    for (Queue queue : byTable.values()) {
+      if (Touches.conflict(queue.any.obstacles, locks)) {
+        for (Placement taker : queue.takers) {
+          if (taker.action.transaction != source) {
+            taker.mayFitNowhere |= !source.ending;
+            if ((!commits || taker.action.mayHaveAwaited(source))
+                && Touches.conflict(claimOf(taker, queue).rows, locks)) {
+              claimLater(queue, taker);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  void end(Action action) {
+    action.ended = true;
+    if (action.transaction.runsAtItsCommit) {
+      postponed.remove(action);
+    }
+    for (Claim claim : action.claims) {
+      Placement taker = Objects.requireNonNull(action.placement);
+      taker.mayFitNowhere |= lockers.mayMeetUnseen(action);
+      Queue queue = queueOf(claim);
+      queue.takers.remove(taker);
+      for (Placement rival : queue.takers) {
+        if (!claimOf(rival, queue).rows.isEmpty()) {
+          rival.locksAhead = true;
+          taker.dependOn(rival);
+        }
+      }
+      if (queue.takers.isEmpty()) {
+        byTable.remove(claim.table);
+      }
+      release(taker);
+    }
+  }
+
+  void closed(Transaction transaction) {
+    if (!holdings.isEmpty()) {
+      holdings.remove(transaction);
+    }
+    if (!transaction.committed && transaction.xid != 0) {
+      aborting.add(transaction);
+    }
+  }
+
+  /** A statement that has not ended by the capture's end locks nothing in a replay. */
+  void finish() {
+    for (Queue queue : byTable.values()) {
+      for (Placement taker : queue.takers) {
+        taker.dependants.forEach(it -> it.mayFitNowhere = true);
+        release(taker);
+      }
+    }
+  }
+
+  /** Nothing shows whether another kind of statement had its locks by the time they were tested. */
+  private void meet(Queue queue, Action action) {
+    if (obstructs(action, queue.any, Set.of())
+        && action.claimIn(queue.any.table) == null
+        && obstructs(action, queue.any, holding(action.transaction, queue.any).claimed)) {
+      queue.takers.forEach(it -> it.mayFitNowhere = true);
+    }
+  }
+
+  private void meet(Placement taker, Claim claim, Transaction holder) {
+    Holding holding = holding(holder, claim);
+    Action last = holder.actions.get(holder.started - 1);
+    boolean isLocking =
+        !last.ended && last.claimIn(claim.table) == null && obstructs(last, claim, holding.claimed);
+    taker.hasRivals |= holding.any;
+    taker.mayFitNowhere |=
+        holding.unsure
+            || isLocking
+            || (holding.any && undoes(last))
+            || holding.rechecking.stream().anyMatch(it -> !it.equals(textOf(taker.action)));
+  }
+
+  /** Takes in the statements that have ended, and has their locks precede what is placed next. */
+  private Holding holding(Transaction holder, Claim any) {
+    Holding holding =
+        holdings
+            .computeIfAbsent(holder, _ -> new HashMap<>(2))
+            .computeIfAbsent(any.table, _ -> new Holding());
+    boolean unordered = false;
+    while (holding.examined < holder.started && holder.actions.get(holding.examined).ended) {
+      Action action = holder.actions.get(holding.examined++);
+      Claim claim = action.claimIn(any.table);
+      holding.unsure |= holding.any && undoes(action);
+      if (claim != null && claim.whole) {
+        holding.claimed.addAll(claim.rows);
+        holding.any |= !claim.rows.isEmpty();
+        if (action.mayHoldMore) {
+          holding.rechecking.add(textOf(action));
+        }
+      } else if (obstructs(action, any, holding.claimed)) {
+        holding.any = true;
+        holding.unsure |= action.failed() || action.raced || action.inDoubt;
+        unordered |= claim == null;
+      }
+    }
+    if (unordered) {
+      long time = holder.actions.get(holding.examined - 1).call.start;
+      output.add(
+          new Step(holder.client, holder, time, new Directions(Directions.Action.NOTHING))
+              .touch(List.of(locks(Touch.Mode.AMEND, any))));
+    }
+    return holding;
+  }
+
+  /** Its rivals so far were placed in the belief that it held its rows. */
+  private void claimLater(Queue queue, Placement taker) {
+    if (taker.claimable != taker.start) {
+      taker.claimable.fill(null);
+    }
+    taker.claimable = output.reserve(taker.action.transaction.client);
+    taker.dependants.forEach(it -> it.mayFitNowhere = true);
+    queue.takers.forEach(it -> it.mayFitNowhere |= !it.spots.isEmpty());
+  }
+
+  private static void release(Placement taker) {
+    taker.dependants.forEach(Placement::rivalEnded);
+    taker.dependants.clear();
+  }
+
+  /** A replay frees such a statement's locks where it began. */
+  private static boolean undoes(Action action) {
+    return action.failed() || action.verb == Verb.ROLLBACK_TO;
+  }
+
+  private static boolean obstructs(Action action, Claim claim, Set<Touch> held) {
+    return claim.mayBeObstructedBy(action.footprint.effects, action.locks(), held);
+  }
+
+  private static String textOf(Action action) {
+    return action.footprint.effects.command().text();
+  }
+
+  private static Claim claimOf(Placement taker, Queue queue) {
+    return Objects.requireNonNull(taker.action.claimIn(queue.any.table));
+  }
+
+  private Queue queueOf(Claim claim) {
+    return Objects.requireNonNull(byTable.get(claim.table));
+  }
+}

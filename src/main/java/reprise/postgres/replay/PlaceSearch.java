@@ -1,0 +1,114 @@
+package reprise.postgres.replay;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Outcome;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.replay.Directions.Flag;
+
+/**
+ * Runs the steps of one statement that {@link Flag#SEEKS_PLACE}, until a run does what production's
+ * did. Its last step answers with that run, or else with the last.
+ */
+final class PlaceSearch {
+  private static final List<Flag> ONLY_ONCE =
+      List.of(Flag.BEGIN_READ_COMMITTED, Flag.GUARD, Flag.NEWLY_PREPARED);
+
+  /** Sends the current step's statement. */
+  interface Runner {
+    CompletableFuture<Outcome> run(Directions directions, Answer answer);
+  }
+
+  /** A Bind, which keeps its snapshot. */
+  private record Portal(String name, Description description, long micros) {}
+
+  private final Connection link;
+  private final ArrayDeque<Portal> portals = new ArrayDeque<>();
+  private @Nullable Outcome found;
+
+  /** Whether a run has failed to fit for a reason that does not rule its place out. */
+  private boolean unsure;
+
+  PlaceSearch(Connection link) {
+    this.link = link;
+  }
+
+  /** It may change the directions. */
+  CompletableFuture<Outcome> run(Directions directions, Runner runner) {
+    if (!directions.is(Flag.PROVISIONAL)) {
+      return runLast(directions, runner)
+          .thenApply(
+              outcome -> {
+                portals.forEach(it -> link.closePortal(it.name));
+                return outcome;
+              });
+    }
+    CompletableFuture<?> tried =
+        found == null && directions.action == Directions.Action.LAST_TRY
+            ? attempt(directions, runner, null, true)
+            : completedFuture(Exchange.NOTHING);
+    return tried.thenCompose(
+        _ ->
+            found == null && directions.is(Flag.BINDS)
+                ? bind(directions, runner)
+                : completedFuture(Exchange.NOTHING));
+  }
+
+  private CompletableFuture<Outcome> runLast(Directions directions, Runner runner) {
+    if (found != null) {
+      return completedFuture(found);
+    }
+    Portal portal = portals.poll();
+    boolean last = portal == null || (portals.isEmpty() && directions.is(Flag.RUNS_AS_BOUND));
+    if (last && unsure) {
+      directions.mayFitNowhere(Directions.Race.SHOWN);
+    }
+    return attempt(directions, runner, portal, !last).thenCompose(_ -> runLast(directions, runner));
+  }
+
+  private CompletableFuture<?> attempt(
+      Directions directions, Runner runner, @Nullable Portal portal, boolean provisional) {
+    var answer = new Answer(directions);
+    answer.provisional = provisional;
+    if (portal != null) {
+      answer.portal = portal.name;
+      answer.description = portal.description;
+      answer.bound = true;
+      answer.earlierMicros = portal.micros;
+    }
+    return runner
+        .run(directions, answer)
+        .thenAccept(
+            outcome -> {
+              ONLY_ONCE.forEach(directions.flags::remove);
+              if (portal != null) {
+                link.closePortal(portal.name);
+              }
+              // A lock was in its way, and production's may have waited for that.
+              unsure |= outcome.isUndecided() || answer.misordered;
+              found = answer.provisional ? null : outcome;
+            });
+  }
+
+  private CompletableFuture<Outcome> bind(Directions directions, Runner runner) {
+    directions.action = Directions.Action.LAST_TRY;
+    directions.flags.remove(Flag.CHOOSES_ROWS);
+    var answer = new Answer(directions);
+    answer.provisional = true;
+    answer.portal = "reprise_place_" + portals.size();
+    return runner
+        .run(directions, answer)
+        .thenApply(
+            outcome -> {
+              unsure |= outcome.isUndecided();
+              if (!outcome.failed()) {
+                portals.add(new Portal(answer.portal, answer.description, outcome.micros()));
+              }
+              return Exchange.NOTHING;
+            });
+  }
+}
