@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -296,6 +298,31 @@ class CapturesTest {
         .singleElement()
         .matches(block -> block.requests() < 1000);
     assertThat(sim.await(command().keys(capture))).hasSize(100_000).isSorted();
+  }
+
+  @Test
+  void aDraftThatFollowsAKilledOneHasTheSameBytesAndStoresNothingTwice() {
+    Command command = command();
+    List<List<Request>> batches =
+        LongStream.range(0, 300)
+            .mapToObj(time -> FakeProduction.request(time, time % 7))
+            .gather(Gatherers.windowFixed(100))
+            .toList();
+    BiFunction<String, List<List<Request>>, DraftWriter> write =
+        (folder, given) -> {
+          var draft = new DraftWriter(command.machine().env(), command.vault(), folder);
+          given.forEach(batch -> sim.await(draft.add(batch).thenApply(_ -> Done.DONE)));
+          return draft;
+        };
+
+    String clean = sim.await(write.apply("clean", batches).seal(0));
+    var _ = write.apply("killed", batches.subList(0, 2));
+    sim.runFor(Duration.ofMinutes(1));
+
+    assertThat(sim.await(write.apply("killed", batches.reversed()).seal(0))).isEqualTo(clean);
+    assertThat(sim.await(command.vault().keys("killed", "")))
+        .hasSize(batches.size() + 1)
+        .isEqualTo(sim.await(command.vault().keys("clean", "")));
   }
 
   @Test

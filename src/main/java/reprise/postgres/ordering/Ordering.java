@@ -1,7 +1,6 @@
 package reprise.postgres.ordering;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,8 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -45,7 +42,6 @@ import reprise.postgres.text.Verb;
  */
 public final class Ordering {
   private static final long CONNECT_AHEAD_MICROS = 100_000;
-  private static final int BATCH = 4096;
 
   /** What the pass found besides the order. {@code rows} is null without row changes. */
   public record Summary(
@@ -89,12 +85,10 @@ public final class Ordering {
   private final Set<Client> connected = new LinkedHashSet<>();
   private final ArrayDeque<Integer> freeConnections = new ArrayDeque<>();
   private final Set<String> users = new TreeSet<>();
-  private final ExecutorService stamping =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("stamping").factory());
-  private final Backlog backlog = new Backlog(8);
-  private final Prefetch forStamping = new Prefetch();
-  private final Prefetch forScheduling = new Prefetch();
-  private List<Runnable> events = new ArrayList<>(BATCH);
+  private final Stage<Runnable> stamping =
+      new Stage<>(
+          "stamping", it -> it instanceof FirstEvent event ? event.action : null, Runnable::run);
+  private final Prefetch prefetch = new Prefetch();
   private int connections;
   private boolean asItself;
   private boolean changesSchema;
@@ -127,8 +121,9 @@ public final class Ordering {
     output =
         new Output(
             new ClockJumps(first.clock(), jumps),
-            rows == null ? null : rows.authors,
-            rows == null ? null : new CutSurvey(schema, rows.index, rows.cuts),
+            rows == null
+                ? null
+                : new Indexing(rows.authors, new CutSurvey(schema, rows.index, rows.cuts)),
             aftermath::placed,
             batches);
     doubts =
@@ -149,12 +144,12 @@ public final class Ordering {
         new Departures(
             (client, time) -> failures.thenDisconnect(client, () -> disconnect(client, time)));
     strays = rows == null ? null : new Strays(schema, rows.index, ledger);
-    timeline = new Timeline(first, last, stamper::observe, this::scheduleStray, this::fire);
+    timeline = new Timeline(first, last, stamper::observe, this::scheduleStray, stamping::add);
   }
 
   /** Takes the next from a gateway's {@link Intake}. */
   public void addAll(List<Intake.Arrival> arrivals) {
-    forScheduling.forEach(arrivals, it -> it.first, this::add);
+    prefetch.forEach(arrivals, it -> it.first, this::add);
   }
 
   private void add(Intake.Arrival arrival) {
@@ -184,9 +179,7 @@ public final class Ordering {
   /** Ends the order at the last snapshot. What was open then is rolled back. */
   public Summary finish() {
     timeline.finish();
-    handOver();
-    backlog.await();
-    stamping.shutdown();
+    stamping.finish();
     failures.endAll();
     stamper.finish(last.clock());
     for (Client client : List.copyOf(connected)) {
@@ -217,24 +210,6 @@ public final class Ordering {
         strays == null
             ? null
             : strays.use(mender == null ? List.of() : List.copyOf(mender.tables)));
-  }
-
-  private void fire(Runnable event) {
-    events.add(event);
-    if (events.size() == BATCH) {
-      handOver();
-    }
-  }
-
-  private void handOver() {
-    List<Runnable> batch = events;
-    events = new ArrayList<>(BATCH);
-    backlog.add(earlier -> earlier.thenRunAsync(() -> stamp(batch), stamping));
-  }
-
-  private void stamp(List<Runnable> batch) {
-    forStamping.forEach(
-        batch, it -> it instanceof FirstEvent event ? event.action : null, Runnable::run);
   }
 
   private void schedule(@Nullable Transaction transaction) {

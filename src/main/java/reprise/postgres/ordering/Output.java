@@ -11,7 +11,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
 import reprise.postgres.raw.ClockJumps;
-import reprise.postgres.rows.Authors;
 
 /**
  * Gives steps their places. A place can be kept for a step that is decided later, which holds back
@@ -47,38 +46,30 @@ final class Output {
       if (step != null) {
         step.settle(number);
         placed.accept(step, number);
-        noteAuthor(step, number);
-        if (cuts != null) {
-          cuts.take(step, number);
-        }
         batches.add(step, number);
       } else {
         emptyPlaces.add(number);
-        if (authors != null && cuts != null) {
-          authors.noteEmpty(number);
-          cuts.noteEmpty(number);
-        }
+      }
+      if (indexing != null) {
+        indexing.add(step, number);
       }
     }
   }
 
-  private final @Nullable Authors authors;
-  private final @Nullable CutSurvey cuts;
+  private final @Nullable Indexing indexing;
   private final StepBatches batches;
   private final LongArrayList emptyPlaces = new LongArrayList();
   private final ObjLongConsumer<Step> placed;
   private long count;
 
-  /** {@code authors} and {@code cuts} are null without row changes. */
+  /** {@code indexing} is null without row changes. */
   Output(
       ClockJumps times,
-      @Nullable Authors authors,
-      @Nullable CutSurvey cuts,
+      @Nullable Indexing indexing,
       ObjLongConsumer<Step> placed,
       Consumer<Supplier<List<Request>>> batches) {
     this.placed = placed;
-    this.cuts = cuts;
-    this.authors = authors;
+    this.indexing = indexing;
     this.batches = new StepBatches(times, batches);
   }
 
@@ -107,25 +98,10 @@ final class Output {
     reserve(step.client).fill(step);
   }
 
-  /** A commit is the author of what deferred triggers write. */
-  private void noteAuthor(Step step, long place) {
-    Transaction transaction = step.transaction;
-    if (authors == null
-        || transaction == null
-        || transaction.changes.isEmpty()
-        || transaction.stray) {
-      return;
-    }
-    if (step.action != null
-        && step.kind != Request.Kind.AUXILIARY
-        && step.action.call.loggedTo != 0) {
-      authors.note(transaction.xid, step.action.call.loggedTo, place);
-    } else if (step.action == null && step.closes && transaction.defersCode) {
-      authors.note(transaction.xid, Long.MAX_VALUE, place);
-    }
-  }
-
   void flush() {
     batches.flush();
+    if (indexing != null) {
+      indexing.finish();
+    }
   }
 }

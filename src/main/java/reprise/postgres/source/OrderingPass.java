@@ -114,7 +114,11 @@ final class OrderingPass {
     return ordering.finish();
   }
 
-  Stream<String> statements() {
+  Stream<String> texts() {
+    return streams.stream().flatMap(RawBlocks::texts);
+  }
+
+  private Stream<String> statements() {
     return streams.stream().flatMap(RawBlocks::statements);
   }
 

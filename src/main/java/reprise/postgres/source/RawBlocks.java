@@ -3,6 +3,7 @@ package reprise.postgres.source;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import reprise.capture.Captures;
@@ -35,11 +36,14 @@ record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
             .orElse(0);
   }
 
-  /** The texts of its statements without comments, once a block, from a pass of its own. */
+  /** The shapes of its statements, once a block, from a pass of its own. */
   Stream<String> statements() {
-    return keys.stream()
-        .gather(Gatherers.mapConcurrent(READS_AT_ONCE + CORES, this::statementsOf))
-        .flatMap(List::stream);
+    return ofEachBlock(all -> all.stream().map(new VaryingLiterals(all)::shapeOf));
+  }
+
+  /** The same, with all literals that the gateway left in. */
+  Stream<String> texts() {
+    return ofEachBlock(all -> all.stream().map(it -> SqlShape.key(it.text())));
   }
 
   /** From a pass of their own. */
@@ -49,9 +53,13 @@ record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
         .flatMap(List::stream);
   }
 
-  private List<String> statementsOf(String key) {
-    List<Statement> all = new BlockReader(OffLoop.await(fetch(key))).statements();
-    return all.stream().map(it -> SqlShape.key(it.text())).distinct().toList();
+  private Stream<String> ofEachBlock(Function<List<Statement>, Stream<String>> read) {
+    Function<String, List<String>> ofBlock =
+        key ->
+            read.apply(new BlockReader(OffLoop.await(fetch(key))).statements()).distinct().toList();
+    return keys.stream()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE + CORES, ofBlock))
+        .flatMap(List::stream);
   }
 
   private CompletableFuture<byte[]> fetch(String key) {
@@ -59,6 +67,11 @@ record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
   }
 
   private static List<Exchange> decode(byte[] block) {
-    return Exchange.allOf(Block.decode(block));
+    List<Exchange> records = Exchange.allOf(Block.decode(block));
+    if (records.stream().anyMatch(it -> it.is(Exchange.Flag.EXTENDED))) {
+      var literals = new VaryingLiterals(records.stream().map(it -> it.statement).toList());
+      records.forEach(literals::takeOut);
+    }
+    return records;
   }
 }

@@ -179,7 +179,7 @@ final class Stop {
                         summary.ledger(),
                         summary.reach(),
                         ending,
-                        pass::statements,
+                        pass::texts,
                         pass.decodedTables())
                     .find(new Trail(loop, vault, Control.rawFolder(folder)), beginning));
     Optional.ofNullable(bypass.gap()).ifPresent(gap);
