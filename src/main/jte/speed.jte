@@ -3,7 +3,7 @@
 @param Speed speed
 !{long total = speed.databaseMicros() + speed.graphMicros() + speed.replayerMicros();}
 <h2>Speed</h2>
-<p class="${speed.limit() == Speed.Limit.REPLAYER ? "warning" : "plain"}">${speed.limit().sentence}</p>
+<p class="${speed.limit().isWarning() ? "warning" : "plain"}">${speed.limit().sentence}</p>
 <div class="bar">
   <div class="database" style="width: ${HtmlPage.percent(speed.databaseMicros(), total)}"></div>
   <div class="graph" style="width: ${HtmlPage.percent(speed.graphMicros(), total)}"></div>

@@ -9,24 +9,21 @@ import reprise.model.TableDigests;
  *
  * @param position that request's ID, or one more than the last
  * @param lastCommit the number, among the {@link RowChanges}, up to which commits are in it
- * @param digests of each table's rows, and under {@link #SCHEMA} of the tables' definitions
+ * @param digests of each table's rows, and under {@link #SCHEMA} of the tables' definitions. None where each slice works them out for itself.
  * @param emptied for each table that was emptied or dropped before the cut, the number of the last
  *     commit that did so
  * @param comparedAt the position at which a slice that ends here has its rows compared
- * @param unverified the tables whose rows at the cuts could not be checked against production's
- *     last
  */
 public record Cut(
     long position,
     long lastCommit,
     TableDigests digests,
     SortedMap<String, Long> emptied,
-    long comparedAt,
-    List<String> unverified) {
+    long comparedAt) {
   public static final String SCHEMA = "(the schema)";
 
   public Cut(
       long position, long lastCommit, TableDigests digests, SortedMap<String, Long> emptied) {
-    this(position, lastCommit, digests, emptied, position, List.of());
+    this(position, lastCommit, digests, emptied, position);
   }
 }

@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import reprise.runtime.Futures;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,12 +16,21 @@ public interface Slicer {
 
   /**
    * Production's state before each of these requests, in the same order, and then at any other
-   * {@link Cut#comparedAt}. It reads all of the capture's rows once, however many are asked for.
+   * {@link Cut#comparedAt}. 
    *
-   * <p>It is refused if the capture has no row changes. It fails if they do not lead to
-   * production's final digests.
+   * <p>It is refused if the capture has no row changes. They must lead to production's final digests: that is checked here, or else before a difference counts.
    */
   CompletableFuture<List<Cut>> cuts(Manifest capture, List<Long> positions, Progress progress);
+
+  /** How many slices the database's server has room for at once, each on a seat of its own. */
+  default CompletableFuture<Integer> mostAtOnce(Manifest capture) {
+    return CompletableFuture.completedFuture(1);
+  }
+
+  /** Drops what has been restored on this seat. */
+  default CompletableFuture<Done> vacate() {
+    return Futures.done();
+  }
 
   /**
    * The database with a cut in the place of the base, for restores, {@link TestDatabase#checkReady}

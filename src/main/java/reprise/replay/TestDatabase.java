@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -125,7 +126,11 @@ public interface TestDatabase {
       this(digests, foreignWrites, List.of(), "", List.of(), "");
     }
 
-    public FinalState doubting(List<String> tables, List<Uncertainty> more) {
+    public FinalState leavingUntested(String what) {
+ return new FinalState(digests, foreignWrites, doubtful, note, doubts, untested.isEmpty() ? what : untested + "; " + what, expected);
+}
+
+public FinalState doubting(List<String> tables, List<Uncertainty> more) {
       return new FinalState(
           digests,
           foreignWrites,

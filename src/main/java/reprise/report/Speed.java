@@ -74,13 +74,18 @@ public record Speed(
     DATABASE("The test database was the limit, with the order that the graph asks for."),
     REPLAYER(
         "The replayer was the limit: requests waited longer for it than for the test database. Do"
-            + " not judge the database's throughput by this run.");
+            + " not judge the database's throughput by this run."),
+SHARED("Several slices ran on one server at once, so this run tells nothing about speed.");
 
     public final String sentence;
 
     Limit(String sentence) {
       this.sentence = sentence;
-    }
+}
+
+public boolean isWarning() {
+ return this == REPLAYER || this == SHARED;
+}
   }
 
   static Speed of(

@@ -49,8 +49,8 @@ public final class TerminalText {
                     "Caveat, for up to %s: %s",
                     Words.count(it.requests(), "request", "requests"),
                     Words.visible(it.reason())));
-    if (report.speed().limit() == Speed.Limit.REPLAYER) {
-      line(out, "%s", Speed.Limit.REPLAYER.sentence);
+    if (report.speed().limit().isWarning()) {
+      line(out, "%s", report.speed().limit().sentence);
     }
     undecidable(out, report, new Decoder(values));
     report

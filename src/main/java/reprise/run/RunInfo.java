@@ -17,6 +17,7 @@ import reprise.plan.format.Plan;
  * @param asyncCommit whether the test database may confirm commits before they are durable
  * @param cuts in a sliced run, where each slice begins and then where the last ends; else empty
  * @param timing rises whenever a release changes what a request's latency includes
+ * @param seats how many slices run at once on each test database's server
  */
 public record RunInfo(
     String run,
@@ -32,18 +33,19 @@ public record RunInfo(
     @Nullable Slice slice,
     List<Long> cuts,
     Boolean asyncCommit,
-    Integer timing) {
+    Integer timing, Integer seats) {
   /** From here on, a latency on the store has no gateway's hops. */
   public static final int TIMED_BESIDE_SEQUENCER = 2;
 
   /** From here on, a latency on PostgreSQL leaves out the time for mending. */
   public static final int TIMED_WITHOUT_MENDING = 3;
 
-  /** A run of an earlier release lacks some of the last three. */
+  /** A run of an earlier release lacks some of the last four. */
   public RunInfo {
     // Asynchronous commits came with the replay beside the sequencer.
     timing = Objects.requireNonNullElse(timing, asyncCommit == null ? 1 : TIMED_BESIDE_SEQUENCER);
-    cuts = Objects.requireNonNullElse(cuts, List.of());
+    seats = Objects.requireNonNullElse(seats, 1);
+cuts = Objects.requireNonNullElse(cuts, List.of());
     asyncCommit = Objects.requireNonNullElse(asyncCommit, false);
   }
 
@@ -72,8 +74,7 @@ public record RunInfo(
         allowUndecidable,
         null,
         List.of(),
-        false,
-        TIMED_WITHOUT_MENDING);
+        false, TIMED_WITHOUT_MENDING, 1);
   }
 
   /** How many slices the run is cut into, or 0 if it is not sliced. */
@@ -86,7 +87,12 @@ public record RunInfo(
     return RunFolder.isTry(run);
   }
 
-  public RunInfo withSlice(Slice part) {
+  /** The run that this is a try of, or else its own name. */
+public String wholeRun() {
+ return run.split("/", -1)[0];
+}
+
+public RunInfo withSlice(Slice part) {
     return new RunInfo(
         run,
         capture,
@@ -101,7 +107,7 @@ public record RunInfo(
         part,
         cuts,
         asyncCommit,
-        timing);
+        timing, seats);
   }
 
   public RunInfo withAsyncCommit(boolean async) {
@@ -119,10 +125,14 @@ public record RunInfo(
         slice,
         cuts,
         async,
-        timing);
+        timing, seats);
   }
 
   public RunInfo withCuts(List<Long> positions) {
+ return withCuts(positions, 1);
+}
+
+public RunInfo withCuts(List<Long> positions, int atOnce) {
     return new RunInfo(
         run,
         capture,
@@ -135,9 +145,7 @@ public record RunInfo(
         fault,
         allowUndecidable,
         slice,
-        positions,
-        asyncCommit,
-        timing);
+        positions, asyncCommit, timing, atOnce);
   }
 
   /** A try at one of this run's slices. The undecidable share is judged over the whole run. */
@@ -157,7 +165,7 @@ public record RunInfo(
         part,
         List.of(),
         asyncCommit,
-        timing);
+        timing, seats);
   }
 
   RunInfo startedAt(Instant when) {
@@ -175,6 +183,6 @@ public record RunInfo(
         slice,
         cuts,
         asyncCommit,
-        timing);
+        timing, seats);
   }
 }

@@ -195,7 +195,22 @@ public final class Runs {
     return folder(run).lastKey(RunFolder.NOTES + name).thenApply(Optional::isPresent);
   }
 
-  /** The rest of the name of each note that starts with the prefix. */
+  /** Whether any run of the capture has it, of whatever kind. */
+public CompletableFuture<Boolean> anyHasNote(String captureFolder, String name) {
+  return list().thenCompose(all -> Futures.all(all.stream().filter(info -> info.plan().capture().equals(captureFolder)).map(info -> hasNote(info.run(), name)).toList()))
+     .thenApply(found -> found.contains(true));
+}
+
+/** Saves a value for a run's other slices, and then reads all that they have saved of that kind. */
+public <T> CompletableFuture<List<T>> trade(String run, String kind, Codec<T> codec, T value) {
+  RunFolder folder = folder(run);
+  String prefix = RunFolder.NOTES + kind + "/";
+  return folder.put(prefix + Long.toHexString(env.random().nextLong()), codec, value)
+     .thenCompose(_ -> folder.keys(prefix))
+     .thenCompose(keys -> Futures.all(keys.stream().map(key -> folder.get(key, codec)).toList()));
+}
+
+/** The rest of the name of each note that starts with the prefix. */
   public CompletableFuture<List<String>> notesAfter(String run, String prefix) {
     String start = RunFolder.NOTES + prefix;
     return folder(run)

@@ -1,5 +1,6 @@
 package reprise.postgres.cuts;
 
+import reprise.postgres.rows.RowKeys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +23,14 @@ public record Crossing(
   /** {@code edits} are to be applied at its commit, and may be none. */
   public record Earlier(long commit, long last, List<byte[]> edits) {}
 
-  public static Crossing of(Slice slice, CutIndex index, RowIndex rows) {
+  public static Crossing of(Slice slice, Cuts cuts, RowKeys keys) {
+CutIndex index = cuts.index;
     var earlier = new HashMap<Long, Earlier>();
     for (Span span : index.across(slice.from())) {
       List<byte[]> edits =
           span.xid() == 0 || span.commit() < slice.from()
               ? List.of()
-              : Edit.inSteps(NetChanges.changesOf(span.xid(), rows), rows.keys);
+              : Edit.inSteps(cuts.changesOf(span.xid()), keys);
       earlier.put(span.session(), new Earlier(span.commit(), span.last(), edits));
     }
     var ownUntil = new HashMap<Long, Long>();

@@ -40,13 +40,15 @@ public final class CutIndex {
 
   /**
    * @param firstObstacle by places
+   * @param redefinitions null before version 8
    */
   record Head(
       @Nullable Uncertainty firstObstacle,
       List<Range> spanParts,
       int changeParts,
       List<Pin> pins,
-      List<Long> emptyPlaces) {}
+      List<Long> emptyPlaces,
+@Nullable List<Redefinition> redefinitions) {}
 
   /** Before version 8 an obstacle was a sentence, and no cuts were noted beside it. */
   private record EarlierHead(@Nullable String obstacle) {}
@@ -70,7 +72,7 @@ public final class CutIndex {
             blob -> {
               String earlier = json(blob, EarlierHead.class).obstacle;
               if (earlier != null && !earlier.isEmpty()) {
-                throw NetChanges.noCut(earlier);
+                throw Cuts.none(earlier);
               }
               return new CutIndex(loop, vault, folder, json(blob, Head.class));
             });
@@ -85,7 +87,7 @@ public final class CutIndex {
   }
 
   /**
-   * The first change that row changes do not repeat. It reaches back to the transactions that are
+   * The first change that cannot be repeated. It reaches back to the transactions that are
    * open then, since a slice runs until its own have ended. The last cut lies just before it.
    */
   public Optional<Uncertainty> obstacle() {
@@ -96,6 +98,12 @@ public final class CutIndex {
               long first = across(own).stream().mapToLong(Span::first).reduce(own, Math::min);
               return Uncertainty.since(first, it.cause(), it.detail(), it.tables());
             });
+  }
+
+  /** In their order. */
+  public List<Redefinition> redefinitions() {
+    return Stream.ofNullable(head.redefinitions).flatMap(List::stream).map(it -> it.renumbered(this::idOf))
+        .sorted(Comparator.comparingLong(Redefinition::at)).toList();
   }
 
   /** Whether any transaction begins before this request. */

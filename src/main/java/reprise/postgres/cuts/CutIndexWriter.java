@@ -20,13 +20,17 @@ public final class CutIndexWriter {
   private static final int SPAN_BYTES = 1 << 20;
   private static final int CHANGES_IN_A_PART = 4096;
 
+/** Every later slice runs them one by one, which for so many takes about a minute. */
+private static final int MOST_REDEFINITIONS = 500;
+
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
   private final ByteWriter spans = new ByteWriter();
   private final List<CutIndex.Range> spanParts = new ArrayList<>();
   private final List<SessionChange> changes = new ArrayList<>();
-  private final TreeMap<Long, CutIndex.Pin> pins = new TreeMap<>();
+  private final List<Redefinition> redefinitions = new ArrayList<>();
+private final TreeMap<Long, CutIndex.Pin> pins = new TreeMap<>();
   private final LongArrayList emptyPlaces = new LongArrayList();
   private LongSummaryStatistics places = new LongSummaryStatistics();
   private Span previous = Span.ORIGIN;
@@ -55,6 +59,11 @@ public final class CutIndexWriter {
     if (changes.size() == CHANGES_IN_A_PART) {
       flushChanges();
     }
+  }
+
+  /** Returns false if it has too many. */
+  public boolean offer(Redefinition redefinition) {
+    return redefinitions.size() < MOST_REDEFINITIONS && redefinitions.add(redefinition);
   }
 
   /** Keeps cuts from between two steps, while a session has {@code what}. */
@@ -91,7 +100,7 @@ public final class CutIndexWriter {
         CutIndex.HEAD,
         json(
             new CutIndex.Head(
-                obstacle, spanParts, changeParts, List.copyOf(pins.values()), emptyPlaces)));
+                obstacle, spanParts, changeParts, List.copyOf(pins.values()), emptyPlaces, redefinitions)));
   }
 
   private void flushSpans() {

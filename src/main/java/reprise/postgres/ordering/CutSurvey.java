@@ -1,5 +1,9 @@
 package reprise.postgres.ordering;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import reprise.postgres.cuts.Redefinition;
+import reprise.postgres.rows.RowChange;
+import reprise.postgres.rows.RowKeys;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,7 +34,7 @@ import reprise.postgres.text.Verb;
 
 /**
  * Follows each session's steps, and notes what slices need to know. A cut is kept away from what a
- * session has and cannot take along. What row changes do not show rules out all later cuts.
+ * session has and cannot take along. What can be repeated neither from row changes nor by running it rules out all later cuts.
  */
 final class CutSurvey {
   private static final String SEQUENCE_EXHAUSTED = "2200H";
@@ -38,13 +42,17 @@ final class CutSurvey {
   private static final String ROW_LOCK = "a row lock that made another transaction fail";
   private static final String UNREPEATABLE =
       "a setting or a sequence's value that cannot be set again";
-  private static final Set<String> ONLY_ROWS = Tokens.words("truncate refresh");
+  private static final String ADVISORY_LOCK = "an advisory lock";
+private static final int MOST_STEPS_RUN_AGAIN = 10_000;
   private static final long NEVER = Long.MAX_VALUE;
   private static final int MAX_LOCKERS = 200_000;
 
   private final Schema schema;
   private final RowIndex rows;
-  private final CutIndexWriter index;
+  private final RowKeys keys;
+private final CutIndexWriter index;
+private final UnfollowedCode unfollowed;
+private final Redefinitions redefinitions;
   private final Set<String> undecoded;
 
   /** The decoded tables whose updates and deletes do not say which row they are of. */
@@ -60,22 +68,31 @@ final class CutSurvey {
    */
   private final TreeMap<Long, Long> lockers = new TreeMap<>();
 
-  CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index) {
+  /** How many transactions have committed a write. */
+private long commits;
+
+/** The place of the latest statement that may not have got an advisory lock. */
+private long turnedAway;
+
+CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index) {
     this.schema = schema;
     this.rows = rows;
     this.index = index;
+keys = rows.keys.withRedefined();
+unfollowed = new UnfollowedCode(schema.catalog());
+redefinitions = new Redefinitions(unfollowed);
     undecoded =
         schema.catalog().relations().stream()
             .filter(it -> it.kind().equals("r"))
             .map(Catalog.Relation::qualified)
-            .filter(it -> !rows.keys.tables().containsKey(it))
+            .filter(it -> !keys.tables().containsKey(it))
             .collect(Collectors.toSet());
     keyless =
         schema.catalog().relations().stream()
             .filter(
                 it ->
-                    rows.keys.tables().containsKey(it.qualified())
-                        && rows.keys.of(it.qualified(), Map.of()).isEmpty())
+                    keys.tables().containsKey(it.qualified())
+                        && keys.of(it.qualified(), Map.of()).isEmpty())
             .map(it -> schema.table(it.name()).name())
             .collect(Collectors.toSet());
   }
@@ -110,7 +127,24 @@ final class CutSurvey {
     private final Map<String, Long> draws = new HashMap<>(0);
 
     private final Set<String> temporaryTables = new HashSet<>(0);
-    private @Nullable Transaction open;
+    private final AdvisoryHolds advisoryLocks;
+
+/** Where its transaction began that took the oldest of those. */
+private long lockedSince = NEVER;
+
+/** The places of its transaction's steps. */
+private final LongArrayList steps = new LongArrayList();
+
+/** The transaction's first statement that may have changed the schema. */
+private @Nullable Action redefining;
+
+private long lastStatement;
+private long commitsBefore;
+
+/** Whether another transaction committed between its first step and its last statement. */
+private boolean overtaken;
+
+private @Nullable Transaction open;
     private long first;
     private long opening;
     private long commit;
@@ -135,6 +169,7 @@ final class CutSurvey {
 
     Session(Client client) {
       this.client = client;
+advisoryLocks = new AdvisoryHolds(client.state.hidden());
     }
 
     void take(Step step, long place) {
@@ -145,10 +180,9 @@ final class CutSurvey {
         }
         open = transaction;
         first = place;
-        opening = 0;
-        commit = place;
-      }
-      last = place;
+        opening = 0; commit = place; steps.clear(); commitsBefore = commits;}
+last = place;
+followStep(step, place);
       rolledBack = step.directions.action == Directions.Action.ROLL_BACK;
       opening = opening == 0 && step.kind != Request.Kind.AUXILIARY ? place : opening;
       followPlans(step);
@@ -159,14 +193,42 @@ final class CutSurvey {
         case DISCONNECT -> {
           note(step, SessionChange.Kind.DISCONNECT);
           held.forEach((what, since) -> index.pin(since, place, what));
-          sessions.remove(client);
+          freeLocks(lockedSince);
+sessions.remove(client);
           cachedPlans.remove(cachedPlan);
         }
         default -> {}
       }
     }
 
-    /** A slice's sessions prepare anew, which after a schema change may give other types. */
+    private void followStep(Step step, long place) {
+  if (steps.size() <= MOST_STEPS_RUN_AGAIN) {
+    steps.add(place);
+  }
+  if (step.action != null && step.action.kind() != Request.Kind.AUXILIARY && step.directions.action != Directions.Action.COMMIT) {
+    lastStatement = place;
+    overtaken = commits != commitsBefore;
+    turnedAway = AdvisoryHolds.mayBeTurnedAway(step.action) ? place : turnedAway;
+  }
+  if (open != null && (step.closes || open.stray) && wrote(open)) {
+    commits++;
+  }
+}
+
+/** A lock that has turned nobody away leaves no trace but the order, which the graph keeps. */
+private void endTransactionsLock() {
+  if (turnedAway >= first) {
+    index.pin(first, last, ADVISORY_LOCK);
+  }
+}
+
+private void freeLocks(long since) {
+  if (since != NEVER) {
+    index.pin(since, last, ADVISORY_LOCK);
+  }
+}
+
+/** A slice's sessions prepare anew, which after a schema change may give other types. */
     private void followPlans(Step step) {
       Action action = step.action;
       boolean caches =
@@ -181,8 +243,7 @@ final class CutSurvey {
         cachedPlans.add(cachedPlan);
       }
       if (action != null
-          && action.mayDrop()
-          && !action.footprint.effects.command().isAny(0, ONLY_ROWS)
+          && action.mayDrop() && redefinitions.mayRetype(action)
           && !cachedPlans.isEmpty()) {
         outdatedPlan = Math.min(outdatedPlan, cachedPlans.first());
       }
@@ -203,18 +264,20 @@ final class CutSurvey {
                 .anyMatch(it -> !it.tooLate && new Residue(it.footprint).locksKeys())) {
           noteLocker();
         }
-        if (xid != 0 && !keyless.isEmpty()) {
-          followKeyless(transaction);
-        }
-      }
+        if (xid != 0 && redefining == null && !keyless.isEmpty()) {
+          followKeyless(transaction); }
+if (redefining != null) {
+noteRedefinition(redefining, xid);
+}
+}
+redefining = null;
       hasSet = false;
       outdatedPlan = NEVER;
       mayHaveFailedOthers = false;
     }
 
     private void followKeyless(Transaction transaction) {
-      if (transaction.actions.stream()
-          .flatMap(it -> it.footprint.effects.rewrittenTables())
+      if (transaction.actions.stream().noneMatch(it -> it.footprint.effects.isOpaque()) && transaction.actions.stream().flatMap(it -> it.footprint.effects.rewrittenTables())
           .noneMatch(keyless::contains)) {
         return;
       }
@@ -222,13 +285,62 @@ final class CutSurvey {
           .ifPresent(
               found ->
                   found.changes().stream()
-                      .map(it -> rows.keys.obstacle(it.table(), it.kind()))
+                      .filter(it -> it.kind() != RowChange.Kind.TRUNCATE).map(it -> keys.obstacle(it.table(), it.kind()))
                       .filter(why -> !why.isEmpty())
                       .findFirst()
                       .ifPresent(why -> index.obstruct(first, () -> found.describe() + " " + why)));
     }
 
-    private void noteLocker() {
+    private void noteRedefinition(Action action, long xid) {
+  if (outdatedPlan != NEVER) {
+    refuse(action, "changes the schema under statements that were prepared with other types");
+  } else if (!held.isEmpty()) {
+    refuse(action, "changes the schema in a session that has " + Collections.min(held.keySet()));
+  } else if (overtaken && !Redefinitions.ignoresOtherCommits(action.transaction)) {
+    refuse(action, "changes the schema in a transaction that copies rows while others commit");
+  } else if (steps.size() > MOST_STEPS_RUN_AGAIN
+      || !index.offer(new Redefinition(client.id, xid, lastStatement, commit, List.copyOf(steps)))) {
+    refuse(action, "changes the schema, and too much would have to be run again to reach a later cut");
+  }
+  index.pin(first, last, "an uncommitted schema change");
+}
+
+private void redefine(Action action) {
+  if (new Residue(action.footprint).definesSequence()) {
+    refuse(action, "changes the schema and names a sequence, whose position no row change has");
+  } else if (Redefinitions.hidesRows(action)) {
+    refuse(action, "changes the schema so that a table's rows cannot be applied");
+  } else if (redefining == null) {
+    redefining = action;
+  }
+}
+
+private void followLocks(Action action, Residue residue) {
+  if (!advisoryLocks.follow(action)) {
+    freeLocks(lockedSince);
+    lockedSince = NEVER;
+  } else if (residue.keepsLock()) {
+    lockedSince = Math.min(lockedSince, first);
+  }
+  if (action.footprint.effects.takesAdvisoryLocks()) {
+    endTransactionsLock();
+  }
+}
+
+private void followOpaque(Action action, boolean wrote) {
+  UnfollowedCode.Reach reach = unfollowed.of(action.footprint.effects).reach();
+  if (!wrote) {
+    if (reach == UnfollowedCode.Reach.ANYTHING) {
+      hold("run code that cannot be followed");
+    }
+  } else if (reach == UnfollowedCode.Reach.SCHEMA) {
+    redefine(action);
+  } else if (reach == UnfollowedCode.Reach.ANYTHING || !undecoded.isEmpty()) {
+    refuse(action, "runs code that cannot be followed, and may change more than row changes show");
+  }
+}
+
+private void noteLocker() {
       if (mayHaveFailedOthers) {
         index.pin(first, commit, ROW_LOCK);
       }
@@ -249,19 +361,14 @@ final class CutSurvey {
       boolean wrote = wrote(action.transaction);
       followSequences(action, residue);
       followCode(action, residue);
-      if (residue.keepsLock()) {
-        hold("an advisory lock");
-      } else if (effects.takesAdvisoryLocks()) {
-        index.pin(first, last, "an advisory lock");
-      }
+      if (effects.usesAdvisoryLocks()) {
+followLocks(action, residue);
+}
       if (action.unseenWork() == Ledger.Unseen.WRITES_ROWS) {
         refuse(action, "may have written rows in transactions of its own");
-      } else if (effects.isOpaque() && wrote && !action.isSkipped()) {
-        refuse(
-            action, "runs code that cannot be followed, and may change more than row changes show");
-      } else if (effects.isOpaque()) {
-        hold("run code that cannot be followed");
-      }
+      } else if (effects.isOpaque() && action.verb != Verb.SCHEMA) {
+followOpaque(action, wrote && !action.isSkipped());
+}
       if (!action.isSkipped()
           && SerializationFailures.mayHaveMetConflict(action)
           && residue.sharesRows()) {
@@ -285,7 +392,7 @@ final class CutSurvey {
         followDefinition(action, residue);
       }
       for (Footprint.Cells cells :
-          wrote && !undecoded.isEmpty() ? action.footprint.changes : List.<Footprint.Cells>of()) {
+          wrote && action.verb != Verb.SCHEMA && !undecoded.isEmpty() ? action.footprint.changes : List.<Footprint.Cells>of()) {
         if (!Collections.disjoint(schema.table(cells.rows().table()).qualifiedNames(), undecoded)) {
           refuse(
               action,
@@ -368,9 +475,11 @@ final class CutSurvey {
           && temporaryTables.remove(dropped)) {
         index.pin(
             Objects.requireNonNull(held.remove(temporary(dropped))), last, temporary(dropped));
-      } else {
-        refuse(action, "changes the schema or empties a table, which row changes cannot repeat");
-      }
+      } else if (sql.is(0, "truncate") && undecoded.isEmpty() && !residue.definesSequence()) {
+ index.pin(first, last, "an uncommitted TRUNCATE");
+} else {
+ redefine(action);
+}
     }
 
     private static String temporary(String table) {

@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ record Finish(
     Notifications notifications) {
   FinalState finalState(Database database) {
     TableDigests expected = base(database).last();
-    return finalState(database, expected, false, _ -> true).expecting(expected);
+    return finalState(database, expected, null, _ -> true).expecting(expected);
   }
 
   private BaseState base(Database database) {
@@ -54,21 +55,19 @@ record Finish(
   }
 
   /**
-   * @param firstSchema whether the run has ended before any schema change of the capture
+   * @param earlier that of a slice which ends before the capture does
    * @param commits tells the IDs of production's transactions that the run has
    */
   FinalState finalState(
-      Database database, TableDigests expected, boolean firstSchema, LongPredicate commits) {
+      Database database, TableDigests expected, @Nullable Layout earlier, LongPredicate commits) {
     CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
     Catalog catalog = Catalog.read(database);
     Format format = format();
     Catalog last =
-        firstSchema
-            ? Beginning.read(loop, vault, capture.folder()).moment().catalog()
-            : format.hasEnd()
+         format.hasEnd()
                 ? End.read(loop, vault, capture.folder()).moment().catalog()
                 : catalog;
-    var layout = new Layout(last, catalog);
+    Layout layout = earlier != null ? earlier : new Layout(last, catalog);
     var contents = new Contents(database, expected, layout, ticket.added());
     contents.excuseStaleViews(base(database).first());
     var notes = new ArrayList<>(format.caveat());
@@ -175,7 +174,11 @@ record Finish(
         table -> covers(doubtful, table) || closing.taints(table, 1, Uncertainty.END));
   }
 
-  private Optional<Finding> firstMismatch() {
+  boolean hasMismatch() {
+ return firstMismatch().isPresent();
+}
+
+private Optional<Finding> firstMismatch() {
     var found = new ArrayList<Finding>();
     loop.call(
         () ->

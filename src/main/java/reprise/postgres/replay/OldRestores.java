@@ -60,7 +60,8 @@ public final class OldRestores {
                         restored.all(server).stream()
                             .filter(it -> !current.contains(it))
                             .toList()));
-    var templates = new Templates(cluster);
+    List.copyOf(old.answering).forEach(url -> old.clean(url, server -> Restored.onSeats(server, cluster)));
+var templates = new Templates(cluster);
     List.copyOf(old.answering)
         .forEach(url -> old.clean(url, server -> templates.dispensable(server, captures)));
     return old.swept;
@@ -75,7 +76,11 @@ public final class OldRestores {
     old.swept.left.forEach(why -> LOG.warn("an old database is not dropped: {}", why));
   }
 
-  private void clean(ServerUrl url, Function<Database, List<String>> unwanted) {
+  static void dropQuietly(Database server, List<String> unwanted) {
+ new OldRestores().drop(server, unwanted);
+}
+
+private void clean(ServerUrl url, Function<Database, List<String>> unwanted) {
     try (var server = new Database(url)) {
       answering.add(url);
       drop(server, unwanted.apply(server));

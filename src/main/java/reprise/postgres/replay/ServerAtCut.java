@@ -1,5 +1,8 @@
 package reprise.postgres.replay;
 
+
+import reprise.runtime.Futures;
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Manifest;
@@ -10,12 +13,17 @@ import reprise.replay.NextAttempt;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Progress;
 
-/** The test server, with a cut in the place of the base. */
-record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start) implements TestDatabase {
+/** The test server, with a cut in the place of the base. The slice is compared at {@code end}. */
+record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start, long end) implements TestDatabase {
   @Override
   public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
-    return slicer.restore(capture, start, progress);
-  }
+    return restoreIf(Futures::done, capture, progress);
+}
+
+@Override
+public CompletableFuture<Done> restoreIf(Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
+ return slicer.restore(stillWanted, capture, start, end, progress);
+}
 
   @Override
   public CompletableFuture<Done> checkReady(Manifest capture) {

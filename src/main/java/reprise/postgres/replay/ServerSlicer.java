@@ -1,330 +1,312 @@
 package reprise.postgres.replay;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import reprise.postgres.state.BaseState;
+import reprise.postgres.base.Beginning;
+import java.util.function.BiFunction;
+import reprise.runtime.Cluster;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import reprise.postgres.cuts.Crossing;
+import reprise.replay.Cut;
+import reprise.postgres.cuts.Cuts;
+import reprise.postgres.server.Database;
+import reprise.model.Done;
+import reprise.model.Failure;
+import java.util.HashMap;
+import reprise.model.Json;
+import java.util.LinkedHashMap;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
-import reprise.capture.Uncertainty;
-import reprise.model.Done;
-import reprise.model.Failure;
-import reprise.model.TableDigests;
-import reprise.postgres.base.Beginning;
-import reprise.postgres.base.Digests;
-import reprise.postgres.base.End;
-import reprise.postgres.cuts.Crossing;
-import reprise.postgres.cuts.CutIndex;
-import reprise.postgres.cuts.NetChanges;
-import reprise.postgres.cuts.Span;
-import reprise.postgres.objects.Catalog;
-import reprise.postgres.raw.Heard;
-import reprise.postgres.raw.Snapshot;
-import reprise.postgres.rows.RowIndex;
-import reprise.postgres.rows.RowLog;
-import reprise.postgres.rows.RowUse;
-import reprise.postgres.server.Database;
+import java.util.Map;
+import reprise.postgres.base.Needs;
+import reprise.runtime.Node;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import reprise.postgres.server.OffLoop;
-import reprise.replay.Cut;
-import reprise.replay.RowChanges;
-import reprise.replay.Slicer;
-import reprise.replay.TestDatabase;
-import reprise.run.Runs;
-import reprise.run.Slice;
+import java.util.Optional;
 import reprise.runtime.Progress;
+import reprise.postgres.rows.RowUse;
+import reprise.run.RunInfo;
+import reprise.run.Runs;
+import reprise.postgres.server.ServerUrl;
+import java.util.Set;
+import reprise.replay.Slicer;
+import java.util.function.Supplier;
+import reprise.model.TableDigests;
+import reprise.replay.TestDatabase;
+import java.util.TreeMap;
+import reprise.capture.Uncertainty;
 import reprise.vault.Vault;
+import reprise.postgres.base.End;
+import reprise.run.Slice;
+import reprise.replay.TestDatabase.FinalState;
 
-/** Brings a test server's databases to cuts. Each slice gets a new database. */
+/**
+ * Brings a test server's databases to cuts. Each slice gets a new database, and works out its own
+ * digests there, so a {@link Cut} has only positions.
+ */
 final class ServerSlicer implements Slicer {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSlicer.class);
 
-  private record Opened(Manifest capture, CutIndex index, RowIndex rows) {}
+  /** The note of a run that has found its capture's cuts to be sound. */
+  private static final String PROVED = "cuts-proved";
+
+  /** By server and run, so that the slices of one command look for it once. */
+  private static final Map<String, AtomicReference<@Nullable CutProof>> PROOFS = new ConcurrentHashMap<>();
+
+  /** A database that has been restored for a cut, and production's digests at later positions. */
+  private record Ready(Cut cut, Approach approach, Map<Long, Optional<TableDigests>> forecasts) {}
 
   private final TestServer server;
   private final OffLoop loop;
+  private final Cluster cluster;
   private final Vault vault;
-  private volatile @Nullable Opened opened;
+  private final Runs runs;
+  private volatile @Nullable Cuts opened;
 
-  /** The cut that the newest database holds, if no slice has run on it. */
-  private volatile @Nullable Cut unused;
+  /** The newest database, if no slice has run on it. */
+  private volatile @Nullable Ready unused;
 
-  ServerSlicer(TestServer server, OffLoop loop, Vault vault) {
+  /** It spares one restore. A try that then fails may have left it half prepared. */
+  private boolean reused;
+
+  ServerSlicer(TestServer server, OffLoop loop, Cluster cluster, Vault vault) {
     this.server = server;
     this.loop = loop;
+    this.cluster = cluster;
     this.vault = vault;
+    runs = new Runs(loop.env(), vault);
   }
 
   @Override
   public CompletableFuture<List<Long>> allowedCuts(Manifest capture, List<Long> positions) {
-    return loop.env()
-        .offload(
-            () -> {
-              CutIndex index = indexOf(capture);
-              long end = endOf(capture);
-              return positions.stream().map(it -> it == end ? it : allowed(index, it)).toList();
-            });
+    return loop.env().offload(() -> positions.stream().map(open(capture)::allowed).toList());
   }
 
-  private static long allowed(CutIndex index, long wished) {
-    // A transaction's snapshot, or a try, may have a step before its first request.
-    long cut =
-        index.across(wished).stream()
-            .filter(it -> it.opening() == wished)
-            .mapToLong(Span::first)
-            .reduce(wished, Math::min);
-    Uncertainty obstacle = index.obstacle().orElse(null);
-    if (obstacle != null && obstacle.first() < cut) {
-      cut = obstacle.first();
-      LOG.warn("the cut at request {} moves back to {}: {}", wished, cut, obstacle.detail());
-    }
-    Optional<CutIndex.Pin> pin = index.pinAt(cut);
-    pin.ifPresent(
-        it ->
-            LOG.warn(
-                "the cut at request {} moves back to {}: up to request {}, a session has {}",
-                wished,
-                it.first(),
-                it.last(),
-                it.what()));
-    return pin.map(CutIndex.Pin::first).orElse(cut);
-  }
-
-  /** It takes one database through all the cuts to the capture's end. */
   @Override
-  public CompletableFuture<List<Cut>> cuts(
-      Manifest capture, List<Long> positions, Progress progress) {
-    return restoreBase(capture, progress)
-        .thenCompose(
-            _ -> server.inNewest(database -> scan(database, capture, positions, progress)));
+  public CompletableFuture<List<Cut>> cuts(Manifest capture, List<Long> positions, Progress progress) {
+    return server.checkReady(capture).thenCombine(server.onServer(
+        database -> {
+          Cuts cuts = open(capture);
+          RowUse.requireAllowed(database);
+          var all = new LinkedHashMap<Long, Cut>();
+          all.put(positions.getFirst(), cutAt(positions.getFirst(), positions.getFirst()));
+          for (int i = 1; i < positions.size(); i++) {
+            var slice = new Slice(positions.get(i - 1), positions.get(i) - 1);
+            all.put(positions.get(i), cutAt(positions.get(i), Crossing.endOf(slice, cuts.index)));
+          }
+          List.copyOf(all.values()).forEach(cut -> all.computeIfAbsent(cut.comparedAt(), end -> cutAt(end, end)));
+          return List.copyOf(all.values());
+        }), (_, all) -> all);
   }
 
-  private List<Cut> scan(
-      Database database, Manifest capture, List<Long> positions, Progress progress) {
-    Opened it = open(capture);
-    var ends = new HashMap<Long, Long>();
-    for (int i = 1; i < positions.size(); i++) {
-      var slice = new Slice(positions.get(i - 1), positions.get(i) - 1);
-      ends.put(positions.get(i), Crossing.endOf(slice, it.index));
-    }
-    long last = endOf(capture);
-    var stops = new TreeSet<>(positions);
-    stops.addAll(ends.values());
-    stops.add(last);
-    Optional<Uncertainty> obstacle = it.index.obstacle();
-
-    long latest = positions.stream().filter(cut -> cut < last).reduce(1L, Math::max);
-    if (obstacle.isPresent() && obstacle.get().first() < latest) {
-      throw Failure.refused(
-          "a stretch must end before request %d, or with the capture: %s"
-              .formatted(obstacle.get().first(), obstacle.get().detail()));
-    }
-    Catalog captured = Beginning.read(loop, vault, capture.folder()).moment().catalog();
-    var layout = new Layout(captured, Catalog.read(database));
-    TableDigests closing = Objects.requireNonNull(capture.closing()).digests();
-    TableDigests others = obstacle.isPresent() ? capture.opening().digests() : closing;
-    var roll = new RollForward(database, capture.folder(), it.index, it.rows);
-    var digests = new HashMap<>(Map.of(last, closing));
-    for (long stop : stops.headSet(last)) {
-      loop.env().execute(() -> progress.update("finding the cuts", stop, last, ""));
-      roll.to(stop);
-      digests.put(
-          stop,
-          withRowsOf(new Contents(database, others, layout, layout.added()).digests(), others));
-    }
-    if (obstacle.isPresent()) {
-      roll.skipWhatFails();
-    }
-    roll.to(last);
-    List<String> differing =
-        new Contents(database, closing, layout, layout.added()).differingRows();
-    verify(capture, it.rows, roll.commits, obstacle.isPresent() ? List.of() : differing);
-    List<String> unverified =
-        stops.headSet(last).stream()
-            .flatMap(stop -> others.differences(Objects.requireNonNull(digests.get(stop))).stream())
-            .filter(differing::contains)
-            .distinct()
-            .toList();
-    var cuts = new HashMap<Long, Cut>();
-    digests.forEach(
-        (stop, rows) ->
-            cuts.put(
-                stop,
-                new Cut(
-                    stop,
-                    stop - 1,
-                    rows,
-                    new TreeMap<>(),
-                    ends.getOrDefault(stop, stop),
-                    unverified)));
-    var all = new ArrayList<Cut>();
-    positions.forEach(position -> all.add(Objects.requireNonNull(cuts.get(position))));
-    cuts.keySet().removeAll(positions);
-    all.addAll(cuts.values());
-    return all;
+  private static Cut cutAt(long position, long comparedAt) {
+    return new Cut(position, position - 1, TableDigests.NONE, new TreeMap<>(), comparedAt);
   }
 
-  private void verify(Manifest capture, RowIndex rows, long applied, List<String> differing) {
-    Snapshot first = Beginning.read(loop, vault, capture.folder()).moment().snapshot();
-    Snapshot last = End.read(loop, vault, capture.folder()).moment().snapshot();
-    long commits =
-        LongStream.range(first.lowestUnseen(), last.xmax())
-            .filter(xid -> last.sees(xid) && rows.has(xid))
-            .count();
-    if (commits != applied) {
-      throw Failure.failed(
-          "the capture's row changes have %d commits, and its requests account for %d: replay it whole"
-              .formatted(commits, applied));
-    }
-    if (!differing.isEmpty()) {
-      throw Failure.failed(
-          "on this server the capture's row changes do not lead to production's last rows in %s: replay it whole"
-              .formatted(TableDigests.some(differing)));
-    }
+  /** Each needs a connection for every session, and a few for the replay's own work. */
+  @Override
+  public CompletableFuture<Integer> mostAtOnce(Manifest capture) {
+    return server.answers().thenCompose(answers -> !answers ? CompletableFuture.completedFuture(1) : server.onServer(
+        database -> {
+          long cores = database.number("SELECT current_setting('max_parallel_workers')");
+          long each = Math.max(Needs.read(loop, vault, capture.folder()).connections(), cores) + 4;
+          long room = database.number(
+              "SELECT current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int - count(datid) FROM pg_stat_activity") / each;
+          if (room < cores) {
+            LOG.warn("the test server's max_connections leaves room for {} slices at once: each needs {}", Math.max(1, room), each);
+          }
+          long sharing = cluster.testDatabases().stream()
+              .filter(it -> ServerUrl.of(it, Node.Side.TEST).address().equals(database.url().address())).count();
+          return Math.clamp(Math.min(cores, room) / sharing, 1, Cluster.MOST_SEATS);
+        }));
   }
 
-  /** Nothing before a cut has changed a materialized view or a sequence's definition. */
-  private static TableDigests withRowsOf(TableDigests found, TableDigests others) {
-    var digests = new TreeMap<>(others.tables());
-    for (Map.Entry<String, TableDigests.Digest> table : found.tables().entrySet()) {
-      if (!table.getKey().startsWith(Digests.VIEW)
-          && !table.getKey().startsWith(Digests.SEQUENCE)) {
-        digests.put(table.getKey(), table.getValue());
-      }
-    }
-    return new TableDigests(digests);
+  @Override
+  public CompletableFuture<Done> vacate() {
+    return server.dropRestores();
   }
 
   @Override
   public TestDatabase startingAt(Cut cut, List<Cut> known) {
-    return new ServerAtCut(server, this, cut);
+    int next = known.indexOf(cut) + 1;
+    return new ServerAtCut(server, this, cut, next < known.size() ? known.get(next).comparedAt() : Long.MAX_VALUE);
   }
 
-  CompletableFuture<Done> restore(Manifest capture, Cut cut, Progress progress) {
-    if (cut.equals(unused)) {
-      unused = null;
-      return CompletableFuture.completedFuture(Done.DONE);
+  /** {@code end} is where the slice that begins there will probably have its rows compared. */
+  CompletableFuture<Done> restore(
+      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Cut cut, long end, Progress progress) {
+    Ready last = unused;
+    if (last != null && last.cut.equals(cut) && !reused) {
+      reused = true;
+      return stillWanted.get();
     }
-    return restoreBase(capture, progress)
-        .thenCompose(
-            _ ->
-                server.inNewest(
-                    database -> {
-                      Opened it = open(capture);
-                      new RollForward(database, capture.folder(), it.index, it.rows)
-                          .to(cut.lastCommit() + 1);
-                      unused = cut;
-                      return Done.DONE;
-                    }));
-  }
-
-  private CompletableFuture<Done> restoreBase(Manifest capture, Progress progress) {
     unused = null;
-    return server
-        .onServer(
-            database -> {
-              indexOf(capture);
-              RowUse.requireAllowed(database);
-              return Done.DONE;
-            })
-        .thenCompose(_ -> server.restore(capture, progress))
-        .thenCompose(_ -> server.markSpent(capture));
-  }
-
-  /** Verifies a slice's start, and leaves the gateways what crosses its cuts. */
-  void begin(Database database, Manifest capture, Layout layout, Cut start, Slice slice) {
-    unused = null;
-    List<String> differing =
-        new Contents(database, start.digests(), layout, layout.added()).differingRows();
-    if (!differing.isEmpty()) {
-      throw Failure.failed(
-          "the test database does not hold production's rows before request %d, in %s"
-              .formatted(start.position(), TableDigests.some(differing)));
-    }
-    Opened it = open(capture);
-    Crossing.of(slice, it.index, it.rows).saveIn(database);
-  }
-
-  @Override
-  public CompletableFuture<TestDatabase.FinalState> finishSlice(
-      Manifest capture, String run, String attempt, Cut end) {
-    long from = Objects.requireNonNull(Attempt.Ticket.parse(attempt).slice()).from();
-    return server.atEnd(
-        capture,
-        attempt,
-        (finish, database) -> {
-          CutIndex index = indexOf(capture);
-          var commits = LongOpenHashSet.toSet(index.commits(from, end.position()));
-          boolean early = index.obstacle().isPresent() && end.position() < endOf(capture);
-          TestDatabase.FinalState state =
-              finish.finalState(database, end.digests(), early, commits::contains);
-          if (end.unverified().isEmpty()) {
-            return state;
-          }
-          // In a sliced run, the slice before this one confirms the cut by coming to the same rows.
-          boolean confirmed =
-              from == 1 || loop.call(() -> new Runs(loop.env(), vault).info(run)).triesASlice();
-          return state.doubting(
-              early ? end.unverified() : List.of(),
-              confirmed ? List.of() : List.of(unverified(end)));
+    reused = false;
+    return server.restoreIf(stillWanted, capture, progress)
+        .thenCompose(_ -> server.markSpent(capture))
+        .thenCompose(_ -> {
+          progress.update("applying production's rows up to request " + cut.position(), 0, 0, "");
+          return server.inNewest(
+              database -> {
+                var ready = new Ready(cut, new Approach(open(capture), base(database, capture)), new HashMap<>());
+                ready.approach.rollToward(database, cut.lastCommit() + 1);
+                if (open(capture).redefinitions(1, cut.position()).isEmpty()) {
+                  forecast(database, open(capture), ready, end);
+                }
+                unused = ready;
+                return Done.DONE;
+              });
         });
   }
 
-  private static Uncertainty unverified(Cut cut) {
-    return Uncertainty.whole(
-        Uncertainty.Cause.UNVERIFIED_CUT,
-        "nothing confirms the rows that the stretch began with in %s: replay the capture whole, or in slices"
-            .formatted(TableDigests.some(cut.unverified())));
+  private static Optional<TableDigests> forecast(Database database, Cuts cuts, Ready ready, long end) {
+    return end == cuts.end || end > cuts.reach()
+        ? Optional.empty()
+        : ready.forecasts.computeIfAbsent(end, _ -> ready.approach.forecast(database, end));
   }
 
-  /** The cut after the last request. */
-  private long endOf(Manifest capture) {
-    return loop.call(() -> new RowChanges(loop.env(), vault).evenCuts(capture, 1)).getLast();
-  }
-
-  private Opened open(Manifest capture) {
-    Opened known = opened;
-    if (known == null || !known.capture.folder().equals(capture.folder())) {
-      CutIndex index = indexOf(capture);
-      RowLog log = RowLog.open(loop, vault, capture.folder()).orElseThrow();
-      Snapshot first = Beginning.read(loop, vault, capture.folder()).moment().snapshot();
-      known = new Opened(capture, index, new RowIndex(log, first));
-      opened = known;
+  /** For a database in which no write can go unnoticed any more. */
+  void requireStart(Database database, Layout layout, Cut start) {
+    Ready ready = unused;
+    String wrong = "the test database does not hold production's rows before request " + start.position();
+    if (ready == null || ready.cut.lastCommit() + 1 != start.position()) {
+      throw Failure.failed(wrong);
     }
-    return known;
+    List<String> differing = new Contents(database, ready.approach.digests(database), layout, layout.added()).differingRows();
+    if (!differing.isEmpty()) {
+      throw Failure.failed(wrong + ", in " + TableDigests.some(differing));
+    }
+  }
+
+  /**
+   * Takes a prepared database through the schema changes before its slice. It leaves the gateways
+   * what crosses the cuts, and the finish what to expect.
+   */
+  void begin(Database database, Manifest capture, Attempt.Ticket ticket, Slice slice) {
+    Ready ready = Objects.requireNonNull(unused);
+    unused = null;
+    Cuts cuts = open(capture);
+    goTo(database, cuts, ready.approach, slice.from(), ticket);
+    Optional<TableDigests> expected = forecast(database, cuts, ready, Crossing.endOf(slice, cuts.index));
+    Crossing.of(slice, cuts, ready.approach.keys(database)).saveIn(database);
+    database.execute(
+        "UPDATE reprise.rows_run SET began = pg_current_xact_id()::xid; CREATE TABLE reprise.expected AS SELECT %s::text"
+            .formatted(Database.literal(expected.map(Json.MAPPER::writeValueAsString).orElse(""))));
+  }
+
+  private void goTo(Database database, Cuts cuts, Approach approach, long goal, Attempt.Ticket ticket) {
+    database.text("SELECT set_config('reprise.run', ?, false)", ticket.token());
+    approach.goTo(database, goal, new Redefiner(loop, cluster, vault, cuts, ticket)::run);
+  }
+
+  @Override
+  public CompletableFuture<FinalState> finishSlice(Manifest capture, String run, String attempt, Cut end) {
+    Slice slice = Objects.requireNonNull(Attempt.Ticket.parse(attempt).slice());
+    return server.atEnd(capture, attempt, (finish, database) -> finish(finish, database, slice));
+  }
+
+  FinalState finish(Finish finish, Database database, Slice slice) {
+    Cuts cuts = open(finish.capture());
+    RunInfo info = loop.call(() -> runs.info(finish.ticket().run()));
+    long end = Crossing.endOf(slice, cuts.index);
+    boolean early = end < cuts.end;
+    if (info.triesASlice()) {
+      finish.notifications().poolWithOtherSlices(runs, info);
+    } else if (info.slice() != null) {
+      finish.notifications().leaveOut();
+    }
+    Layout layout = early ? Approach.layoutAt(database, cuts, end) : null;
+    boolean unknown = layout != null && end > cuts.reach();
+    TableDigests expected =
+        layout != null && unknown
+            ? new Contents(database, base(database, cuts.capture).last(), layout, Set.of()).digests()
+            : expectedAt(database, cuts, end, info);
+    FinalState state = finish.finalState(database, expected, layout, cuts.commitsBetween(slice.from(), end)).expecting(expected);
+    if (unknown) {
+      state = state.leavingUntested("the stretch's rows were not compared, since it ends behind an obstacle: " + cuts.index.obstacle().orElseThrow());
+    }
+    return (slice.from() > 1 || early) && (finish.hasMismatch() || hasWrongRows(cuts.capture, expected, state))
+        ? proof(database.url(), cuts, info).weigh(state, slice.from() == 1 || info.triesASlice(), early)
+        : state;
+  }
+
+  private static boolean hasWrongRows(Manifest capture, TableDigests expected, FinalState state) {
+    return expected.differences(state.digests()).stream()
+        .anyMatch(table -> !state.doubtful().contains(table)
+            && !Objects.requireNonNull(capture.closing()).taints(table, Uncertainty.END, Uncertainty.END));
+  }
+
+  private TableDigests expectedAt(Database database, Cuts cuts, long end, RunInfo info) {
+    if (end == cuts.end) {
+      return base(database, cuts.capture).last();
+    }
+    String forecast = database.text("TABLE reprise.expected");
+    return forecast.isEmpty()
+        ? inScratchAt(cuts, end, info, (scratch, approach) -> approach.digests(scratch))
+        : Json.MAPPER.readValue(forecast, TableDigests.class);
+  }
+
+  private CutProof proof(ServerUrl url, Cuts cuts, RunInfo info) {
+    AtomicReference<@Nullable CutProof> known =
+        PROOFS.computeIfAbsent(url.address() + " " + info.wholeRun(), _ -> new AtomicReference<>());
+    synchronized (known) {
+      CutProof proof = known.get();
+      if (proof == null) {
+        proof = loop.call(() -> runs.anyHasNote(cuts.capture.folder(), PROVED)) ? CutProof.SOUND : prove(cuts, info);
+        known.set(proof);
+      }
+      return proof;
+    }
+  }
+
+  private CutProof prove(Cuts cuts, RunInfo info) {
+    LOG.warn("the run has differences: checking that the capture's row changes lead to production's last rows");
+    End end = End.read(loop, vault, cuts.capture.folder());
+    CutProof proof = inScratchAt(cuts, cuts.reach(), info,
+        (scratch, approach) -> CutProof.of(scratch, cuts, base(scratch, cuts.capture), approach, end));
+    if (proof.equals(CutProof.SOUND)) {
+      loop.call(() -> runs.note(info.wholeRun(), PROVED));
+    }
+    return proof;
+  }
+
+  /** Works in another database at that position, and drops it again. */
+  private <T> T inScratchAt(Cuts cuts, long position, RunInfo info, BiFunction<Database, Approach, T> work) {
+    TestServer scratch = server.onSeat(cluster.seat() + Cluster.MOST_SEATS + 1);
+    try {
+      loop.call(() -> scratch.restore(cuts.capture, Progress.NONE));
+      return loop.call(() -> scratch.inNewest(
+          database -> {
+            var approach = new Approach(cuts, base(database, cuts.capture));
+            if (cuts.redefinitions(1, position).isEmpty()) {
+              approach.rollToward(database, position);
+            } else {
+              goTo(database, cuts, approach, position,
+                  scratch.prepare(database, cuts.capture, info.run(), UUID.randomUUID().toString(), null));
+            }
+            return work.apply(database, approach);
+          }));
+    } finally {
+      loop.call(scratch::dropRestores);
+    }
+  }
+
+  private BaseState base(Database database, Manifest capture) {
+    return BaseState.of(database, capture, Beginning.read(loop, vault, capture.folder()));
   }
 
   /** Refused unless the capture can be cut. */
-  private CutIndex indexOf(Manifest capture) {
-    String folder = capture.folder();
-    if (RowUse.read(loop, vault, folder).isEmpty()) {
-      throw NetChanges.noCut(
-          RowLog.whyLost(loop, vault, folder)
-              .map(why -> "its row changes were lost: " + why)
-              .orElse(
-                  "it has no row changes: it was started with --no-row-changes, or production did"
-                      + " not allow them. docs/postgres-row-changes.md lists what they need"));
+  Cuts open(Manifest capture) {
+    Cuts known = opened;
+    if (known == null || !known.capture.folder().equals(capture.folder())) {
+      known = new Cuts(loop, vault, capture);
+      opened = known;
     }
-    CutIndex index =
-        CutIndex.open(loop, vault, folder)
-            .orElseThrow(
-                () -> NetChanges.noCut("an earlier release stopped it, and noted no cuts"));
-    Optional<Uncertainty> obstacle =
-        index.obstacle().filter(it -> !index.hasWorkBefore(it.first()));
-    if (obstacle.isPresent()) {
-      throw NetChanges.noCut(obstacle.get().detail());
-    }
-    if (!loop.call(() -> vault.keys(folder, Heard.KEYS)).isEmpty()) {
-      throw NetChanges.noCut("its sessions got notifications, which only a whole replay compares");
-    }
-    return index;
+    return known;
   }
 }

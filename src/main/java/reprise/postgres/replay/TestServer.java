@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,7 +66,8 @@ public final class TestServer implements TestDatabase {
   private record Accepted(Beginning beginning, Users users) {}
 
   private final Env env;
-  private final OffLoop loop;
+  private final Cluster cluster;
+private final OffLoop loop;
   private final ServerUrl url;
   private final ServerUrl production;
   private final ServerUrl test;
@@ -92,6 +94,7 @@ public final class TestServer implements TestDatabase {
     this.url = url;
     this.isControl = isControl;
     this.env = env;
+this.cluster = cluster;
     this.vault = vault;
     loop = new OffLoop(env);
     restored = new Restored(cluster);
@@ -100,7 +103,7 @@ public final class TestServer implements TestDatabase {
     test = ServerUrl.of(cluster, Node.Side.TEST);
     firstTest = ServerUrl.of(cluster.onTestDatabase(1), Node.Side.TEST);
     production = ServerUrl.of(cluster, Node.Side.PRODUCTION);
-    slicer = new ServerSlicer(this, loop, vault);
+    slicer = new ServerSlicer(this, loop, cluster, vault);
   }
 
   @Override
@@ -180,6 +183,9 @@ public final class TestServer implements TestDatabase {
         database -> {
           String token = Takeover.claim(database, loop, next);
           Attempt.Ticket ticket = prepare(database, capture, next.run(), token, start);
+if (ticket.slice() != null) {
+ slicer.begin(database, capture, ticket, ticket.slice());
+}
           var notifications = new Notifications(loop, vault, capture.folder());
           notifications.listen(database.url());
           notificationsByRun.put(next.run(), notifications);
@@ -206,7 +212,20 @@ public final class TestServer implements TestDatabase {
         });
   }
 
-  private Attempt.Ticket prepare(
+  TestServer onSeat(int seat) {
+  var other = new TestServer(env, cluster.onSeat(seat), vault);
+  other.trust(trusted);
+  return other;
+}
+
+CompletableFuture<Done> dropRestores() {
+  return onServer(server -> {
+    OldRestores.dropQuietly(server, restored.all(server));
+    return Done.DONE;
+  });
+}
+
+Attempt.Ticket prepare(
       Database database, Manifest capture, String run, String token, @Nullable Cut start) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     Catalog captured = beginning.moment().catalog();
@@ -238,15 +257,15 @@ public final class TestServer implements TestDatabase {
     Remotes.cutInReplays(database, trusted);
     Optional<RowUse> rows = RowUse.read(loop, vault, capture.folder());
     rows.ifPresent(it -> RowFunctions.install(database, capture.folder(), it.allTables()));
-    rows.filter(it -> it.strays() > 0)
+    rows.filter(it -> it.strays() > 0 || start != null)
         .ifPresent(_ -> RowFunctions.waiveChecks(database, asRestored));
     // Without production's last catalog, the final state can only be compared by whole rows.
     var layout = new Layout(beginning.format().hasEnd() ? captured : catalog, catalog);
-    Slice slice = asked.slice();
-    if (start == null || slice == null) {
+    Slice slice = start == null ? null : Objects.requireNonNullElseGet(asked.slice(), () -> new Slice(start.position(), slicer.open(capture).end - 1));
+if (start == null) {
       requireBase(database, BaseState.of(database, capture, beginning), layout);
     } else {
-      slicer.begin(database, capture, layout, start, slice);
+      slicer.requireStart(database, layout, start);
     }
     new Positions(database, run).checkStart(asRestored);
     Disturbances.begin(database);

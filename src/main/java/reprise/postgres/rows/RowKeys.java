@@ -15,13 +15,15 @@ import reprise.postgres.server.Database;
  * The tables whose changes are decoded and can be made again, by their qualified names.
  *
  * @param views the materialized ones, whose refreshes are decoded too and cannot be made again
+ * @param redefined those that were made, dropped or given another key, each with its weaker key
  */
-public record RowKeys(Map<String, Key> tables, Set<String> views) {
-  static final RowKeys NONE = new RowKeys(Map.of(), Set.of());
+public record RowKeys(Map<String, Key> tables, Set<String> views, Map<String, Key> redefined) {
+  static final RowKeys NONE = new RowKeys(Map.of(), Set.of(), Map.of());
 
-  /** Captures before version 8 list no views. */
+  /** Captures before version 8 list only the tables. */
   public RowKeys {
     views = Objects.requireNonNullElse(views, Set.of());
+redefined = Objects.requireNonNullElse(redefined, Map.of());
   }
 
   /**
@@ -43,8 +45,25 @@ public record RowKeys(Map<String, Key> tables, Set<String> views) {
     both.entrySet().retainAll(later.tables.entrySet());
     var all = new TreeSet<>(views);
     all.addAll(later.views);
-    return new RowKeys(both, all);
-  }
+    var others = new HashMap<>(tables);
+later.tables.forEach((name, key) -> others.merge(name, key, (old, now) -> old.columns.isEmpty() ? old : now));
+others.keySet().removeAll(both.keySet());
+return new RowKeys(both, all, others);
+}
+
+/** For a database in which the schema changes are repeated too. */
+public RowKeys withRedefined() {
+  var all = new HashMap<>(redefined);
+  all.putAll(tables);
+  return new RowKeys(all, views, Map.of());
+}
+
+/** The same, as that database has them now. */
+public RowKeys asIn(Database database) {
+  var all = new HashMap<>(withRedefined().tables);
+  all.putAll(read(database).tables);
+  return new RowKeys(all, views, Map.of());
+}
 
   /** Why such a change cannot be made again from its record, or empty. */
   public String obstacle(String table, RowChange.Kind kind) {

@@ -1,5 +1,6 @@
 package reprise.replay.agent;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -61,14 +62,13 @@ public final class Agent {
   public static CompletableFuture<Done> start(Env env, Cluster cluster, RpcServer control) {
     Vault vault = Vaults.connect(env, cluster);
     var room = new PageRoom(HeapShare.AGENT_PAGES.of(env));
-    var agents = new TreeMap<Integer, Agent>();
+    var agents = new LinkedHashMap<List<Integer>, Agent>();
     control.answer(
         Poll.METHOD,
         poll ->
             agents
                 .computeIfAbsent(
-                    poll.testDatabase(),
-                    number -> new Agent(env, cluster.onTestDatabase(number), vault, room))
+                    List.of(poll.testDatabase(), poll.seat()), _ -> new Agent(env, cluster.onTestDatabase(poll.testDatabase()), vault, room))
                 .poll(poll));
     env.metrics()
         .counter(

@@ -1,5 +1,6 @@
 package reprise.replay.coordinator;
 
+import reprise.runtime.Cluster;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -45,7 +46,7 @@ final class AgentPool {
   final CompletableFuture<String> failed = new CompletableFuture<>();
 
   private final Env env;
-  private final int testDatabase;
+  private final Cluster cluster;
   private final RunInfo info;
   private final Ledger ledger;
   private final Confirmations confirmations;
@@ -102,7 +103,7 @@ final class AgentPool {
 
   AgentPool(Job job, Ledger ledger, Confirmations confirmations) {
     env = job.env();
-    testDatabase = job.cluster().testDatabase();
+    cluster = job.cluster();
     info = job.info();
     repair = job.repair();
     this.ledger = ledger;
@@ -169,8 +170,7 @@ final class AgentPool {
                 new Poll.Lease(
                     lane, epoch, requireNonNull(gatewayOfLane.get(lane)), ledger.mark(lane))));
     Slice slice = info.slice();
-    return new Poll(
-        testDatabase,
+    return new Poll(cluster.testDatabase(), cluster.seat(),
         info.run(),
         ledger.nextEpoch(),
         attempt,

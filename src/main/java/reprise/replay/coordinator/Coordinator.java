@@ -120,7 +120,7 @@ final class Coordinator {
             });
   }
 
-  private static List<String> choose(SortedMap<String, Holding> answering, List<String> suspects) {
+  private List<String> choose(SortedMap<String, Holding> answering, List<String> suspects) {
     if (answering.isEmpty()) {
       throw Failure.unreachable("no node of the test database answers");
     }
@@ -130,7 +130,10 @@ final class Coordinator {
             .map(Map.Entry::getKey)
             .toList();
     List<String> trusted = able.stream().filter(gateway -> !suspects.contains(gateway)).toList();
-    return trusted.isEmpty() ? able : trusted;
+    List<String> fit = trusted.isEmpty() ? able : trusted;
+// Slices that run side by side take a gateway each, so that no step waits for a message.
+int seat = job.cluster().seat();
+return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty() ? fit : List.of(fit.get(seat % fit.size()));
   }
 
   private CompletableFuture<Ending> joinAll(Supplier<CompletableFuture<Done>> beforeRequests) {

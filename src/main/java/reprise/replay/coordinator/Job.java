@@ -99,7 +99,7 @@ record Job(
   }
 
   GateControl.Claim claim() {
-    return new GateControl.Claim(info.run(), log.term());
+    return new GateControl.Claim(info.run(), log.term(), cluster.seat());
   }
 
   /** Deals the plan's lanes out in turn. Every coordinator of an attempt deals alike. */

@@ -1,5 +1,7 @@
 package reprise.replay.gate;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +31,7 @@ import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
-/** A node's door for replays. It holds one attempt, and knows who may drive it. */
+/** A node's door for replays. It holds one attempt on each {@link Seat}. */
 public final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
 
@@ -38,11 +40,9 @@ public final class Gate {
   private final ReplayBackend backend;
   private final Map<Env, Vault> vaults = new ConcurrentHashMap<>();
   private final Steering steering;
-  private Claim claim = new Claim("", 0);
-  private int attemptNumber;
-  private @Nullable HeldAttempt held;
+  private final Map<Integer, Seat> seats = new ConcurrentSkipListMap<>();
   private final LongAdder replayed = new LongAdder();
-  private List<Env> loops = List.of();
+  
 
   private Gate(Env env, Cluster cluster, ReplayBackend backend) {
     this.env = env;
@@ -58,7 +58,7 @@ public final class Gate {
         .on(GateControl.JOIN, gate::join)
         .on(GateControl.BEAT, gate::beat)
         .answer(GateControl.LEAVE, gate::leave)
-        .answer(GateControl.INQUIRE, _ -> gate.holding())
+        .answer(GateControl.INQUIRE, _ -> gate.inquire())
         .answer(GateControl.WISH, gate.steering::wish)
         .answer(Oversight.METHOD, gate.steering::oversee)
         .on(Exchange.METHOD, exchange -> gate.attempt(exchange.attempt()).exchange(exchange))
@@ -74,44 +74,52 @@ public final class Gate {
   }
 
   private long pageBytes() {
-    HeldAttempt attempt = held;
-    return attempt == null ? 0 : attempt.pageBytes();
-  }
+    return attempts().mapToLong(HeldAttempt::pageBytes).sum();
+}
+
+private Stream<HeldAttempt> attempts() {
+  return seats.values().stream().flatMap(seat -> Stream.ofNullable(seat.held));
+}
+
+private Seat seat(int number) {
+  return seats.computeIfAbsent(number, Seat::new);
+}
 
   private Holding fence(Claim newer) {
-    if (newer.run().equals(claim.run())) {
-      obey(newer);
-    }
-    return holding();
-  }
+    obeyIfOfItsRun(newer);
+return holding(seat(newer.seat()));
+}
+
+private Holding inquire() {
+  return holding(seats.values().stream().filter(it -> !it.attemptName().isEmpty()).findFirst().orElseGet(() -> seat(0)));
+}
 
   private CompletableFuture<Done> join(Join join) {
-    if (!join.claim().equals(claim)) {
-      obey(join.claim());
-    }
-    if (join.number() > attemptNumber) {
+    Seat seat = seat(join.claim().seat());
+obey(seat, join.claim());
+if (join.number() > seat.attemptNumber) {
       LOG.info(
           "joining attempt {} of run {} with {} lanes",
-          join.number(),
-          claim.run(),
+          join.number(), seat.claim.run(),
           join.lanes().size());
-      dropAttempt();
-      attemptNumber = join.number();
-      var frontier = new Frontier(loops().size());
-      Env first = loops().getFirst();
+      dropAttempt(seat);
+seat.attemptNumber = join.number();
+List<Env> loops = loopsOf(seat);
+      var frontier = new Frontier(loops.size());
+      Env first = loops.getFirst();
       CommittedRows rows =
           join.slice() == null ? null : new CommittedRows(first, vaultOf(first), join.capture());
-      held =
-          new HeldAttempt(
+      seat.held = new HeldAttempt(
               env,
-              loops(),
+              loops,
               cluster,
               loop -> sessions(join, loop, frontier, rows),
               frontier,
               join,
               replayed::increment);
     }
-    return held == null ? Futures.done() : held.joined();
+    HeldAttempt held = seat.held;
+return held == null ? Futures.done() : held.joined();
   }
 
   private ReplayBackend.Sessions sessions(
@@ -128,60 +136,59 @@ public final class Gate {
     return vaults.computeIfAbsent(loop, _ -> Vaults.connect(loop, cluster));
   }
 
-  /** They are started when first needed, since most nodes never hold an attempt. */
-  private List<Env> loops() {
-    if (loops.isEmpty()) {
-      loops =
-          backend.loops() == 0
-              ? List.of(env)
-              : IntStream.range(0, backend.loops()).mapToObj(_ -> env.fork("replay")).toList();
-    }
-    return loops;
+  /** Slices that run side by side get a loop each, so that no step waits for another thread. */
+private List<Env> loopsOf(Seat seat) {
+  if (seat.loops.isEmpty()) {
+    int count = seat.claim.seat() == 0 ? backend.loops() : 1;
+    seat.loops = count == 0 ? List.of(env) : IntStream.range(0, count).mapToObj(_ -> env.fork("replay")).toList();
   }
+  return seat.loops;
+}
 
   private CompletableFuture<Report> beat(Beat beat) {
-    if (beat.claim().run().equals(claim.run())) {
-      obey(beat.claim());
-    }
+    obeyIfOfItsRun(beat.claim());
     return attempt(beat.attempt()).beat(beat, steering.beat(beat.status()));
   }
 
   private Done leave(Claim leaving) {
-    if (leaving.run().equals(claim.run())) {
-      obey(leaving);
-      dropAttempt();
-    }
-    return Done.DONE;
-  }
+    if (obeyIfOfItsRun(leaving)) {
+  dropAttempt(seat(leaving.seat()));
+}
+return Done.DONE;
+}
 
-  private void obey(Claim next) {
-    if (next.run().equals(claim.run()) && next.term() < claim.term()) {
-      throw RunLog.takenOver(claim.run());
-    }
-    if (!next.equals(claim)) {
-      claim = next;
-      attemptNumber = 0;
-      steering.forgetWish();
-    }
+private boolean obeyIfOfItsRun(Claim next) {
+  Seat seat = seat(next.seat());
+  boolean same = next.run().equals(seat.claim.run());
+  if (same) {
+    obey(seat, next);
   }
+  return same;
+}
 
-  private Holding holding() {
-    String attempt = held == null || held.isBroken() ? "" : held.name;
-    return new Holding(claim, attempt, steering.status(), backend.canJoin());
+private void obey(Seat seat, Claim next) {
+  if (seat.obey(next)) {
+    steering.forgetWish();
   }
+}
 
-  private HeldAttempt attempt(String name) {
-    if (held == null || !held.name.equals(name)) {
-      throw Failure.refused("the node no longer holds the run's sessions");
-    }
-    return held;
-  }
+private Holding holding(Seat seat) {
+  List<Claim> claims = seats.values().stream().map(it -> it.claim).toList();
+  return new Holding(seat.claim, seat.attemptName(), steering.status(), backend.canJoin(), claims);
+}
 
-  private void dropAttempt() {
-    if (held != null) {
-      held.close();
+private HeldAttempt attempt(String name) {
+  for (Seat seat : seats.values()) {
+    HeldAttempt held = seat.held;
+    if (held != null && held.name.equals(name)) {
+      return held;
     }
-    held = null;
-    steering.forgetStatus();
   }
+  throw Failure.refused("the node no longer holds the run's sessions");
+}
+
+private void dropAttempt(Seat seat) {
+  seat.dropAttempt();
+  steering.forgetStatus();
+}
 }

@@ -35,8 +35,8 @@ public final class GateControl {
 
   private GateControl() {}
 
-  /** A coordinator's right to a run. A higher term wins. */
-  public record Claim(String run, long term) {}
+  /** A coordinator's right to a run. A higher term wins. {@code seat} is as in {@code Cluster}. */
+public record Claim(String run, long term, int seat) {}
 
   /**
    * What a gateway holds.
@@ -44,8 +44,9 @@ public final class GateControl {
    * @param attempt empty if none, or if it has failed
    * @param status null unless a coordinator is driving the run now
    * @param canJoin whether the attempt that the test database began last can run here
+ * @param claims those of all its seats
    */
-  public record Holding(Claim claim, String attempt, @Nullable RunStatus status, boolean canJoin) {}
+  public record Holding(Claim claim, String attempt, @Nullable RunStatus status, boolean canJoin, List<Claim> claims) {}
 
   /**
    * Starts an attempt.

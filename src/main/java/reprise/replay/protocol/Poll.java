@@ -13,12 +13,12 @@ import reprise.runtime.Method;
  * last poll. When an answer is lost, the lanes start again from their marks under new epochs, so
  * that nothing is counted twice or never.
  *
- * @param testDatabase the one that the lanes are for: an agent serves a run on each
+ * @param testDatabase the one that the lanes are for: an agent serves a run on each seat of each
  * @param epoch grows with each poll of a run
  * @param lastChunk the plan's pages after it are fetched only once they are needed
  */
 public record Poll(
-    int testDatabase,
+    int testDatabase, int seat,
     String run,
     long epoch,
     String attempt,
@@ -82,7 +82,7 @@ public record Poll(
           "agent.poll",
           new Codec<>(
               (poll, out) ->
-                  out.varint(poll.testDatabase)
+                  out.varint(poll.testDatabase).varint(poll.seat)
                       .string(poll.run)
                       .varint(poll.epoch)
                       .string(poll.attempt)
@@ -91,8 +91,7 @@ public record Poll(
                       .bool(poll.keepFindings)
                       .list(poll.lanes, LEASE),
               in ->
-                  new Poll(
-                      in.smallVarint(),
+                  new Poll(in.smallVarint(), in.smallVarint(),
                       in.string(),
                       in.varint(),
                       in.string(),

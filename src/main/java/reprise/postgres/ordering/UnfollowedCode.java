@@ -1,0 +1,82 @@
+package reprise.postgres.ordering;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import reprise.postgres.objects.Effects;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.stream.Stream;
+import reprise.postgres.objects.Catalog;
+import reprise.postgres.text.Tokens;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+
+/**
+ * How much a statement that cannot be followed may do, by the words in its code. Dynamic SQL is
+ * built from that code's strings, so their words count too.
+ */
+final class UnfollowedCode {
+  private static final Set<String> OF_ROWS = Tokens.words("select insert update delete merge");
+  private static final Set<String> OF_SCHEMA = Tokens.words("create alter drop truncate refresh grant revoke");
+  private static final Pattern OF_MORE =
+      Pattern.compile("temp(orary)?|pg_temp|unlogged|replica|always|prepare|hold|set_config|setval|lo_.*|lowrite|pg_.*advisory.*");
+
+  /** What it may change. */
+  enum Reach {
+    ROWS,
+    SCHEMA,
+    /** Also its session, or what no row change shows. */
+    ANYTHING
+  }
+
+  /** {@code words} are all those of its code. */
+  record Extent(Reach reach, Set<String> words) {}
+
+  private final Set<String> volatileRoutines;
+  private final LoadingCache<Effects, Extent> known = Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(this::read);
+
+  UnfollowedCode(Catalog catalog) {
+    volatileRoutines = catalog.routines().stream().filter(it -> it.volatility().equals("v")).map(Catalog.Routine::name).collect(Collectors.toSet());
+  }
+
+  Extent of(Effects effects) {
+    return known.get(effects);
+  }
+
+  private Extent read(Effects effects) {
+    var words = new HashSet<String>();
+    var quoted = new HashSet<String>();
+    Tokens sql = effects.command();
+    Stream.concat(
+            effects.routines().stream().map(Catalog.Routine::body),
+            IntStream.range(0, sql.is(0, "do") ? sql.size() : 0).mapToObj(sql::string))
+        .forEach(code -> collect(Tokens.of(code), words, quoted));
+    words.addAll(quoted);
+    boolean hasCommands = words.contains("execute") && !Collections.disjoint(quoted, OF_ROWS);
+    effects.routines().forEach(it -> quoted.remove(it.name()));
+    if (words.stream().anyMatch(OF_MORE.asMatchPredicate())
+        || !Collections.disjoint(quoted, volatileRoutines)
+        || effects.routines().stream().anyMatch(UnfollowedCode::isForeign)) {
+      return new Extent(Reach.ANYTHING, words);
+    }
+    return new Extent(!Collections.disjoint(words, OF_SCHEMA) ? Reach.SCHEMA : hasCommands ? Reach.ROWS : Reach.ANYTHING, words);
+  }
+
+  private static boolean isForeign(Catalog.Routine routine) {
+    return routine.volatility().equals("v") && !routine.language().matches("sql|plpgsql");
+  }
+
+  /** A trigger compares TG_OP with a string of one word, which is no command. */
+  private static void collect(Tokens code, Set<String> words, Set<String> quoted) {
+    for (int i = 0; i < code.size(); i++) {
+      words.add(code.name(i));
+      if (!code.string(i).isEmpty() && !code.string(i).equals("TRUNCATE")) {
+        quoted.addAll(List.of(code.string(i).toLowerCase(Locale.ROOT).split("\\W+", -1)));
+      }
+    }
+  }
+}
