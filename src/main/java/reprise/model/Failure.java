@@ -28,8 +28,12 @@ public final class Failure extends RuntimeException {
     DEADLOCK,
     /** A connection is lost and its server is there, so that another may do. */
     LINK_LOST,
-    LOCK_TIMEOUT
-  }
+    LOCK_TIMEOUT,
+/** A replayed session has lost its connection, or finds that its server has crashed. */
+SESSION_LOST,
+/** The same, while the server had one of its requests. */
+REQUEST_LOST
+}
 
   public final Kind kind;
   public final Code code;

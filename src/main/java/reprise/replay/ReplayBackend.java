@@ -38,7 +38,12 @@ public interface ReplayBackend {
      */
     default void follow(LongSupplier frontier) {}
 
-    /** Hints at a step that will soon run. */
+    /** Whether they skip by themselves what belongs to transactions from before their start. */
+default boolean startsAtCut() {
+ return false;
+}
+
+/** Hints at a step that will soon run. */
     default void prefetch(Step.Work work) {}
 
     /**

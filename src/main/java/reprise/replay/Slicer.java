@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import reprise.capture.Uncertainty;
 import reprise.runtime.Futures;
 import java.util.Collection;
 import java.util.List;
@@ -45,8 +46,17 @@ public interface Slicer {
   CompletableFuture<TestDatabase.FinalState> finishSlice(
       Manifest capture, String run, String attempt, Cut end);
 
-  /**
-   * One whose slices stop at their cuts to have their rows compared, and then run a tail that they
+  /** That of a database which {@linkplain TestDatabase#resumesAtCuts resumes at cuts}. */
+interface Resuming extends Slicer {
+  /** The last cut whose earlier transactions have all ended by this request. */
+  CompletableFuture<Cut> cutBelow(Manifest capture, long judged);
+
+  /** What may explain a lost attempt's mismatches, apart from the loss itself. */
+  CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt);
+}
+
+/**
+ * One whose slices stop at their cuts to have their rows compared, and then run a tail that they
    * take back. It gives no digests at the finish.
    */
   interface Rewinding extends Slicer {

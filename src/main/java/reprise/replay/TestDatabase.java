@@ -57,7 +57,15 @@ public interface TestDatabase {
   boolean canRepeat();
 
   /**
-   * Promises that no later attempt will repeat a request below this position. Where attempts can be
+ * Whether it can be restored to the capture's cuts, though it cannot repeat requests. A whole run
+ * then goes on from one of those.
+ */
+default CompletableFuture<Boolean> resumesAtCuts(Manifest capture) {
+  return CompletableFuture.completedFuture(false);
+}
+
+/**
+ * Promises that no later attempt will repeat a request below this position. Where attempts can be
    * repeated, it completes only once all earlier answers are durable, and fails if the attempt is
    * over.
    *
@@ -128,6 +136,10 @@ public interface TestDatabase {
 
     public FinalState leavingUntested(String what) {
  return new FinalState(digests, foreignWrites, doubtful, note, doubts, untested.isEmpty() ? what : untested + "; " + what, expected);
+}
+
+public FinalState noting(String sentence) {
+ return new FinalState(digests, foreignWrites, doubtful, (sentence + " " + note).strip(), doubts, untested, expected);
 }
 
 public FinalState doubting(List<String> tables, List<Uncertainty> more) {

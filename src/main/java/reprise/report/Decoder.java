@@ -24,18 +24,15 @@ import reprise.sqltext.Token;
  * @param values false to leave out parameters, literals, comments, rows and error messages
  * @param repeatable the run, if a stretch of it can be replayed by itself
  */
-record Decoder(boolean values, @Nullable RunInfo repeatable) {
+record Decoder(boolean values, boolean onStore, @Nullable RunInfo repeatable) {
   Decoder(boolean values) {
-    this(values, null);
+    this(values, false, null);
   }
 
-  static Decoder of(boolean values, RunInfo run, Manifest capture) {
-    return new Decoder(values, capture.opening().backend().equals("store") ? run : null);
-  }
-
-  boolean onStore() {
-    return repeatable != null;
-  }
+  static Decoder of(boolean values, RunInfo run, Manifest capture, boolean hasCuts) {
+boolean onStore = capture.opening().backend().equals("store");
+return new Decoder(values, onStore, onStore || hasCuts ? run : null);
+}
 
   Mismatch mismatch(Trace trace, @Nullable Outcome actual, @Nullable Long cause) {
     Call call = trace.request().call();

@@ -74,15 +74,15 @@ public final class Reports {
                 capture(ended.info())
                     .thenCompose(
                         capture ->
-                            report(
-                                ended,
-                                capture,
-                                Decoder.of(values, ended.info(), capture),
-                                progress)))
+                            decoder(values, ended.info(), capture).thenCompose(decoder -> report(ended, capture, decoder, progress))))
         .thenCompose(report -> env.offload(() -> save(report)));
   }
 
-  private CompletableFuture<Report> report(
+  private CompletableFuture<Decoder> decoder(boolean values, RunInfo info, Manifest capture) {
+ return runs.hasNote(info.run(), Runs.HAS_CUTS).thenApply(hasCuts -> Decoder.of(values, info, capture, hasCuts));
+}
+
+private CompletableFuture<Report> report(
       EndedRun run, Manifest capture, Decoder decoder, Progress progress) {
     return plans
         .describePath(run.info().plan(), capture)
@@ -106,8 +106,7 @@ public final class Reports {
             info ->
                 capture(info)
                     .thenCompose(
-                        capture -> {
-                          Decoder decoder = Decoder.of(values, info, capture);
+                        capture -> decoder(values, info, capture).thenCompose(decoder -> {
                           return trace(
                               info,
                               capture,
@@ -115,7 +114,7 @@ public final class Reports {
                                   format.apply(
                                       decoder.mismatch(one.trace(), one.actual(), one.cause())),
                               consumer);
-                        }));
+                        })));
   }
 
   /** Any request of the run's capture, a mismatch or not. */

@@ -29,6 +29,14 @@ import reprise.vault.Vault;
 public final class Runs {
   public static final int MOST_REMARKS = 10;
 
+/** The note of a run on PostgreSQL whose stretches can be replayed by themselves. */
+public static final String HAS_CUTS = "has-cuts";
+
+/** The note of a whole run that went on from a cut, and so did not compare all its rows. */
+public static final String RESUMED_AT_A_CUT = "resumed-at-a-cut";
+
+
+
   static final Codec<RunResult> RESULT = Codec.json(RunResult.class);
 
   private static final Codec<RunInfo> INFO = Codec.json(RunInfo.class);
@@ -142,7 +150,7 @@ public final class Runs {
                                     && info.fault().isEmpty()
                                     && info.slice() == null
                                     && info.slices() == 0)
-                        .map(test)
+                        .map(info -> hasNote(info.run(), RESUMED_AT_A_CUT).thenCompose(resumed -> resumed ? completedFuture(false) : test.apply(info)))
                         .toList()))
         .thenApply(passed -> passed.contains(true));
   }

@@ -266,7 +266,7 @@ class SlicesIT {
       delimiter = '|',
       textBlock =
           """
-          ALTER TABLE bare ADD more int | changes the schema
+          ALTER TABLE bare SET UNLOGGED | changes the schema
           INSERT INTO scratch VALUES (1); DELETE FROM scratch | writes to scratch, which is unlogged
           UPDATE bare SET n = 2 | public.bare, which has no replica identity
           SELECT lo_unlink(lo_create(0)) | code that cannot be followed

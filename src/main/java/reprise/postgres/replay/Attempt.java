@@ -59,7 +59,8 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param unlike what no restore has as production had, unless a run has shown it to be harmless
    * @param unchanged whether the run restored the base itself, on production's version and settings
    * @param onControl whether the database is on the control server
-   * @param slice null in a whole replay
+   * @param resumable whether the run can go on from a cut, once its server has crashed
+ * @param slice null in a whole replay's first attempt
    */
   record Ticket(
       String database,
@@ -84,7 +85,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       BorrowedRoles.Terms borrowed,
       Boolean unchanged,
       Boolean unordered,
-      Boolean onControl,
+      Boolean onControl, Boolean resumable,
       @Nullable Slice slice) {
     /** A run that an earlier release began lacks some. */
     Ticket {
@@ -101,7 +102,8 @@ public final class Attempt implements ReplayBackend.Sessions {
       unchanged = Objects.requireNonNullElse(unchanged, false);
       unordered = Objects.requireNonNullElse(unordered, false);
       onControl = Objects.requireNonNullElse(onControl, false);
-      unlike = Objects.requireNonNullElse(unlike, List.of());
+      resumable = Objects.requireNonNullElse(resumable, false);
+unlike = Objects.requireNonNullElse(unlike, List.of());
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
       untested = Objects.requireNonNullElse(untested, Untested.NONE);
       changedRules = Objects.requireNonNullElse(changedRules, ChangedRules.NONE);
@@ -217,7 +219,12 @@ public final class Attempt implements ReplayBackend.Sessions {
   }
 
   @Override
-  public List<String> outOfReach() {
+public boolean startsAtCut() {
+ return ticket.slice != null;
+}
+
+@Override
+public List<String> outOfReach() {
     var unreached = new ArrayList<>(outages.outOfReach());
     if (watchdog.standsStill()) {
       unreached.add(Outages.SERVER + " (it does not answer)");

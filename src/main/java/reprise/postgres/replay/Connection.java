@@ -248,8 +248,7 @@ final class Connection implements Wire.Handler {
   private Batch expect() {
     var batch = new Batch(owner, brief);
     brief = false;
-    if (closed.isDone()) {
-      batch.answered.completeExceptionally(lost());
+    if (closed.isDone()) { batch.answered.completeExceptionally(lost(Failure.Code.SESSION_LOST));
       return batch;
     }
     if (unanswered.isEmpty()) {
@@ -316,7 +315,7 @@ final class Connection implements Wire.Handler {
   @Override
   public void closed() {
     closed.complete(Done.DONE);
-    unanswered.forEach(batch -> batch.answered.completeExceptionally(lost()));
+    unanswered.forEach(batch -> batch.answered.completeExceptionally(lost(Failure.Code.REQUEST_LOST)));
   }
 
   private void noteFatal(Frame frame) {
@@ -327,8 +326,7 @@ final class Connection implements Wire.Handler {
     }
   }
 
-  private Failure lost() {
-    return Failure.failed(
+  private Failure lost(Failure.Code code) { return Failure.failed(abandoned != null ? Failure.Code.NONE : code,
         abandoned != null
             ? abandoned
             : "a session on the test server was lost ("

@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import reprise.runtime.Futures;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -302,13 +303,28 @@ final class ReplaySession implements ReplayBackend.Session {
               }
               List<String> statements =
                   SessionSetup.statements(whole, attempt.ticket.databaseName());
-              return attempt.hasRightDatabase
-                  ? setUp(link, statements)
-                  : requireRightDatabase(link).thenCompose(_ -> setUp(link, statements));
-            });
+              return CompletableFuture.allOf(requireRightDatabase(link), requireNoCrash(link)).thenCompose(_ -> setUp(link, statements));
+});
   }
 
-  private CompletableFuture<Void> requireRightDatabase(Connection link) {
+  /** So no result that counts is from after a crash, which may have lost rows. */
+private CompletableFuture<?> requireNoCrash(Connection link) {
+  if (!attempt.ticket.resumable()) {
+    return Futures.done();
+  }
+  var answer = new Answer(Pipe.UNHEARD);
+  link.send("TABLE reprise.no_crash", List.of(), answer);
+  return link.finish(answer::noteError).answered.thenAccept(_ -> {
+    if (answer.tag.equals("SELECT 0")) {
+      throw Failure.failed(Failure.Code.SESSION_LOST, "the test server has crashed");
+    }
+  });
+}
+
+private CompletableFuture<?> requireRightDatabase(Connection link) {
+if (attempt.hasRightDatabase) {
+ return Futures.done();
+}
     var answer = new Answer(Pipe.UNHEARD);
     link.send(StandIns.UNPREPARED, List.of(), answer);
     return link.finish(answer::noteError)

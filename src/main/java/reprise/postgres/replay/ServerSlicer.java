@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import reprise.postgres.state.BaseState;
@@ -49,7 +50,7 @@ import reprise.replay.TestDatabase.FinalState;
  * Brings a test server's databases to cuts. Each slice gets a new database, and works out its own
  * digests there, so a {@link Cut} has only positions.
  */
-final class ServerSlicer implements Slicer {
+final class ServerSlicer implements Slicer.Resuming {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSlicer.class);
 
   /** The note of a run that has found its capture's cuts to be sound. */
@@ -104,7 +105,21 @@ final class ServerSlicer implements Slicer {
         }), (_, all) -> all);
   }
 
-  private static Cut cutAt(long position, long comparedAt) {
+  @Override
+public CompletableFuture<Cut> cutBelow(Manifest capture, long judged) {
+  return loop.env().offload(() -> open(capture).below(judged)).thenApply(cut -> cutAt(cut, cut));
+}
+
+/** A crash is none, since no session of the attempt has run anything after one. */
+@Override
+public CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt) {
+  return server.atEnd(capture, attempt, (finish, database) -> {
+    database.execute("INSERT INTO reprise.no_crash DEFAULT VALUES");
+    return finish.doubtsSoFar(database);
+  });
+}
+
+private static Cut cutAt(long position, long comparedAt) {
     return new Cut(position, position - 1, TableDigests.NONE, new TreeMap<>(), comparedAt);
   }
 
@@ -230,7 +245,10 @@ final class ServerSlicer implements Slicer {
     if (unknown) {
       state = state.leavingUntested("the stretch's rows were not compared, since it ends behind an obstacle: " + cuts.index.obstacle().orElseThrow());
     }
-    return (slice.from() > 1 || early) && (finish.hasMismatch() || hasWrongRows(cuts.capture, expected, state))
+    if (info.slice() == null && slice.from() > 1) {
+ state = state.noting(String.format(Locale.ROOT, "After a fault of the test side, the run went on from production's rows at request %d. So the rows that requests 1 to %d wrote were never compared, except where they were read before then.", slice.from(), slice.from() - 1));
+}
+return (slice.from() > 1 || early) && (finish.hasMismatch() || hasWrongRows(cuts.capture, expected, state))
         ? proof(database.url(), cuts, info).weigh(state, slice.from() == 1 || info.triesASlice(), early)
         : state;
   }

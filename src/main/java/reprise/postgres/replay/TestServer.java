@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import reprise.vault.Refusals;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -187,7 +188,9 @@ if (ticket.slice() != null) {
  slicer.begin(database, capture, ticket, ticket.slice());
 }
           var notifications = new Notifications(loop, vault, capture.folder());
-          notifications.listen(database.url());
+          Optional.ofNullable(notificationsByRun.get(next.run())).ifPresent(notifications::follow);
+notificationsByRun.clear();
+notifications.listen(database.url());
           notificationsByRun.put(next.run(), notifications);
           return Json.MAPPER.writeValueAsString(ticket);
         });
@@ -307,8 +310,7 @@ if (start == null) {
             && Objects.equals(captured.majorVersion(), catalog.majorVersion())
             && asked.restore(),
         asked.unordered(),
-        isControl,
-        slice);
+        isControl, asked.restore() && !isControl && loop.call(() -> new Runs(env, vault).hasNote(asked.wholeRun(), Runs.HAS_CUTS)), slice);
   }
 
   private Definitions definitionsOf(Manifest capture, Beginning beginning) {
@@ -392,7 +394,13 @@ if (start == null) {
   }
 
   @Override
-  public CompletableFuture<Long> forgetBelow(String attempt, long position) {
+public CompletableFuture<Boolean> resumesAtCuts(Manifest capture) {
+  return isControl ? CompletableFuture.completedFuture(false) :
+    Refusals.recover(env.offload(() -> slicer.open(capture)).thenApply(_ -> true), _ -> CompletableFuture.completedFuture(false));
+}
+
+@Override
+public CompletableFuture<Long> forgetBelow(String attempt, long position) {
     return CompletableFuture.completedFuture(0L);
   }
 
@@ -403,7 +411,8 @@ if (start == null) {
 
   @Override
   public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
-    return atEnd(capture, attempt, Finish::finalState);
+    Slice rest = Attempt.Ticket.parse(attempt).slice();
+return atEnd(capture, attempt, (finish, database) -> rest == null ? finish.finalState(database) : slicer.finish(finish, database, rest));
   }
 
   <T> CompletableFuture<T> atEnd(
@@ -415,7 +424,7 @@ if (start == null) {
             database.execute("SET default_transaction_read_only = off");
             Notifications notifications =
                 Objects.requireNonNullElseGet(
-                    notificationsByRun.remove(ticket.run()),
+                    notificationsByRun.get(ticket.run()),
                     () -> new Notifications(loop, vault, capture.folder()));
             return work.apply(new Finish(loop, vault, capture, ticket, notifications), database);
           }

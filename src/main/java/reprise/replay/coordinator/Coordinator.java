@@ -1,5 +1,6 @@
 package reprise.replay.coordinator;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -41,6 +42,7 @@ final class Coordinator {
   private final Watch watch;
   private final FirstReplay firstReplay;
   private final RowChanges changes;
+private final Resumption resumption;
 
   /** The attempt that began last. The ledger has it only once its gateways are chosen. */
   private String begun;
@@ -60,6 +62,7 @@ final class Coordinator {
     Vault vault = Vaults.connect(env, job.cluster());
     firstReplay = new FirstReplay(job, vault);
     changes = new RowChanges(env, vault);
+resumption = new Resumption(job, runs, ledger);
   }
 
   /** Fences the test database's earlier attempt, and names the next. */
@@ -89,7 +92,7 @@ final class Coordinator {
   }
 
   private CompletableFuture<Ending> drive() {
-    return new Attempt(job, ledger, pacer, watch, changes)
+    return new Attempt(job, ledger, pacer, watch, changes, resumption.suspects)
         .run()
         .thenCompose(ending -> saveDifferences().thenApply(_ -> ending));
   }
@@ -162,8 +165,7 @@ return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty() ? fit : Lis
     if (job.database().canRepeat()) {
       return new Ending.Lost(why, List.of());
     }
-    ledger.withdrawAttempt();
-    return new Ending.Stopped(why, true);
+    ledger.withdrawAttempt(); return new Ending.Stopped(why, true);
   }
 
   private Join invitation(String gateway) {
@@ -198,7 +200,8 @@ return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty() ? fit : Lis
                   case Ending.Complete _ -> finish();
                   case Ending.Lost lost -> conclude(recover(lost));
                   case Ending.Stopped stopped -> stop(stopped).thenCompose(this::save);
-                  case Ending.CutShort cut -> cutShort(cut).thenCompose(this::save);
+                  case Ending.Crashed crashed -> stop(new Ending.Stopped(crashed.why(), false)).thenApply(it -> Verdicts.ofRegressionsBefore(it, job.capture(), ledger.standing())).thenCompose(this::save);
+case Ending.CutShort cut -> cutShort(cut).thenCompose(this::save);
                 });
   }
 
@@ -211,7 +214,11 @@ return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty() ? fit : Lis
 
   private CompletableFuture<Ending> recover(Ending.Lost lost) {
     LOG.warn("attempt {} was lost: {}", ledger.standing().attempts(), lost.why());
-    boolean advanced = ledger.compared() > comparedAtLoss;
+    if (job.resumesAtCuts()) {
+ pacer.hold();
+ return resumption.after(lost, attempt -> join(attempt, lost.suspects()));
+}
+boolean advanced = ledger.compared() > comparedAtLoss;
     if (advanced) {
       comparedAtLoss = ledger.compared();
       advancedNanos = env.nanoTime();
@@ -247,6 +254,7 @@ return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty() ? fit : Lis
         .save()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
         .thenCompose(_ -> Futures.retry(env, Job.PATIENCE, () -> job.finish(standing.attempt())))
+.thenCombine(resumption.doubts(), (state, more) -> state.doubting(List.of(), more))
         .thenCompose(
             state ->
                 job.doubts()
@@ -307,7 +315,7 @@ return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty() ? fit : Lis
   private CompletableFuture<Boolean> hasProofSoFar() {
     return job.database()
         .doubtsSoFar(job.capture(), ledger.standing().attempt())
-        .thenApply(job.doubts()::withRun)
+        .thenCombine(resumption.doubts(), (own, more) -> Stream.concat(own.stream(), more.stream()).toList()).thenApply(job.doubts()::withRun)
         .thenCompose(
             doubts ->
                 doubts

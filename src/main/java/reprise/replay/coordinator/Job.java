@@ -31,6 +31,7 @@ import reprise.runtime.Progress;
  *
  * @param database for a slice, one that starts at its cut
  * @param end null in a whole replay
+ * @param resumesAtCuts whether a lost attempt is followed by a {@link Resumption}
  * @param doubts the capture's, unless an earlier run has settled them
  * @param accepted the statements whose requests may be undecidable in a consistent run
  * @param requireReserved fails once another run has taken the test database
@@ -43,7 +44,7 @@ record Job(
     Cluster cluster,
     PlanRepair repair,
     TestDatabase database,
-    @Nullable SliceEnd end,
+    @Nullable SliceEnd end, boolean resumesAtCuts,
     TestGateways gateways,
     Manifest capture,
     OpenDoubts doubts,

@@ -80,18 +80,19 @@ final class Ledger {
 
   /** Where a run stands before its first attempt. */
   static CompletableFuture<Checkpoint> origin(Job job) {
-    Plan plan = job.info().plan();
-    Slice slice = job.info().slice();
-    if (slice == null) {
-      return CompletableFuture.completedFuture(origin(plan.lanes().stream(), Mark.START));
-    }
-    long page = PlanIndex.firstPageOf(Chunks.of(plan).holding(slice.from()));
+Slice slice = job.info().slice();
+return slice == null ? CompletableFuture.completedFuture(origin(job.info().plan().lanes().stream(), Mark.START)) : origin(job, slice.from());
+}
+
+static CompletableFuture<Checkpoint> origin(Job job, long cut) {
+Plan plan = job.info().plan();
+    long page = PlanIndex.firstPageOf(Chunks.of(plan).holding(cut));
     return Futures.retry(job.env(), Job.PATIENCE, () -> job.repair().plans().index(plan))
         .thenApply(
             index ->
                 origin(
                     plan.lanes().stream().filter(lane -> index.pageFrom(lane, page) >= 0),
-                    new Mark(page, slice.from() - 1, slice.from() - 1)));
+                    new Mark(page, cut - 1, cut - 1)));
   }
 
   private static Checkpoint origin(Stream<Integer> lanesWithSteps, Mark start) {
@@ -116,7 +117,17 @@ final class Ledger {
     attemptBeganMillis = elapsedMillis();
   }
 
-  void withdrawAttempt() {
+  /** Gives the attempt up, and has the lanes start from a cut. What they have judged stays judged. */
+void rewind(List<Mark> atCut) {
+  gateways = List.of();
+  for (int lane = 0; lane < marks.size(); lane++) {
+    Mark start = atCut.get(lane);
+    long judged = Math.min(marks.get(lane).compared(), Mark.END.compared() - 1);
+    marks.set(lane, new Mark(start.page(), start.settled(), Math.max(start.compared(), judged)));
+  }
+}
+
+void withdrawAttempt() {
     attempt = "";
     gateways = List.of();
     attempts--;
@@ -134,7 +145,13 @@ final class Ledger {
     }
   }
 
-  private static long bytes(Finding finding) {
+  /** For a request that no agent will judge. */
+void addMismatch(Finding finding, boolean isRead) {
+  counts = counts.plus(new Counts(1, isRead ? 1 : 0, isRead ? 1 : 0, 0, 1, 0, 0));
+  findings.add(finding);
+}
+
+private static long bytes(Finding finding) {
     return finding.actual().sample().length + 32L;
   }
 

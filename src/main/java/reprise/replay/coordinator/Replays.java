@@ -293,11 +293,17 @@ public final class Replays {
   }
 
   private CompletableFuture<Job> claim(Manifest capture, RunInfo info, long until) {
-    return runs.accepted(info.run()).thenCompose(accepted -> claim(capture, info, accepted, until));
-  }
+    return hasCuts(capture, info).thenCompose(hasCuts -> runs.accepted(info.run()).thenCompose(accepted -> claim(capture, info, accepted, hasCuts, until)));
+}
+
+/** A cut would undo what the user has changed in a database after its restore. */
+private CompletableFuture<Boolean> hasCuts(Manifest capture, RunInfo info) {
+  return (info.restore() && !info.unordered() ? database.resumesAtCuts(capture) : completedFuture(false))
+     .thenCompose(has -> has ? runs.note(info.wholeRun(), Runs.HAS_CUTS).thenApply(_ -> true) : completedFuture(false));
+}
 
   private CompletableFuture<Job> claim(
-      Manifest capture, RunInfo info, Set<StatementName> accepted, long until) {
+      Manifest capture, RunInfo info, Set<StatementName> accepted, boolean hasCuts, long until) {
     Slice slice = info.slice();
     TestDatabase atStart =
         slice == null ? database : database.slicer().startingAt(cutAt(slice.from()), cuts);
@@ -313,8 +319,7 @@ public final class Replays {
                     env,
                     cluster,
                     repair,
-                    atStart,
-                    end,
+                    atStart, end, hasCuts && slice == null,
                     gateways,
                     capture,
                     doubts,

@@ -1,5 +1,6 @@
 package reprise.replay.coordinator;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -135,7 +136,11 @@ final class Starter {
             holdings.containsKey(gateway)
                 ? requireNonNull(holdings.get(gateway)).attempt().equals(standing.attempt())
                 : !database.canRepeat();
-    if (standing.gateways().stream().allMatch(holds)) {
+    boolean held = standing.gateways().stream().allMatch(holds);
+if (job.resumesAtCuts() && (!held || standing.gateways().isEmpty())) {
+  return coordinator(job, last).thenCompose(it -> it.endWith(new Ending.Lost("its sessions are gone", List.of())));
+}
+if (held) {
       return coordinator(job, last).thenCompose(Coordinator::carryOn);
     }
     return Coordinator.beginAttempt(

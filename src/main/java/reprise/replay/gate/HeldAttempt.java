@@ -1,5 +1,6 @@
 package reprise.replay.gate;
 
+import reprise.replay.protocol.GateControl;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -168,7 +169,7 @@ final class HeldAttempt {
         first.oldestStarved() || all.stream().anyMatch(LaneGroup.Standing::starved),
         all.stream().flatMap(it -> it.silentPeers().stream()).distinct().toList(),
         all.stream().flatMap(it -> it.outOfReach().stream()).distinct().toList(),
-        all.stream().flatMap(it -> Stream.ofNullable(it.broken())).findFirst().orElse(null),
+        all.stream().flatMap(it -> Stream.ofNullable(it.broken())).reduce(GateControl.Broken::and).orElse(null),
         wish,
         GateTimes.CODEC.encode(times));
   }

@@ -1,5 +1,6 @@
 package reprise.replay.gate;
 
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -253,7 +254,7 @@ final class Scheduler {
   private boolean start(HeldSession session) {
     HeldStep held = session.steps.element();
     Step.Work work = held.step.work();
-    if (work != null && held.judged && session.connection == null && !work.opens()) {
+    if (work != null && held.judged && session.connection == null && !work.opens() && !database.startsAtCut()) {
       // The tail of a transaction that an earlier attempt settled.
       return finish(session, null);
     }
@@ -356,13 +357,17 @@ final class Scheduler {
   private boolean returned(HeldSession session, Outcome outcome, @Nullable Throwable error) {
     running--;
     now = env.nanoTime();
-    if (!isLive()) {
-      return false;
-    } else if (error != null) {
-      noteError(Failure.unwrap(error));
-      broken = new Broken(Failure.describe(error), Failure.is(Failure.Kind.UNREACHABLE, error));
-      return false;
-    } else if (!outcome.isElsewhere()) {
+    if (error != null && !closed) {
+ Broken earlier = broken;
+ Broken by = Broken.by(error, session.steps.element().step.position());
+ if (earlier == null) {
+   noteError(Failure.unwrap(error));
+ }
+ broken = earlier == null ? by : earlier.and(by);
+}
+if (!isLive()) {
+ return false;
+} else if (!outcome.isElsewhere()) {
       times.latency.recordValue(outcome.micros());
       times.databaseMicros += outcome.micros();
       onReplayed.run();

@@ -1,5 +1,7 @@
 package reprise.replay.protocol;
 
+import reprise.model.Failure;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -124,8 +126,25 @@ public record Claim(String run, long term, int seat) {}
     public static final Oldest NONE = new Oldest(Long.MAX_VALUE, 0, "nothing");
   }
 
-  /** Why the attempt cannot go on. {@code cutOff} if this gateway could not reach the database. */
-  public record Broken(String why, boolean cutOff) {}
+  /**
+ * Why the attempt cannot go on.
+ *
+ * @param cutOff whether this gateway could not reach the database
+ * @param sessionLost whether a connection to it has ended
+ * @param underWay the steps that were running on such connections
+ */
+public record Broken(String why, boolean cutOff, boolean sessionLost, List<Long> underWay) {
+  public static Broken by(Throwable error, long position) {
+    Failure.Code code = Failure.unwrap(error) instanceof Failure it ? it.code : Failure.Code.NONE;
+    boolean ran = code == Failure.Code.REQUEST_LOST;
+    return new Broken(Failure.describe(error), Failure.is(Failure.Kind.UNREACHABLE, error),
+        ran || code == Failure.Code.SESSION_LOST, ran ? List.of(position) : List.of());
+  }
+
+  public Broken and(Broken later) {
+    return new Broken(why, cutOff, sessionLost || later.sessionLost, Stream.concat(underWay.stream(), later.underWay.stream()).toList());
+  }
+}
 
   /** What a user wants of a running replay. */
   public enum Wish {

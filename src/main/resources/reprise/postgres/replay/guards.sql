@@ -5,6 +5,7 @@ CREATE TABLE IF NOT EXISTS reprise.begun (kind text, id text, name text, definit
 -- Recovery from a crash empties it.
 CREATE UNLOGGED TABLE IF NOT EXISTS reprise.no_crash ();
 INSERT INTO reprise.no_crash DEFAULT VALUES;
+GRANT SELECT ON reprise.no_crash TO PUBLIC;
 
 -- Ends a foreign session that is another attempt's. An error alone could be caught, or judged as a result.
 CREATE OR REPLACE PROCEDURE reprise.end_if_replayed() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -1,0 +1,154 @@
+package reprise.replay.coordinator;
+
+import reprise.model.Sensitive;
+import reprise.run.StatementName;
+import java.util.ArrayList;
+import reprise.run.Checkpoint;
+import java.util.concurrent.CompletableFuture;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.run.Finding;
+import java.util.function.Function;
+import reprise.runtime.Futures;
+import reprise.replay.protocol.GateControl;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.OptionalLong;
+import reprise.model.OutcomeBuilder;
+import reprise.model.Request;
+import reprise.run.Runs;
+import reprise.sqltext.Skeleton;
+import reprise.replay.Slicer;
+import reprise.replay.TestDatabase;
+import reprise.capture.Uncertainty;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+/**
+ * Takes a whole run on after a lost attempt, on a database that cannot give sessions their
+ * snapshots back. The next attempt gets a new database with production's rows at a cut below every
+ * lane's mark, so no write takes effect twice. A request that has been judged runs again unjudged.
+ */
+final class Resumption {
+  private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
+
+  /** The first and the last request follow whose mismatch a loss may explain. */
+  private static final String DOUBTED = "doubted-by-a-loss-";
+
+  private static final int MOST_LOSSES_IN_ONE_PLACE = 8;
+  private static final int RESTORES = 3;
+
+  final CrashSuspects suspects = new CrashSuspects();
+
+  private final Job job;
+  private final Runs runs;
+  private final Ledger ledger;
+  private long judgedAtLoss = -1;
+  private int lossesThere;
+
+  Resumption(Job job, Runs runs, Ledger ledger) {
+    this.job = job;
+    this.runs = runs;
+    this.ledger = ledger;
+  }
+
+  /** If it fails, the run can be resumed. {@code drive} takes the next attempt's name. */
+  CompletableFuture<Ending> after(Ending.Lost lost, Function<String, CompletableFuture<Ending>> drive) {
+    OptionalLong culprit = suspects.note(lost.underWay());
+    if (culprit.isPresent()) {
+      return blame(culprit.getAsLong());
+    }
+    lossesThere = ledger.compared() > judgedAtLoss ? 1 : lossesThere + 1;
+    judgedAtLoss = ledger.compared();
+    if (lossesThere > MOST_LOSSES_IN_ONE_PLACE) {
+      return completedFuture(new Ending.Stopped(lost.why(), true));
+    }
+    var slicer = (Slicer.Resuming) job.database().slicer();
+    return job.checkInCharge()
+        .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
+        .thenCompose(_ -> awaitServer(lost))
+        .thenCompose(_ -> slicer.cutBelow(job.capture(), ledger.compared()))
+        .thenCompose(cut -> rewind(slicer, cut.position())
+            .thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost, RESTORES)))
+        .thenCompose(drive);
+  }
+
+  /** Those that the run's lost attempts leave. */
+  CompletableFuture<List<Uncertainty>> doubts() {
+    if (!job.resumesAtCuts()) {
+      return completedFuture(List.of());
+    }
+    return runs.notesAfter(job.info().run(), DOUBTED)
+        .thenApply(notes -> notes.stream().map(it -> it.split("-", -1))
+            .map(ends -> new Uncertainty(
+                Uncertainty.Cause.TEST_DISTURBED,
+                "a fault of the test side, or someone else's work there, may have caused the mismatches up to request %s: replay again".formatted(ends[1]),
+                List.of(new Uncertainty.Range(Long.parseLong(ends[0]), Long.parseLong(ends[1]))),
+                List.of()))
+            .toList());
+  }
+
+  private CompletableFuture<?> awaitServer(Ending.Lost lost) {
+    job.progress().update("waiting for the test server", 0, 0, "");
+    return Futures.retry(job.env(), Job.PATIENCE,
+        () -> job.database().answers().thenCompose(answers -> answers ? Futures.done()
+            : failedFuture(Failure.unreachable(lost.why() + ", and the test server does not answer"))));
+  }
+
+  private CompletableFuture<Done> rewind(Slicer.Resuming slicer, long cut) {
+    LOG.warn("going on from production's rows at request {}", cut);
+    return doubtMismatches(slicer, cut)
+        .thenCompose(_ -> runs.note(job.info().run(), Runs.RESUMED_AT_A_CUT))
+        .thenCompose(_ -> Ledger.origin(job, cut))
+        .thenCompose(origin -> {
+          ledger.rewind(origin.marks());
+          return ledger.save();
+        });
+  }
+
+  /**
+   * A session that was lost while idle freed its locks before anyone knew. It took them after the
+   * cut, so the mismatches before that stand, unless the lost database shows another cause.
+   */
+  private CompletableFuture<Done> doubtMismatches(Slicer.Resuming slicer, long cut) {
+    Checkpoint.Standing lost = ledger.standing();
+    if (lost.counts().mismatches() == 0 || lost.gateways().isEmpty()) {
+      return Futures.done();
+    }
+    String run = job.info().run();
+    long[] last = {0};
+    return ledger.save()
+        .thenCompose(_ -> runs.findings(run, Long.MAX_VALUE, batch -> completedFuture(last[0] = batch.getLast().request())))
+        .thenCompose(_ -> slicer.doubtsOfLost(job.capture(), lost.attempt())
+            .handle((doubts, gone) -> gone != null ? 1 : doubts.stream().mapToLong(Uncertainty::first).reduce(cut, Math::min)))
+        .thenCompose(first -> first > last[0] ? Futures.done() : runs.note(run, DOUBTED + first + "-" + last[0]));
+  }
+
+  /** The server may be lost again meanwhile. */
+  private CompletableFuture<String> begin(TestDatabase atCut, Ending.Lost lost, int tries) {
+    return atCut.restoreIf(job::checkInCharge, job.capture(), job.progress())
+        .thenCompose(_ -> atCut.beginAttempt(job.capture(), job.firstAttempt()))
+        .exceptionallyCompose(error -> tries == 1 || Failure.isRejection(error)
+            ? failedFuture(Failure.expect(error).after(lost.why() + ", and it could not go on from a cut: "))
+            : awaitServer(lost).thenCompose(_ -> begin(atCut, lost, tries - 1)));
+  }
+
+  /** The replay's own steps, and a request that the capture has in doubt, prove no regression. */
+  private CompletableFuture<Ending> blame(long id) {
+    var found = new ArrayList<Request>();
+    return job.repair().plans()
+        .trace(job.info().plan(), job.capture(), new long[] {id}, it -> found.add(it.request()))
+        .thenApply(_ -> {
+          Request request = found.getFirst();
+          String how = "crashed the test server, or ended its own connection, each time that it ran";
+          var finding = new Finding(id, request.session(), OutcomeBuilder.failed("08006", "it " + how, 0));
+          String why = "request %d (%s) %s: %s".formatted(id, StatementName.of(request.call().statement().text()), how, Sensitive.of(request.call().statement().text()));
+          if (request.kind() == Request.Kind.AUXILIARY || !job.doubts().leaveProof(List.of(finding), List.of())) {
+            return new Ending.CutShort(why);
+          }
+          ledger.addMismatch(finding, request.kind() == Request.Kind.READ);
+          return new Ending.Crashed(why);
+        });
+  }
+}

@@ -1,0 +1,158 @@
+package reprise.postgres;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import java.util.concurrent.CompletableFuture;
+import reprise.postgres.server.Database;
+import reprise.model.Failure;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import reprise.harness.LocalCluster;
+import reprise.host.PostgresServer;
+import reprise.harness.Ran;
+import reprise.harness.Running;
+import reprise.postgres.server.ServerUrl;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+
+/** A whole replay goes on from a cut after each kind of loss on the test side. */
+// Cores: 3
+class ResumingIT {
+  private static final String OF_A_REPLAY = " FROM pg_stat_activity WHERE datname LIKE 'reprise%' AND ";
+
+  private static Rig rig;
+  private static String mixed;
+  private static JsonNode undisturbed;
+
+  /** Its 50th read sleeps for as long as the test server has {@code transform_null_equals} on. */
+  private static String sleepy;
+
+  @BeforeAll
+  static void start() throws Exception {
+    rig = new Rig(Rig.olderBin(), Rig.olderBin(), PostgresServer::url, "wal_level = logical", "max_slot_wal_keep_size = 1GB");
+    rig.reset(MixedClient.SCHEMA);
+    mixed = rig.capture(() -> rig.clients(8, (connection, number) -> {
+      try (Connection direct = rig.production.connect()) {
+        new MixedClient(connection, direct, 1, number).run(60);
+      }
+    }));
+    undisturbed = rig.expectConsistent(mixed);
+    rig.reset("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+    sleepy = rig.capture(() -> {
+      try (Connection client = rig.connect(); Connection other = rig.connect()) {
+        for (int i = 1; i <= 60; i++) {
+          Rig.execute(client, "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n");
+          Rig.execute(client, i == 50 ? sleep("poison") : "SELECT n = NULL FROM t WHERE id = 1");
+          if (i == 50) {
+            Rig.execute(other, sleep("bystander"));
+          }
+        }
+      }
+    });
+  }
+
+  private static String sleep(String name) {
+    return "SELECT pg_sleep(CASE WHEN NOT n = NULL THEN %d ELSE 0 END) AS %s FROM t WHERE id = 1"
+        .formatted(name.equals("poison") ? 600 : 2, name);
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  @AfterEach
+  void undoTheChange() {
+    setNullEquals("off");
+  }
+
+  @Test
+  void aCrashedServerAndAKilledGatewayCostOnlyTime() {
+    rig.replay(mixed, "--until", "900").expect(4);
+    rig.test.crash();
+    rig.test.startAgain();
+    rig.cluster.run("replay", mixed, "--resume", "--until", "1500").expect(4);
+    rig.cluster.kill(Rig.TEST_GATEWAY);
+    rig.cluster.restartStopped();
+
+    JsonNode result = rig.expectConsistent(rig.replay(mixed, "--resume"));
+
+    assertThat(result.get("attempts").asInt()).isEqualTo(3);
+    assertThat(result.get("reason").asString()).containsPattern("requests 1 to \\d+ wrote were never compared");
+    for (String count : List.of("requests", "reads_compared", "undecidable", "final_state")) {
+      assertThat(result.get(count)).as(count).isEqualTo(undisturbed.get(count));
+    }
+  }
+
+  /** The second attempt starts behind the first's 49 mismatches. A cancel lets it past the sleep. */
+@Test
+void aLostConnectionForgetsNoMismatchAndDoublesNoWrite() {
+  setNullEquals("on");
+  try (Running replay = rig.cluster.start("replay", sleepy, "--speed", "max", "--json")) {
+    LocalCluster.awaitUntil("the poison runs", () -> !poisoned().isEmpty());
+    List<String> lost = poisoned();
+    onTestServer("SELECT pg_terminate_backend(" + lost.getFirst() + ")");
+    LocalCluster.awaitUntil("it runs again", () -> !lost.containsAll(poisoned()));
+    onTestServer("SELECT pg_cancel_backend(" + poisoned().getFirst() + ")");
+    JsonNode result = replay.await().expect(1).json();
+
+    assertThat(result.get("attempts").asInt()).isEqualTo(2);
+    assertThat(result.get("mismatches").asInt()).isEqualTo(60);
+    assertThat(result.get("final_state").asString()).isEqualTo("equal");
+  }
+}
+
+  @Test
+  void aStatementThatCrashesTheServerEachTimeIsARegression() {
+    setNullEquals("on");
+    try (Running replay = rig.cluster.start("replay", sleepy, "--speed", "max", "--json")) {
+      CompletableFuture<Ran> ended = CompletableFuture.supplyAsync(replay::await, Thread::startVirtualThread);
+      while (!ended.isDone()) {
+        LocalCluster.awaitUntil("the poison runs, or the run ends", () -> ended.isDone() || crashUnderPoison());
+      }
+      JsonNode result = ended.join().expect(1).json();
+
+      assertThat(result.get("reason").asString()).contains("crashed the test server");
+      assertThat(result.get("mismatches").asInt()).isEqualTo(50);
+      String request = result.get("reason").asString().replaceFirst("(?s).*?request (\\d+) .*", "$1");
+      assertThat(rig.cluster.run("explain", result.get("run").asString(), request).out()).contains("poison");
+    }
+  }
+
+  private static boolean crashUnderPoison() {
+    return poisoned().stream()
+        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
+        .anyMatch(ProcessHandle::destroyForcibly);
+  }
+
+  /** None while the server recovers. */
+  private static List<String> poisoned() {
+    try {
+      return onTestServer("SELECT pid" + OF_A_REPLAY + "wait_event = 'PgSleep' AND query ~ 'poison'");
+    } catch (Failure away) {
+      return List.of();
+    }
+  }
+
+  private static void setNullEquals(String value) {
+    LocalCluster.awaitUntil("the server has the setting", () -> {
+      try (var server = new Database(ServerUrl.parse(rig.test.url()))) {
+        String before = server.text("SHOW transform_null_equals");
+        server.execute("ALTER SYSTEM SET transform_null_equals = " + value);
+        server.execute("SELECT pg_reload_conf()");
+        return before.equals(value);
+      } catch (Failure away) {
+        return false;
+      }
+    });
+  }
+
+  private static List<String> onTestServer(String query) {
+    try (var server = new Database(ServerUrl.parse(rig.test.url()))) {
+      return server.column(query);
+    }
+  }
+}
