@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import reprise.postgres.state.RollForward;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -21,9 +22,7 @@ import reprise.postgres.server.Pipe;
 final class RowFunctions {
   private static final String APPLY = "SELECT reprise.apply($1, $2, $3)";
 
-  /** A row has passed its checks on production, under a clock and settings that no capture has. */
-  private static final String APPLYING =
-      "current_setting('reprise.applying'::text, true) = 'on'::text";
+  
 
   /** Why a step writes production's rows. */
   enum Origin {
@@ -66,7 +65,7 @@ final class RowFunctions {
   /** For a capture with writes past the gateways. */
   static void waiveChecks(Database database, AsRestored restored) {
     database.execute("BEGIN READ WRITE");
-    LiftedChecks.waiveWhere(database, APPLYING);
+    LiftedChecks.waiveWhere(database, RollForward.APPLYING);
     restored.noteStandIns();
     database.execute("COMMIT");
   }
