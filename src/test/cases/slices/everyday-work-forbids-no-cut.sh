@@ -1,5 +1,5 @@
-# Early in a capture come a TRUNCATE, a migration under an advisory lock, and a partition that a function makes. Later comes another migration.
-# Throughout, a trigger runs dynamic SQL and sends notifications, and the session has a prepared statement.
+# Early in a capture come a TRUNCATE, a migration under an advisory lock, and a partition that a function makes. Later come another migration, and a trigger with dynamic SQL.
+# Throughout, a trigger sends notifications, and the session has a prepared statement.
 # Right: every cut stays, and the slices share one server. A changed setting gives `regressions`, which the report's command shows again.
 . "$CASES_LIB"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
@@ -14,10 +14,14 @@ CREATE MATERIALIZED VIEW tally AS SELECT count(*) FROM parcel;
 INSERT INTO staging VALUES (1), (2);
 CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
   EXECUTE format('INSERT INTO %I VALUES ($1, $2)', TG_ARGV[0]) USING TG_OP, NEW.id;
+  RETURN NULL;
+END $$;
+CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
   PERFORM pg_notify('parcels', TG_OP || NEW.id || ' ' || NEW.n);
   RETURN NULL;
 END $$;
-CREATE TRIGGER audit AFTER INSERT OR UPDATE ON parcel FOR EACH ROW EXECUTE FUNCTION audit('parcel_audit');
+CREATE TRIGGER announce AFTER INSERT OR UPDATE ON parcel FOR EACH ROW EXECUTE FUNCTION announce();
+CREATE TRIGGER audit AFTER UPDATE ON parcel FOR EACH ROW EXECUTE FUNCTION audit('parcel_audit');
 CREATE FUNCTION add_day(day int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
   EXECUTE format('CREATE TABLE scan_%s PARTITION OF scan FOR VALUES IN (%1$s)', day);
 END $$;
@@ -34,10 +38,10 @@ REFRESH MATERIALIZED VIEW tally; SELECT add_day(1);
 SQL
   repeat 80 'INSERT INTO parcel VALUES (@, @); INSERT INTO staging VALUES (@); INSERT INTO crate VALUES (@, @); INSERT INTO scan VALUES (1, @);
     SELECT * FROM parcel WHERE id = 0; EXECUTE one(@); TABLE tally; SELECT count(*) FROM staging; SELECT count(*) FROM parcel_audit'
-  echo 'ALTER TABLE crate DROP n; DROP TABLE staging;'
+  echo 'SELECT n = NULL FROM parcel WHERE id = 80; ALTER TABLE crate DROP n; DROP TABLE staging;'
   repeat 80 'UPDATE parcel SET n = n + 1 WHERE id = @; DELETE FROM crate WHERE id = @ RETURNING *'
   repeat 1200 'SELECT more FROM parcel WHERE id = @'
-  echo 'SELECT n = NULL FROM parcel WHERE id = 80; SELECT pg_sleep(1.5);'
+  echo 'SELECT pg_sleep(1.5);'
 )
 expect consistent --slices auto
 ! grep 'moves back' "$W/run.log" || fail "a cut has moved"

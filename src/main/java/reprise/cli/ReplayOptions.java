@@ -95,7 +95,11 @@ final class ReplayOptions {
   // Turn it on when a whole run takes too long. See journal/many-test-databases.md.
   @Option(
       names = "--slices",
-      paramLabel = "N|auto", converter = SliceCount.class, description = "Cut the capture into N slices, and replay them on all the test databases at once. auto chooses N, and runs several at once on each PostgreSQL server.")
+      paramLabel = "N|auto",
+      converter = SliceCount.class,
+      description =
+          "Cut the capture into N slices, and replay them on all the test databases at once. auto"
+              + " chooses N, and runs several at once on each PostgreSQL server.")
   @Nullable Integer slices;
 
   // Replays one stretch: the last 100,000 of 1.6 million requests took 2.5 s, and all took 18 s.
@@ -130,17 +134,20 @@ final class ReplayOptions {
   }
 
   /** Gives -1 for what is neither {@code auto} nor a positive number. */
-static final class SliceCount implements ITypeConverter<Integer> {
-  @Override
-  public Integer convert(String text) {
-    return text.equals("auto") ? Fleet.AUTO : text.matches("0*[1-9]\\d{0,8}") ? Integer.parseInt(text) : -1;
+  static final class SliceCount implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return text.equals("auto")
+          ? Fleet.AUTO
+          : text.matches("0*[1-9]\\d{0,8}") ? Integer.parseInt(text) : -1;
+    }
   }
-}
 
-private void checkSlices() {
-if (slices != null && (slices < 0 || slices > Fleet.MOST_SLICES)) {
- throw Failure.badInput("--slices takes a number from 1 to " + Fleet.MOST_SLICES + ", or auto");
-}
+  private void checkSlices() {
+    if (slices != null && (slices < 0 || slices > Fleet.MOST_SLICES)) {
+      throw Failure.badInput(
+          "--slices takes a number from 1 to " + Fleet.MOST_SLICES + ", or auto");
+    }
     if (slices != null && (from != null || until != Long.MAX_VALUE || noRestore || unordered)) {
       throw Failure.badInput(
           "--slices restores each slice's rows and replays the whole capture in order, so it"
@@ -214,7 +221,10 @@ if (slices != null && (slices < 0 || slices > Fleet.MOST_SLICES)) {
             || (asyncCommit && !info.asyncCommit())
             || (skipIdle && !info.skipIdle())
             || (noRestore && info.restore())
-            || (slices != null && (slices == Fleet.AUTO ? info.slices() == 0 : Math.min(slices, info.plan().requests()) != info.slices()))
+            || (slices != null
+                && (slices == Fleet.AUTO
+                    ? info.slices() == 0
+                    : Math.min(slices, info.plan().requests()) != info.slices()))
             || (until != Long.MAX_VALUE && info.slices() > 0)
             || (from != null && !isSameStretch(info, from));
     if (differs) {

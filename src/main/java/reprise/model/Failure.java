@@ -29,11 +29,11 @@ public final class Failure extends RuntimeException {
     /** A connection is lost and its server is there, so that another may do. */
     LINK_LOST,
     LOCK_TIMEOUT,
-/** A replayed session has lost its connection, or finds that its server has crashed. */
-SESSION_LOST,
-/** The same, while the server had one of its requests. */
-REQUEST_LOST
-}
+    /** A replayed session has lost its connection, or finds that its server has crashed. */
+    SESSION_LOST,
+    /** The same, while the server had one of its requests. */
+    REQUEST_LOST
+  }
 
   public final Kind kind;
   public final Code code;

@@ -39,11 +39,11 @@ public interface ReplayBackend {
     default void follow(LongSupplier frontier) {}
 
     /** Whether they skip by themselves what belongs to transactions from before their start. */
-default boolean startsAtCut() {
- return false;
-}
+    default boolean startsAtCut() {
+      return false;
+    }
 
-/** Hints at a step that will soon run. */
+    /** Hints at a step that will soon run. */
     default void prefetch(Step.Work work) {}
 
     /**

@@ -1,13 +1,13 @@
 package reprise.replay;
 
-import reprise.capture.Uncertainty;
-import reprise.runtime.Futures;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.model.TableDigests;
+import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 
 /** What a test database does for slices. */
@@ -17,9 +17,10 @@ public interface Slicer {
 
   /**
    * Production's state before each of these requests, in the same order, and then at any other
-   * {@link Cut#comparedAt}. 
+   * {@link Cut#comparedAt}.
    *
-   * <p>It is refused if the capture has no row changes. They must lead to production's final digests: that is checked here, or else before a difference counts.
+   * <p>It is refused if the capture has no row changes. They must lead to production's final
+   * digests: that is checked here, or else before a difference counts.
    */
   CompletableFuture<List<Cut>> cuts(Manifest capture, List<Long> positions, Progress progress);
 
@@ -47,16 +48,16 @@ public interface Slicer {
       Manifest capture, String run, String attempt, Cut end);
 
   /** That of a database which {@linkplain TestDatabase#resumesAtCuts resumes at cuts}. */
-interface Resuming extends Slicer {
-  /** The last cut whose earlier transactions have all ended by this request. */
-  CompletableFuture<Cut> cutBelow(Manifest capture, long judged);
+  interface Resuming extends Slicer {
+    /** The last cut whose earlier transactions have all ended by this request. */
+    CompletableFuture<Cut> cutBelow(Manifest capture, long judged);
 
-  /** What may explain a lost attempt's mismatches, apart from the loss itself. */
-  CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt);
-}
+    /** What may explain a lost attempt's mismatches, apart from the loss itself. */
+    CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt);
+  }
 
-/**
- * One whose slices stop at their cuts to have their rows compared, and then run a tail that they
+  /**
+   * One whose slices stop at their cuts to have their rows compared, and then run a tail that they
    * take back. It gives no digests at the finish.
    */
   interface Rewinding extends Slicer {

@@ -1,6 +1,5 @@
 package reprise.replay;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -57,15 +56,15 @@ public interface TestDatabase {
   boolean canRepeat();
 
   /**
- * Whether it can be restored to the capture's cuts, though it cannot repeat requests. A whole run
- * then goes on from one of those.
- */
-default CompletableFuture<Boolean> resumesAtCuts(Manifest capture) {
-  return CompletableFuture.completedFuture(false);
-}
+   * Whether it can be restored to the capture's cuts, though it cannot repeat requests. A whole run
+   * then goes on from one of those.
+   */
+  default CompletableFuture<Boolean> resumesAtCuts(Manifest capture) {
+    return CompletableFuture.completedFuture(false);
+  }
 
-/**
- * Promises that no later attempt will repeat a request below this position. Where attempts can be
+  /**
+   * Promises that no later attempt will repeat a request below this position. Where attempts can be
    * repeated, it completes only once all earlier answers are durable, and fails if the attempt is
    * over.
    *
@@ -135,14 +134,28 @@ default CompletableFuture<Boolean> resumesAtCuts(Manifest capture) {
     }
 
     public FinalState leavingUntested(String what) {
- return new FinalState(digests, foreignWrites, doubtful, note, doubts, untested.isEmpty() ? what : untested + "; " + what, expected);
-}
+      return new FinalState(
+          digests,
+          foreignWrites,
+          doubtful,
+          note,
+          doubts,
+          untested.isEmpty() ? what : untested + "; " + what,
+          expected);
+    }
 
-public FinalState noting(String sentence) {
- return new FinalState(digests, foreignWrites, doubtful, (sentence + " " + note).strip(), doubts, untested, expected);
-}
+    public FinalState noting(String sentence) {
+      return new FinalState(
+          digests,
+          foreignWrites,
+          doubtful,
+          (sentence + " " + note).strip(),
+          doubts,
+          untested,
+          expected);
+    }
 
-public FinalState doubting(List<String> tables, List<Uncertainty> more) {
+    public FinalState doubting(List<String> tables, List<Uncertainty> more) {
       return new FinalState(
           digests,
           foreignWrites,

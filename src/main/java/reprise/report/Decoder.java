@@ -30,9 +30,9 @@ record Decoder(boolean values, boolean onStore, @Nullable RunInfo repeatable) {
   }
 
   static Decoder of(boolean values, RunInfo run, Manifest capture, boolean hasCuts) {
-boolean onStore = capture.opening().backend().equals("store");
-return new Decoder(values, onStore, onStore || hasCuts ? run : null);
-}
+    boolean onStore = capture.opening().backend().equals("store");
+    return new Decoder(values, onStore, onStore || hasCuts ? run : null);
+  }
 
   Mismatch mismatch(Trace trace, @Nullable Outcome actual, @Nullable Long cause) {
     Call call = trace.request().call();

@@ -111,9 +111,9 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
   }
 
   Speed.Limit limit() {
-if (info.seats() > 1) {
- return Speed.Limit.SHARED;
-}
+    if (info.seats() > 1) {
+      return Speed.Limit.SHARED;
+    }
     // Each request of the path at the run's mean latency. Slices share the path among them.
     double pathMicros =
         (double) timings.databaseMicros()

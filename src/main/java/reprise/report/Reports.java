@@ -74,15 +74,17 @@ public final class Reports {
                 capture(ended.info())
                     .thenCompose(
                         capture ->
-                            decoder(values, ended.info(), capture).thenCompose(decoder -> report(ended, capture, decoder, progress))))
+                            decoder(values, ended.info(), capture)
+                                .thenCompose(decoder -> report(ended, capture, decoder, progress))))
         .thenCompose(report -> env.offload(() -> save(report)));
   }
 
   private CompletableFuture<Decoder> decoder(boolean values, RunInfo info, Manifest capture) {
- return runs.hasNote(info.run(), Runs.HAS_CUTS).thenApply(hasCuts -> Decoder.of(values, info, capture, hasCuts));
-}
+    return runs.hasNote(info.run(), Runs.HAS_CUTS)
+        .thenApply(hasCuts -> Decoder.of(values, info, capture, hasCuts));
+  }
 
-private CompletableFuture<Report> report(
+  private CompletableFuture<Report> report(
       EndedRun run, Manifest capture, Decoder decoder, Progress progress) {
     return plans
         .describePath(run.info().plan(), capture)
@@ -106,15 +108,19 @@ private CompletableFuture<Report> report(
             info ->
                 capture(info)
                     .thenCompose(
-                        capture -> decoder(values, info, capture).thenCompose(decoder -> {
-                          return trace(
-                              info,
-                              capture,
-                              one ->
-                                  format.apply(
-                                      decoder.mismatch(one.trace(), one.actual(), one.cause())),
-                              consumer);
-                        })));
+                        capture ->
+                            decoder(values, info, capture)
+                                .thenCompose(
+                                    decoder -> {
+                                      return trace(
+                                          info,
+                                          capture,
+                                          one ->
+                                              format.apply(
+                                                  decoder.mismatch(
+                                                      one.trace(), one.actual(), one.cause())),
+                                          consumer);
+                                    })));
   }
 
   /** Any request of the run's capture, a mismatch or not. */

@@ -75,17 +75,17 @@ public record Speed(
     REPLAYER(
         "The replayer was the limit: requests waited longer for it than for the test database. Do"
             + " not judge the database's throughput by this run."),
-SHARED("Several slices ran on one server at once, so this run tells nothing about speed.");
+    SHARED("Several slices ran on one server at once, so this run tells nothing about speed.");
 
     public final String sentence;
 
     Limit(String sentence) {
       this.sentence = sentence;
-}
+    }
 
-public boolean isWarning() {
- return this == REPLAYER || this == SHARED;
-}
+    public boolean isWarning() {
+      return this == REPLAYER || this == SHARED;
+    }
   }
 
   static Speed of(

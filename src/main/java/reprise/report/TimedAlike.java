@@ -12,9 +12,11 @@ final class TimedAlike {
 
   static void require(List<RunInfo> runs, boolean onPostgres) {
     if (runs.stream().anyMatch(it -> it.seats() > 1)) {
-throw Failure.badInput("a run whose slices shared a server tells nothing about speed: replay without --slices auto");
-}
-alike(runs, RunInfo::asyncCommit, "with and without --async-commit");
+      throw Failure.badInput(
+          "a run whose slices shared a server tells nothing about speed: replay without --slices"
+              + " auto");
+    }
+    alike(runs, RunInfo::asyncCommit, "with and without --async-commit");
     alike(runs, RunInfo::unordered, "with and without --unordered");
     alike(runs, RunInfo::speed, "at different speeds");
     alike(runs, it -> it.skipIdle() && it.speed() > 0, "with and without --skip-idle");

@@ -33,7 +33,8 @@ public record RunInfo(
     @Nullable Slice slice,
     List<Long> cuts,
     Boolean asyncCommit,
-    Integer timing, Integer seats) {
+    Integer timing,
+    Integer seats) {
   /** From here on, a latency on the store has no gateway's hops. */
   public static final int TIMED_BESIDE_SEQUENCER = 2;
 
@@ -45,7 +46,7 @@ public record RunInfo(
     // Asynchronous commits came with the replay beside the sequencer.
     timing = Objects.requireNonNullElse(timing, asyncCommit == null ? 1 : TIMED_BESIDE_SEQUENCER);
     seats = Objects.requireNonNullElse(seats, 1);
-cuts = Objects.requireNonNullElse(cuts, List.of());
+    cuts = Objects.requireNonNullElse(cuts, List.of());
     asyncCommit = Objects.requireNonNullElse(asyncCommit, false);
   }
 
@@ -74,7 +75,9 @@ cuts = Objects.requireNonNullElse(cuts, List.of());
         allowUndecidable,
         null,
         List.of(),
-        false, TIMED_WITHOUT_MENDING, 1);
+        false,
+        TIMED_WITHOUT_MENDING,
+        1);
   }
 
   /** How many slices the run is cut into, or 0 if it is not sliced. */
@@ -88,11 +91,11 @@ cuts = Objects.requireNonNullElse(cuts, List.of());
   }
 
   /** The run that this is a try of, or else its own name. */
-public String wholeRun() {
- return run.split("/", -1)[0];
-}
+  public String wholeRun() {
+    return run.split("/", -1)[0];
+  }
 
-public RunInfo withSlice(Slice part) {
+  public RunInfo withSlice(Slice part) {
     return new RunInfo(
         run,
         capture,
@@ -107,7 +110,8 @@ public RunInfo withSlice(Slice part) {
         part,
         cuts,
         asyncCommit,
-        timing, seats);
+        timing,
+        seats);
   }
 
   public RunInfo withAsyncCommit(boolean async) {
@@ -125,14 +129,15 @@ public RunInfo withSlice(Slice part) {
         slice,
         cuts,
         async,
-        timing, seats);
+        timing,
+        seats);
   }
 
   public RunInfo withCuts(List<Long> positions) {
- return withCuts(positions, 1);
-}
+    return withCuts(positions, 1);
+  }
 
-public RunInfo withCuts(List<Long> positions, int atOnce) {
+  public RunInfo withCuts(List<Long> positions, int atOnce) {
     return new RunInfo(
         run,
         capture,
@@ -145,7 +150,10 @@ public RunInfo withCuts(List<Long> positions, int atOnce) {
         fault,
         allowUndecidable,
         slice,
-        positions, asyncCommit, timing, atOnce);
+        positions,
+        asyncCommit,
+        timing,
+        atOnce);
   }
 
   /** A try at one of this run's slices. The undecidable share is judged over the whole run. */
@@ -165,7 +173,8 @@ public RunInfo withCuts(List<Long> positions, int atOnce) {
         part,
         List.of(),
         asyncCommit,
-        timing, seats);
+        timing,
+        seats);
   }
 
   RunInfo startedAt(Instant when) {
@@ -183,6 +192,7 @@ public RunInfo withCuts(List<Long> positions, int atOnce) {
         slice,
         cuts,
         asyncCommit,
-        timing, seats);
+        timing,
+        seats);
   }
 }

@@ -29,13 +29,11 @@ import reprise.vault.Vault;
 public final class Runs {
   public static final int MOST_REMARKS = 10;
 
-/** The note of a run on PostgreSQL whose stretches can be replayed by themselves. */
-public static final String HAS_CUTS = "has-cuts";
+  /** The note of a run on PostgreSQL whose stretches can be replayed by themselves. */
+  public static final String HAS_CUTS = "has-cuts";
 
-/** The note of a whole run that went on from a cut, and so did not compare all its rows. */
-public static final String RESUMED_AT_A_CUT = "resumed-at-a-cut";
-
-
+  /** The note of a whole run that went on from a cut, and so did not compare all its rows. */
+  public static final String RESUMED_AT_A_CUT = "resumed-at-a-cut";
 
   static final Codec<RunResult> RESULT = Codec.json(RunResult.class);
 
@@ -150,7 +148,12 @@ public static final String RESUMED_AT_A_CUT = "resumed-at-a-cut";
                                     && info.fault().isEmpty()
                                     && info.slice() == null
                                     && info.slices() == 0)
-                        .map(info -> hasNote(info.run(), RESUMED_AT_A_CUT).thenCompose(resumed -> resumed ? completedFuture(false) : test.apply(info)))
+                        .map(
+                            info ->
+                                hasNote(info.run(), RESUMED_AT_A_CUT)
+                                    .thenCompose(
+                                        resumed ->
+                                            resumed ? completedFuture(false) : test.apply(info)))
                         .toList()))
         .thenApply(passed -> passed.contains(true));
   }
@@ -204,21 +207,32 @@ public static final String RESUMED_AT_A_CUT = "resumed-at-a-cut";
   }
 
   /** Whether any run of the capture has it, of whatever kind. */
-public CompletableFuture<Boolean> anyHasNote(String captureFolder, String name) {
-  return list().thenCompose(all -> Futures.all(all.stream().filter(info -> info.plan().capture().equals(captureFolder)).map(info -> hasNote(info.run(), name)).toList()))
-     .thenApply(found -> found.contains(true));
-}
+  public CompletableFuture<Boolean> anyHasNote(String captureFolder, String name) {
+    return list()
+        .thenCompose(
+            all ->
+                Futures.all(
+                    all.stream()
+                        .filter(info -> info.plan().capture().equals(captureFolder))
+                        .map(info -> hasNote(info.run(), name))
+                        .toList()))
+        .thenApply(found -> found.contains(true));
+  }
 
-/** Saves a value for a run's other slices, and then reads all that they have saved of that kind. */
-public <T> CompletableFuture<List<T>> trade(String run, String kind, Codec<T> codec, T value) {
-  RunFolder folder = folder(run);
-  String prefix = RunFolder.NOTES + kind + "/";
-  return folder.put(prefix + Long.toHexString(env.random().nextLong()), codec, value)
-     .thenCompose(_ -> folder.keys(prefix))
-     .thenCompose(keys -> Futures.all(keys.stream().map(key -> folder.get(key, codec)).toList()));
-}
+  /**
+   * Saves a value for a run's other slices, and then reads all that they have saved of that kind.
+   */
+  public <T> CompletableFuture<List<T>> trade(String run, String kind, Codec<T> codec, T value) {
+    RunFolder folder = folder(run);
+    String prefix = RunFolder.NOTES + kind + "/";
+    return folder
+        .put(prefix + Long.toHexString(env.random().nextLong()), codec, value)
+        .thenCompose(_ -> folder.keys(prefix))
+        .thenCompose(
+            keys -> Futures.all(keys.stream().map(key -> folder.get(key, codec)).toList()));
+  }
 
-/** The rest of the name of each note that starts with the prefix. */
+  /** The rest of the name of each note that starts with the prefix. */
   public CompletableFuture<List<String>> notesAfter(String run, String prefix) {
     String start = RunFolder.NOTES + prefix;
     return folder(run)

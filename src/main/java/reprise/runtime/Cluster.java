@@ -1,6 +1,5 @@
 package reprise.runtime;
 
-import reprise.runtime.Node.Side;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param otherTestUrls by number, those of the test databases that are not on the first's server
  * @param controlUrl the control server, with its password, if there is one
  * @param testDatabase the number of the one that is the test side
- * @param seat from 1, if several slices run on that one's server at once. Each has a database there, and an attempt in the gates. Otherwise 0.
+ * @param seat from 1, if several slices run on that one's server at once. Each has a database
+ *     there, and an attempt in the gates. Otherwise 0.
  */
 public record Cluster(
     String id,
@@ -27,9 +27,9 @@ public record Cluster(
     Map<Node.Side, String> postgresUrls,
     Map<Integer, String> otherTestUrls,
     @Nullable String controlUrl,
-    int testDatabase, int seat) {
- public static final int MOST_SEATS = 32;
-
+    int testDatabase,
+    int seat) {
+  public static final int MOST_SEATS = 32;
 
   /** With no control, and the first test database as the test side. */
   public Cluster(
@@ -44,11 +44,12 @@ public record Cluster(
   public Cluster onTestDatabase(int number) {
     return new Cluster(
         id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, number, seat);
-}
+  }
 
-public Cluster onSeat(int number) {
- return new Cluster(id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, testDatabase, number);
-}
+  public Cluster onSeat(int number) {
+    return new Cluster(
+        id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, testDatabase, number);
+  }
 
   /** That of a side's PostgreSQL server, or empty with stores. */
   public String postgresUrl(Node.Side side) {

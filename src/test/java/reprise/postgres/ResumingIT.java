@@ -1,61 +1,81 @@
 package reprise.postgres;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.CompletableFuture;
-import reprise.postgres.server.Database;
-import reprise.model.Failure;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import reprise.harness.LocalCluster;
-import reprise.host.PostgresServer;
-import reprise.harness.Ran;
-import reprise.harness.Running;
-import reprise.postgres.server.ServerUrl;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import reprise.harness.LocalCluster;
+import reprise.harness.Ran;
+import reprise.harness.Running;
+import reprise.host.PostgresServer;
+import reprise.model.Failure;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.ServerUrl;
+import tools.jackson.databind.JsonNode;
 
 /** A whole replay goes on from a cut after each kind of loss on the test side. */
 // Cores: 3
 class ResumingIT {
-  private static final String OF_A_REPLAY = " FROM pg_stat_activity WHERE datname LIKE 'reprise%' AND ";
+  private static final String OF_A_REPLAY =
+      " FROM pg_stat_activity WHERE datname LIKE 'reprise%' AND ";
 
   private static Rig rig;
   private static String mixed;
   private static JsonNode undisturbed;
 
-  /** Its 50th read sleeps for as long as the test server has {@code transform_null_equals} on. */
+  /**
+   * Its 50th read sleeps on a server that has {@code transform_null_equals} on, and no antidote.
+   */
   private static String sleepy;
 
   @BeforeAll
   static void start() throws Exception {
-    rig = new Rig(Rig.olderBin(), Rig.olderBin(), PostgresServer::url, "wal_level = logical", "max_slot_wal_keep_size = 1GB");
+    rig =
+        new Rig(
+            Rig.olderBin(),
+            Rig.olderBin(),
+            PostgresServer::url,
+            "wal_level = logical",
+            "max_slot_wal_keep_size = 1GB");
     rig.reset(MixedClient.SCHEMA);
-    mixed = rig.capture(() -> rig.clients(8, (connection, number) -> {
-      try (Connection direct = rig.production.connect()) {
-        new MixedClient(connection, direct, 1, number).run(60);
-      }
-    }));
+    mixed =
+        rig.capture(
+            () ->
+                rig.clients(
+                    8,
+                    (connection, number) -> {
+                      try (Connection direct = rig.production.connect()) {
+                        new MixedClient(connection, direct, 1, number).run(60);
+                      }
+                    }));
     undisturbed = rig.expectConsistent(mixed);
     rig.reset("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
-    sleepy = rig.capture(() -> {
-      try (Connection client = rig.connect(); Connection other = rig.connect()) {
-        for (int i = 1; i <= 60; i++) {
-          Rig.execute(client, "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n");
-          Rig.execute(client, i == 50 ? sleep("poison") : "SELECT n = NULL FROM t WHERE id = 1");
-          if (i == 50) {
-            Rig.execute(other, sleep("bystander"));
-          }
-        }
-      }
-    });
+    sleepy =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect();
+                  Connection other = rig.connect()) {
+                for (int i = 1; i <= 60; i++) {
+                  Rig.execute(client, "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n");
+                  Rig.execute(
+                      client, i == 50 ? sleep("poison") : "SELECT n = NULL FROM t WHERE id = 1");
+                  if (i == 50) {
+                    Rig.execute(other, sleep("bystander"));
+                  }
+                }
+              }
+            });
   }
 
   private static String sleep(String name) {
-    return "SELECT pg_sleep(CASE WHEN NOT n = NULL THEN %d ELSE 0 END) AS %s FROM t WHERE id = 1"
+    return ("SELECT pg_sleep(CASE WHEN NOT n = NULL AND NOT EXISTS ("
+            + "SELECT FROM pg_stat_activity WHERE application_name = 'antidote')"
+            + " THEN %d ELSE 0 END) AS %s FROM t WHERE id = 1")
         .formatted(name.equals("poison") ? 600 : 2, name);
   }
 
@@ -81,45 +101,57 @@ class ResumingIT {
     JsonNode result = rig.expectConsistent(rig.replay(mixed, "--resume"));
 
     assertThat(result.get("attempts").asInt()).isEqualTo(3);
-    assertThat(result.get("reason").asString()).containsPattern("requests 1 to \\d+ wrote were never compared");
+    assertThat(result.get("reason").asString())
+        .containsPattern("requests 1 to \\d+ wrote were never compared");
     for (String count : List.of("requests", "reads_compared", "undecidable", "final_state")) {
       assertThat(result.get(count)).as(count).isEqualTo(undisturbed.get(count));
     }
   }
 
-  /** The second attempt starts behind the first's 49 mismatches. A cancel lets it past the sleep. */
-@Test
-void aLostConnectionForgetsNoMismatchAndDoublesNoWrite() {
-  setNullEquals("on");
-  try (Running replay = rig.cluster.start("replay", sleepy, "--speed", "max", "--json")) {
-    LocalCluster.awaitUntil("the poison runs", () -> !poisoned().isEmpty());
-    List<String> lost = poisoned();
-    onTestServer("SELECT pg_terminate_backend(" + lost.getFirst() + ")");
-    LocalCluster.awaitUntil("it runs again", () -> !lost.containsAll(poisoned()));
-    onTestServer("SELECT pg_cancel_backend(" + poisoned().getFirst() + ")");
-    JsonNode result = replay.await().expect(1).json();
+  /** All reads but the 50th mismatch. Each update returns how often the row has been written. */
+  @Test
+  void aLostConnectionForgetsNoMismatchAndDoublesNoWrite() {
+    setNullEquals("on");
+    try (var antidote = new Database(ServerUrl.parse(rig.test.url()));
+        Running replay = rig.cluster.start("replay", sleepy, "--speed", "max", "--json")) {
+      awaitPoison();
+      antidote.execute("SET application_name = antidote");
+      onTestServer("SELECT pg_terminate_backend(" + poisoned().getFirst() + ")");
+      JsonNode result = replay.await().expect(1).json();
 
-    assertThat(result.get("attempts").asInt()).isEqualTo(2);
-    assertThat(result.get("mismatches").asInt()).isEqualTo(60);
-    assertThat(result.get("final_state").asString()).isEqualTo("equal");
+      assertThat(result.get("attempts").asInt()).isEqualTo(2);
+      assertThat(result.get("mismatches").asInt()).isEqualTo(59);
+      assertThat(result.get("final_state").asString()).isEqualTo("equal");
+    }
   }
-}
 
   @Test
   void aStatementThatCrashesTheServerEachTimeIsARegression() {
     setNullEquals("on");
     try (Running replay = rig.cluster.start("replay", sleepy, "--speed", "max", "--json")) {
-      CompletableFuture<Ran> ended = CompletableFuture.supplyAsync(replay::await, Thread::startVirtualThread);
+      awaitPoison();
+      CompletableFuture<Ran> ended =
+          CompletableFuture.supplyAsync(replay::await, Thread::startVirtualThread);
       while (!ended.isDone()) {
-        LocalCluster.awaitUntil("the poison runs, or the run ends", () -> ended.isDone() || crashUnderPoison());
+        LocalCluster.awaitUntil(
+            "the poison runs, or the run ends", () -> ended.isDone() || crashUnderPoison());
       }
       JsonNode result = ended.join().expect(1).json();
 
       assertThat(result.get("reason").asString()).contains("crashed the test server");
       assertThat(result.get("mismatches").asInt()).isEqualTo(50);
-      String request = result.get("reason").asString().replaceFirst("(?s).*?request (\\d+) .*", "$1");
-      assertThat(rig.cluster.run("explain", result.get("run").asString(), request).out()).contains("poison");
+      String request =
+          result.get("reason").asString().replaceFirst("(?s).*?request (\\d+) .*", "$1");
+      assertThat(rig.cluster.run("explain", result.get("run").asString(), request).out())
+          .contains("poison");
     }
+  }
+
+  private static void awaitPoison() {
+    LocalCluster.awaitUntil("the poison runs", () -> !poisoned().isEmpty());
+    LocalCluster.awaitUntil(
+        "all before it are judged",
+        () -> rig.cluster.run("status", "--json").json().at("/replay/mismatches").asInt(0) == 49);
   }
 
   private static boolean crashUnderPoison() {
@@ -131,23 +163,26 @@ void aLostConnectionForgetsNoMismatchAndDoublesNoWrite() {
   /** None while the server recovers. */
   private static List<String> poisoned() {
     try {
-      return onTestServer("SELECT pid" + OF_A_REPLAY + "wait_event = 'PgSleep' AND query ~ 'poison'");
+      return onTestServer(
+          "SELECT pid" + OF_A_REPLAY + "wait_event = 'PgSleep' AND query ~ 'poison'");
     } catch (Failure away) {
       return List.of();
     }
   }
 
   private static void setNullEquals(String value) {
-    LocalCluster.awaitUntil("the server has the setting", () -> {
-      try (var server = new Database(ServerUrl.parse(rig.test.url()))) {
-        String before = server.text("SHOW transform_null_equals");
-        server.execute("ALTER SYSTEM SET transform_null_equals = " + value);
-        server.execute("SELECT pg_reload_conf()");
-        return before.equals(value);
-      } catch (Failure away) {
-        return false;
-      }
-    });
+    LocalCluster.awaitUntil(
+        "the server has the setting",
+        () -> {
+          try (var server = new Database(ServerUrl.parse(rig.test.url()))) {
+            String before = server.text("SHOW transform_null_equals");
+            server.execute("ALTER SYSTEM SET transform_null_equals = " + value);
+            server.execute("SELECT pg_reload_conf()");
+            return before.equals(value);
+          } catch (Failure away) {
+            return false;
+          }
+        });
   }
 
   private static List<String> onTestServer(String query) {

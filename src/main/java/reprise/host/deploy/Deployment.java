@@ -32,7 +32,8 @@ public record Deployment(ClusterFolder folder, Settings settings, ClusterSecrets
         urls,
         others,
         control == null ? null : control.withPassword(secrets.controlPassword()).reveal(),
-        1, 0);
+        1,
+        0);
   }
 
   /** {@code self} is null for a command. */

@@ -1,12 +1,11 @@
 package reprise.postgres.cuts;
 
-import reprise.postgres.rows.RowKeys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import reprise.model.Json;
 import reprise.postgres.rows.Edit;
-import reprise.postgres.rows.RowIndex;
+import reprise.postgres.rows.RowKeys;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.run.Slice;
@@ -24,7 +23,7 @@ public record Crossing(
   public record Earlier(long commit, long last, List<byte[]> edits) {}
 
   public static Crossing of(Slice slice, Cuts cuts, RowKeys keys) {
-CutIndex index = cuts.index;
+    CutIndex index = cuts.index;
     var earlier = new HashMap<Long, Earlier>();
     for (Span span : index.across(slice.from())) {
       List<byte[]> edits =

@@ -48,7 +48,7 @@ public final class CutIndex {
       int changeParts,
       List<Pin> pins,
       List<Long> emptyPlaces,
-@Nullable List<Redefinition> redefinitions) {}
+      @Nullable List<Redefinition> redefinitions) {}
 
   /** Before version 8 an obstacle was a sentence, and no cuts were noted beside it. */
   private record EarlierHead(@Nullable String obstacle) {}
@@ -87,8 +87,8 @@ public final class CutIndex {
   }
 
   /**
-   * The first change that cannot be repeated. It reaches back to the transactions that are
-   * open then, since a slice runs until its own have ended. The last cut lies just before it.
+   * The first change that cannot be repeated. It reaches back to the transactions that are open
+   * then, since a slice runs until its own have ended. The last cut lies just before it.
    */
   public Optional<Uncertainty> obstacle() {
     return Optional.ofNullable(head.firstObstacle)
@@ -102,8 +102,11 @@ public final class CutIndex {
 
   /** In their order. */
   public List<Redefinition> redefinitions() {
-    return Stream.ofNullable(head.redefinitions).flatMap(List::stream).map(it -> it.renumbered(this::idOf))
-        .sorted(Comparator.comparingLong(Redefinition::at)).toList();
+    return Stream.ofNullable(head.redefinitions)
+        .flatMap(List::stream)
+        .map(it -> it.renumbered(this::idOf))
+        .sorted(Comparator.comparingLong(Redefinition::at))
+        .toList();
   }
 
   /** Whether any transaction begins before this request. */

@@ -20,8 +20,8 @@ public final class CutIndexWriter {
   private static final int SPAN_BYTES = 1 << 20;
   private static final int CHANGES_IN_A_PART = 4096;
 
-/** Every later slice runs them one by one, which for so many takes about a minute. */
-private static final int MOST_REDEFINITIONS = 500;
+  /** Every later slice runs them one by one, which for so many takes about a minute. */
+  private static final int MOST_REDEFINITIONS = 500;
 
   private final OffLoop loop;
   private final Vault vault;
@@ -30,7 +30,7 @@ private static final int MOST_REDEFINITIONS = 500;
   private final List<CutIndex.Range> spanParts = new ArrayList<>();
   private final List<SessionChange> changes = new ArrayList<>();
   private final List<Redefinition> redefinitions = new ArrayList<>();
-private final TreeMap<Long, CutIndex.Pin> pins = new TreeMap<>();
+  private final TreeMap<Long, CutIndex.Pin> pins = new TreeMap<>();
   private final LongArrayList emptyPlaces = new LongArrayList();
   private LongSummaryStatistics places = new LongSummaryStatistics();
   private Span previous = Span.ORIGIN;
@@ -100,7 +100,12 @@ private final TreeMap<Long, CutIndex.Pin> pins = new TreeMap<>();
         CutIndex.HEAD,
         json(
             new CutIndex.Head(
-                obstacle, spanParts, changeParts, List.copyOf(pins.values()), emptyPlaces, redefinitions)));
+                obstacle,
+                spanParts,
+                changeParts,
+                List.copyOf(pins.values()),
+                emptyPlaces,
+                redefinitions)));
   }
 
   private void flushSpans() {

@@ -1,27 +1,27 @@
 package reprise.postgres.cuts;
 
-import reprise.postgres.base.Beginning;
 import java.util.BitSet;
-import reprise.model.Failure;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import reprise.capture.Manifest;
-import reprise.postgres.base.Moment;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.server.OffLoop;
-import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
+import reprise.model.Failure;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.End;
+import reprise.postgres.base.Moment;
+import reprise.postgres.raw.Snapshot;
 import reprise.postgres.rows.RowChange;
-import reprise.replay.RowChanges;
 import reprise.postgres.rows.RowIndex;
 import reprise.postgres.rows.RowLog;
 import reprise.postgres.rows.RowUse;
-import reprise.capture.Uncertainty;
+import reprise.postgres.server.OffLoop;
+import reprise.replay.RowChanges;
 import reprise.vault.Vault;
-import reprise.postgres.raw.Snapshot;
-import reprise.postgres.base.End;
 
 /** Where one capture can be cut, and the commits between its cuts. Use it off the loop. */
 public final class Cuts {
@@ -88,7 +88,10 @@ public final class Cuts {
         it ->
             LOG.warn(
                 "the cut at request {} moves back to {}: up to request {}, a session has {}",
-                wished, it.first(), it.last(), it.what()));
+                wished,
+                it.first(),
+                it.last(),
+                it.what()));
     return pin.map(CutIndex.Pin::first).orElse(cut);
   }
 
@@ -105,7 +108,9 @@ public final class Cuts {
 
   /** Those that commit from one position up to another. */
   public List<Redefinition> redefinitions(long from, long to) {
-    return index.redefinitions().stream().filter(it -> from <= it.commit() && it.commit() < to).toList();
+    return index.redefinitions().stream()
+        .filter(it -> from <= it.commit() && it.commit() < to)
+        .toList();
   }
 
   /** Tells the IDs of the transactions that commit from one position up to another. */
@@ -118,8 +123,14 @@ public final class Cuts {
 
   /** Refused unless they can be read. */
   public List<RowChange> changesOf(long xid) {
-    return rows().find(xid)
-        .orElseThrow(() -> none("transaction " + xid + " made row changes of over 128 MiB, or in an unknown form"))
+    return rows()
+        .find(xid)
+        .orElseThrow(
+            () ->
+                none(
+                    "transaction "
+                        + xid
+                        + " made row changes of over 128 MiB, or in an unknown form"))
         .changes();
   }
 
@@ -127,13 +138,17 @@ public final class Cuts {
   public boolean placeEveryCommit() {
     Snapshot last = End.read(loop, vault, capture.folder()).moment().snapshot();
     return LongStream.range(beginning.snapshot().lowestUnseen(), last.xmax())
-            .filter(last::sees).filter(rows()::has).count()
+            .filter(last::sees)
+            .filter(rows()::has)
+            .count()
         == index.commits(1, end).count();
   }
 
   public synchronized RowIndex rows() {
     if (rows == null) {
-      rows = new RowIndex(RowLog.open(loop, vault, capture.folder()).orElseThrow(), beginning.snapshot());
+      rows =
+          new RowIndex(
+              RowLog.open(loop, vault, capture.folder()).orElseThrow(), beginning.snapshot());
     }
     return rows;
   }

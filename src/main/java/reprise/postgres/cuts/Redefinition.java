@@ -2,6 +2,7 @@ package reprise.postgres.cuts;
 
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+
 /**
  * A transaction that changed the schema. Row changes cannot repeat it, so its own steps run on the
  * way to any later cut.
@@ -11,7 +12,11 @@ import java.util.function.LongUnaryOperator;
  */
 public record Redefinition(long session, long xid, long at, long commit, List<Long> steps) {
   Redefinition renumbered(LongUnaryOperator number) {
-    return new Redefinition(session, xid, number.applyAsLong(at), number.applyAsLong(commit),
+    return new Redefinition(
+        session,
+        xid,
+        number.applyAsLong(at),
+        number.applyAsLong(commit),
         steps.stream().map(number::applyAsLong).toList());
   }
 }

@@ -1,7 +1,7 @@
 package reprise.postgres.ordering;
 
-import reprise.postgres.objects.Effects;
 import java.util.regex.Pattern;
+import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Residue;
 import reprise.postgres.text.Tokens;
 
@@ -10,7 +10,8 @@ import reprise.postgres.text.Tokens;
  * has freed exactly one, so the keys do not matter.
  */
 final class AdvisoryHolds {
-  private static final Pattern CALL = Pattern.compile("pg_(try_)?advisory_(xact_)?(un)?lock(_shared|_all)?");
+  private static final Pattern CALL =
+      Pattern.compile("pg_(try_)?advisory_(xact_)?(un)?lock(_shared|_all)?");
 
   private long count;
   private boolean uncounted;
@@ -20,10 +21,13 @@ final class AdvisoryHolds {
     this.uncounted = uncounted;
   }
 
-  /** Takes a statement that uses such locks, and tells whether the session may hold any after it. */
+  /**
+   * Takes a statement that uses such locks, and tells whether the session may hold any after it.
+   */
   boolean follow(Action action) {
     String function = action.failed() ? "" : onlyCall(action);
-    if (function.endsWith("_all") || (!action.failed() && action.footprint.effects.command().is(0, "discard"))) {
+    if (function.endsWith("_all")
+        || (!action.failed() && action.footprint.effects.command().is(0, "discard"))) {
       count = 0;
       uncounted = false;
     } else if (function.contains("unlock")) {
@@ -49,13 +53,18 @@ final class AdvisoryHolds {
     Effects effects = action.footprint.effects;
     Tokens sql = effects.command();
     int name = sql.is(1, "pg_catalog", ".") ? 3 : 1;
-    if (!sql.is(0, "select") || !sql.is(name + 1, "(") || !CALL.matcher(sql.name(name)).matches() || !effects.routines().isEmpty()) {
+    if (!sql.is(0, "select")
+        || !sql.is(name + 1, "(")
+        || !CALL.matcher(sql.name(name)).matches()
+        || !effects.routines().isEmpty()) {
       return "";
     }
     Tokens arguments = sql.inside(name + 1);
     int next = name + arguments.size() + 3;
     next += sql.is(next, "as") ? 2 : 0;
-    return (next == sql.size() || sql.is(next, ";")) && !CALL.matcher(arguments.canonical()).find() ? sql.name(name) : "";
+    return (next == sql.size() || sql.is(next, ";")) && !CALL.matcher(arguments.canonical()).find()
+        ? sql.name(name)
+        : "";
   }
 
   /** A row with one boolean has seven bytes, in text and in binary. */

@@ -1,9 +1,6 @@
 package reprise.postgres.ordering;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import reprise.postgres.cuts.Redefinition;
-import reprise.postgres.rows.RowChange;
-import reprise.postgres.rows.RowKeys;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Request;
 import reprise.postgres.cuts.CutIndexWriter;
+import reprise.postgres.cuts.Redefinition;
 import reprise.postgres.cuts.SessionChange;
 import reprise.postgres.cuts.Span;
 import reprise.postgres.objects.Catalog;
@@ -28,13 +26,16 @@ import reprise.postgres.objects.Residue;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.Directions;
+import reprise.postgres.rows.RowChange;
 import reprise.postgres.rows.RowIndex;
+import reprise.postgres.rows.RowKeys;
 import reprise.postgres.text.Tokens;
 import reprise.postgres.text.Verb;
 
 /**
  * Follows each session's steps, and notes what slices need to know. A cut is kept away from what a
- * session has and cannot take along. What can be repeated neither from row changes nor by running it rules out all later cuts.
+ * session has and cannot take along. What can be repeated neither from row changes nor by running
+ * it rules out all later cuts.
  */
 final class CutSurvey {
   private static final String SEQUENCE_EXHAUSTED = "2200H";
@@ -43,16 +44,16 @@ final class CutSurvey {
   private static final String UNREPEATABLE =
       "a setting or a sequence's value that cannot be set again";
   private static final String ADVISORY_LOCK = "an advisory lock";
-private static final int MOST_STEPS_RUN_AGAIN = 10_000;
+  private static final int MOST_STEPS_RUN_AGAIN = 10_000;
   private static final long NEVER = Long.MAX_VALUE;
   private static final int MAX_LOCKERS = 200_000;
 
   private final Schema schema;
   private final RowIndex rows;
   private final RowKeys keys;
-private final CutIndexWriter index;
-private final UnfollowedCode unfollowed;
-private final Redefinitions redefinitions;
+  private final CutIndexWriter index;
+  private final UnfollowedCode unfollowed;
+  private final Redefinitions redefinitions;
   private final Set<String> undecoded;
 
   /** The decoded tables whose updates and deletes do not say which row they are of. */
@@ -69,18 +70,18 @@ private final Redefinitions redefinitions;
   private final TreeMap<Long, Long> lockers = new TreeMap<>();
 
   /** How many transactions have committed a write. */
-private long commits;
+  private long commits;
 
-/** The place of the latest statement that may not have got an advisory lock. */
-private long turnedAway;
+  /** The place of the latest statement that may not have got an advisory lock. */
+  private long turnedAway;
 
-CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index) {
+  CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index) {
     this.schema = schema;
     this.rows = rows;
     this.index = index;
-keys = rows.keys.withRedefined();
-unfollowed = new UnfollowedCode(schema.catalog());
-redefinitions = new Redefinitions(unfollowed);
+    keys = rows.keys.withRedefined();
+    unfollowed = new UnfollowedCode(schema.catalog());
+    redefinitions = new Redefinitions(unfollowed);
     undecoded =
         schema.catalog().relations().stream()
             .filter(it -> it.kind().equals("r"))
@@ -129,22 +130,22 @@ redefinitions = new Redefinitions(unfollowed);
     private final Set<String> temporaryTables = new HashSet<>(0);
     private final AdvisoryHolds advisoryLocks;
 
-/** Where its transaction began that took the oldest of those. */
-private long lockedSince = NEVER;
+    /** Where its transaction began that took the oldest of those. */
+    private long lockedSince = NEVER;
 
-/** The places of its transaction's steps. */
-private final LongArrayList steps = new LongArrayList();
+    /** The places of its transaction's steps. */
+    private final LongArrayList steps = new LongArrayList();
 
-/** The transaction's first statement that may have changed the schema. */
-private @Nullable Action redefining;
+    /** The transaction's first statement that may have changed the schema. */
+    private @Nullable Action redefining;
 
-private long lastStatement;
-private long commitsBefore;
+    private long lastStatement;
+    private long commitsBefore;
 
-/** Whether another transaction committed between its first step and its last statement. */
-private boolean overtaken;
+    /** Whether another transaction committed between its first step and its last statement. */
+    private boolean overtaken;
 
-private @Nullable Transaction open;
+    private @Nullable Transaction open;
     private long first;
     private long opening;
     private long commit;
@@ -169,7 +170,7 @@ private @Nullable Transaction open;
 
     Session(Client client) {
       this.client = client;
-advisoryLocks = new AdvisoryHolds(client.state.hidden());
+      advisoryLocks = new AdvisoryHolds(client.state.hidden());
     }
 
     void take(Step step, long place) {
@@ -180,9 +181,13 @@ advisoryLocks = new AdvisoryHolds(client.state.hidden());
         }
         open = transaction;
         first = place;
-        opening = 0; commit = place; steps.clear(); commitsBefore = commits;}
-last = place;
-followStep(step, place);
+        opening = 0;
+        commit = place;
+        steps.clear();
+        commitsBefore = commits;
+      }
+      last = place;
+      followStep(step, place);
       rolledBack = step.directions.action == Directions.Action.ROLL_BACK;
       opening = opening == 0 && step.kind != Request.Kind.AUXILIARY ? place : opening;
       followPlans(step);
@@ -194,7 +199,7 @@ followStep(step, place);
           note(step, SessionChange.Kind.DISCONNECT);
           held.forEach((what, since) -> index.pin(since, place, what));
           freeLocks(lockedSince);
-sessions.remove(client);
+          sessions.remove(client);
           cachedPlans.remove(cachedPlan);
         }
         default -> {}
@@ -202,33 +207,35 @@ sessions.remove(client);
     }
 
     private void followStep(Step step, long place) {
-  if (steps.size() <= MOST_STEPS_RUN_AGAIN) {
-    steps.add(place);
-  }
-  if (step.action != null && step.action.kind() != Request.Kind.AUXILIARY && step.directions.action != Directions.Action.COMMIT) {
-    lastStatement = place;
-    overtaken = commits != commitsBefore;
-    turnedAway = AdvisoryHolds.mayBeTurnedAway(step.action) ? place : turnedAway;
-  }
-  if (open != null && (step.closes || open.stray) && wrote(open)) {
-    commits++;
-  }
-}
+      if (steps.size() <= MOST_STEPS_RUN_AGAIN) {
+        steps.add(place);
+      }
+      if (step.action != null
+          && step.action.kind() != Request.Kind.AUXILIARY
+          && step.directions.action != Directions.Action.COMMIT) {
+        lastStatement = place;
+        overtaken = commits != commitsBefore;
+        turnedAway = AdvisoryHolds.mayBeTurnedAway(step.action) ? place : turnedAway;
+      }
+      if (open != null && (step.closes || open.stray) && wrote(open)) {
+        commits++;
+      }
+    }
 
-/** A lock that has turned nobody away leaves no trace but the order, which the graph keeps. */
-private void endTransactionsLock() {
-  if (turnedAway >= first) {
-    index.pin(first, last, ADVISORY_LOCK);
-  }
-}
+    /** A lock that has turned nobody away leaves no trace but the order, which the graph keeps. */
+    private void endTransactionsLock() {
+      if (turnedAway >= first) {
+        index.pin(first, last, ADVISORY_LOCK);
+      }
+    }
 
-private void freeLocks(long since) {
-  if (since != NEVER) {
-    index.pin(since, last, ADVISORY_LOCK);
-  }
-}
+    private void freeLocks(long since) {
+      if (since != NEVER) {
+        index.pin(since, last, ADVISORY_LOCK);
+      }
+    }
 
-/** A slice's sessions prepare anew, which after a schema change may give other types. */
+    /** A slice's sessions prepare anew, which after a schema change may give other types. */
     private void followPlans(Step step) {
       Action action = step.action;
       boolean caches =
@@ -243,7 +250,8 @@ private void freeLocks(long since) {
         cachedPlans.add(cachedPlan);
       }
       if (action != null
-          && action.mayDrop() && redefinitions.mayRetype(action)
+          && action.mayDrop()
+          && redefinitions.mayRetype(action)
           && !cachedPlans.isEmpty()) {
         outdatedPlan = Math.min(outdatedPlan, cachedPlans.first());
       }
@@ -265,82 +273,91 @@ private void freeLocks(long since) {
           noteLocker();
         }
         if (xid != 0 && redefining == null && !keyless.isEmpty()) {
-          followKeyless(transaction); }
-if (redefining != null) {
-noteRedefinition(redefining, xid);
-}
-}
-redefining = null;
+          followKeyless(transaction);
+        }
+        if (redefining != null) {
+          noteRedefinition(redefining, xid);
+        }
+      }
+      redefining = null;
       hasSet = false;
       outdatedPlan = NEVER;
       mayHaveFailedOthers = false;
     }
 
     private void followKeyless(Transaction transaction) {
-      if (transaction.actions.stream().noneMatch(it -> it.footprint.effects.isOpaque()) && transaction.actions.stream().flatMap(it -> it.footprint.effects.rewrittenTables())
-          .noneMatch(keyless::contains)) {
+      if (transaction.actions.stream().noneMatch(it -> it.footprint.effects.isOpaque())
+          && transaction.actions.stream()
+              .flatMap(it -> it.footprint.effects.rewrittenTables())
+              .noneMatch(keyless::contains)) {
         return;
       }
       rows.find(transaction.xid)
           .ifPresent(
               found ->
                   found.changes().stream()
-                      .filter(it -> it.kind() != RowChange.Kind.TRUNCATE).map(it -> keys.obstacle(it.table(), it.kind()))
+                      .filter(it -> it.kind() != RowChange.Kind.TRUNCATE)
+                      .map(it -> keys.obstacle(it.table(), it.kind()))
                       .filter(why -> !why.isEmpty())
                       .findFirst()
                       .ifPresent(why -> index.obstruct(first, () -> found.describe() + " " + why)));
     }
 
     private void noteRedefinition(Action action, long xid) {
-  if (outdatedPlan != NEVER) {
-    refuse(action, "changes the schema under statements that were prepared with other types");
-  } else if (!held.isEmpty()) {
-    refuse(action, "changes the schema in a session that has " + Collections.min(held.keySet()));
-  } else if (overtaken && !Redefinitions.ignoresOtherCommits(action.transaction)) {
-    refuse(action, "changes the schema in a transaction that copies rows while others commit");
-  } else if (steps.size() > MOST_STEPS_RUN_AGAIN
-      || !index.offer(new Redefinition(client.id, xid, lastStatement, commit, List.copyOf(steps)))) {
-    refuse(action, "changes the schema, and too much would have to be run again to reach a later cut");
-  }
-  index.pin(first, last, "an uncommitted schema change");
-}
-
-private void redefine(Action action) {
-  if (new Residue(action.footprint).definesSequence()) {
-    refuse(action, "changes the schema and names a sequence, whose position no row change has");
-  } else if (Redefinitions.hidesRows(action)) {
-    refuse(action, "changes the schema so that a table's rows cannot be applied");
-  } else if (redefining == null) {
-    redefining = action;
-  }
-}
-
-private void followLocks(Action action, Residue residue) {
-  if (!advisoryLocks.follow(action)) {
-    freeLocks(lockedSince);
-    lockedSince = NEVER;
-  } else if (residue.keepsLock()) {
-    lockedSince = Math.min(lockedSince, first);
-  }
-  if (action.footprint.effects.takesAdvisoryLocks()) {
-    endTransactionsLock();
-  }
-}
-
-private void followOpaque(Action action, boolean wrote) {
-  UnfollowedCode.Reach reach = unfollowed.of(action.footprint.effects).reach();
-  if (!wrote) {
-    if (reach == UnfollowedCode.Reach.ANYTHING) {
-      hold("run code that cannot be followed");
+      if (outdatedPlan != NEVER) {
+        refuse(action, "changes the schema under statements that were prepared with other types");
+      } else if (!held.isEmpty()) {
+        refuse(
+            action, "changes the schema in a session that has " + Collections.min(held.keySet()));
+      } else if (overtaken && !Redefinitions.ignoresOtherCommits(action.transaction)) {
+        refuse(action, "changes the schema in a transaction that copies rows while others commit");
+      } else if (steps.size() > MOST_STEPS_RUN_AGAIN
+          || !index.offer(
+              new Redefinition(client.id, xid, lastStatement, commit, List.copyOf(steps)))) {
+        refuse(
+            action,
+            "changes the schema, and too much would have to be run again to reach a later cut");
+      }
+      index.pin(first, last, "an uncommitted schema change");
     }
-  } else if (reach == UnfollowedCode.Reach.SCHEMA) {
-    redefine(action);
-  } else if (reach == UnfollowedCode.Reach.ANYTHING || !undecoded.isEmpty()) {
-    refuse(action, "runs code that cannot be followed, and may change more than row changes show");
-  }
-}
 
-private void noteLocker() {
+    private void redefine(Action action) {
+      if (new Residue(action.footprint).definesSequence()) {
+        refuse(action, "changes the schema and names a sequence, whose position no row change has");
+      } else if (Redefinitions.hidesRows(action)) {
+        refuse(action, "changes the schema so that a table's rows cannot be applied");
+      } else if (redefining == null) {
+        redefining = action;
+      }
+    }
+
+    private void followLocks(Action action, Residue residue) {
+      if (!advisoryLocks.follow(action)) {
+        freeLocks(lockedSince);
+        lockedSince = NEVER;
+      } else if (residue.keepsLock()) {
+        lockedSince = Math.min(lockedSince, first);
+      }
+      if (action.footprint.effects.takesAdvisoryLocks()) {
+        endTransactionsLock();
+      }
+    }
+
+    private void followOpaque(Action action, boolean wrote) {
+      UnfollowedCode.Reach reach = unfollowed.of(action.footprint.effects).reach();
+      if (!wrote) {
+        if (reach == UnfollowedCode.Reach.ANYTHING) {
+          hold("run code that cannot be followed");
+        }
+      } else if (reach == UnfollowedCode.Reach.SCHEMA) {
+        redefine(action);
+      } else if (reach == UnfollowedCode.Reach.ANYTHING || !undecoded.isEmpty()) {
+        refuse(
+            action, "runs code that cannot be followed, and may change more than row changes show");
+      }
+    }
+
+    private void noteLocker() {
       if (mayHaveFailedOthers) {
         index.pin(first, commit, ROW_LOCK);
       }
@@ -362,13 +379,13 @@ private void noteLocker() {
       followSequences(action, residue);
       followCode(action, residue);
       if (effects.usesAdvisoryLocks()) {
-followLocks(action, residue);
-}
+        followLocks(action, residue);
+      }
       if (action.unseenWork() == Ledger.Unseen.WRITES_ROWS) {
         refuse(action, "may have written rows in transactions of its own");
       } else if (effects.isOpaque() && action.verb != Verb.SCHEMA) {
-followOpaque(action, wrote && !action.isSkipped());
-}
+        followOpaque(action, wrote && !action.isSkipped());
+      }
       if (!action.isSkipped()
           && SerializationFailures.mayHaveMetConflict(action)
           && residue.sharesRows()) {
@@ -392,7 +409,9 @@ followOpaque(action, wrote && !action.isSkipped());
         followDefinition(action, residue);
       }
       for (Footprint.Cells cells :
-          wrote && action.verb != Verb.SCHEMA && !undecoded.isEmpty() ? action.footprint.changes : List.<Footprint.Cells>of()) {
+          wrote && action.verb != Verb.SCHEMA && !undecoded.isEmpty()
+              ? action.footprint.changes
+              : List.<Footprint.Cells>of()) {
         if (!Collections.disjoint(schema.table(cells.rows().table()).qualifiedNames(), undecoded)) {
           refuse(
               action,
@@ -476,10 +495,10 @@ followOpaque(action, wrote && !action.isSkipped());
         index.pin(
             Objects.requireNonNull(held.remove(temporary(dropped))), last, temporary(dropped));
       } else if (sql.is(0, "truncate") && undecoded.isEmpty() && !residue.definesSequence()) {
- index.pin(first, last, "an uncommitted TRUNCATE");
-} else {
- redefine(action);
-}
+        index.pin(first, last, "an uncommitted TRUNCATE");
+      } else {
+        redefine(action);
+      }
     }
 
     private static String temporary(String table) {

@@ -1,22 +1,25 @@
 package reprise.postgres.ordering;
 
 import java.util.Collections;
-import reprise.postgres.objects.Effects;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
-import reprise.model.Request;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import reprise.postgres.text.Verb;
+import reprise.model.Request;
+import reprise.postgres.objects.Effects;
 import reprise.postgres.text.Tokens;
+import reprise.postgres.text.Verb;
 
 /** Judges which schema changes can be run again on the way to a cut. */
 final class Redefinitions {
   private static final Set<String> RETYPING = Tokens.words("type rename");
   private static final Set<String> OF_A_DROP =
-      Tokens.words("table view materialized function procedure column schema domain if exists cascade restrict public");
-  private static final Set<String> UNTYPED = Tokens.words("index constraint trigger policy default not");
+      Tokens.words(
+          "table view materialized function procedure column schema domain if exists cascade"
+              + " restrict public");
+  private static final Set<String> UNTYPED =
+      Tokens.words("index constraint trigger policy default not");
   private static final Set<String> QUERYING = Tokens.words("select join using");
 
   private final UnfollowedCode code;
@@ -32,10 +35,12 @@ final class Redefinitions {
     if (action.verb != Verb.SCHEMA) {
       UnfollowedCode.Extent extent = code.of(effects);
       return extent.reach() == UnfollowedCode.Reach.ANYTHING
-          || (extent.reach() == UnfollowedCode.Reach.SCHEMA && !Collections.disjoint(extent.words(), RETYPING));
+          || (extent.reach() == UnfollowedCode.Reach.SCHEMA
+              && !Collections.disjoint(extent.words(), RETYPING));
     }
     Tokens sql = effects.command();
-    boolean again = !sql.is(0, "drop") && !sql.is(0, "truncate") && namesIn(sql).anyMatch(dropped::contains);
+    boolean again =
+        !sql.is(0, "drop") && !sql.is(0, "truncate") && namesIn(sql).anyMatch(dropped::contains);
     Tokens gone = sql.from(Math.min(sql.size(), sql.find(0, Set.of("drop")) + 1));
     if (!gone.isAny(0, UNTYPED)) {
       namesIn(gone).filter(it -> !OF_A_DROP.contains(it)).forEach(dropped::add);
@@ -52,18 +57,28 @@ final class Redefinitions {
   /** Whether its statements write the same, if all get the rows that the last one found. */
   static boolean ignoresOtherCommits(Transaction transaction) {
     var locked = new HashSet<String>();
-    List<Action> statements = transaction.actions.stream().filter(it -> it.kind() != Request.Kind.AUXILIARY).toList();
+    List<Action> statements =
+        transaction.actions.stream().filter(it -> it.kind() != Request.Kind.AUXILIARY).toList();
     for (Action action : statements.subList(0, statements.size() - 1)) {
       Effects effects = action.footprint.effects;
       Tokens sql = effects.command();
       if (action.verb == Verb.SCHEMA) {
-        if (sql.is(0, "refresh") || sql.has("into") || (sql.slice(0, 3).hasAny(Set.of("table", "materialized")) && sql.is(0, "create") && sql.find(0, Set.of("as")) < sql.size())) {
+        if (sql.is(0, "refresh")
+            || sql.has("into")
+            || (sql.slice(0, 3).hasAny(Set.of("table", "materialized"))
+                && sql.is(0, "create")
+                && sql.find(0, Set.of("as")) < sql.size())) {
           return false;
         } else if (sql.is(1, "table")) {
-          namesIn(sql.slice(2, sql.find(2, Set.of("(", "add", "alter", "drop")))).forEach(locked::add);
+          namesIn(sql.slice(2, sql.find(2, Set.of("(", "add", "alter", "drop"))))
+              .forEach(locked::add);
         }
-      } else if (action.kind() == Request.Kind.WRITE && !action.locksAllItReads()
-          && (effects.isOpaque() || sql.hasAny(QUERYING) || sql.from(2).has("from") || !effects.rewrittenTables().allMatch(locked::contains))) {
+      } else if (action.kind() == Request.Kind.WRITE
+          && !action.locksAllItReads()
+          && (effects.isOpaque()
+              || sql.hasAny(QUERYING)
+              || sql.from(2).has("from")
+              || !effects.rewrittenTables().allMatch(locked::contains))) {
         return false;
       }
     }

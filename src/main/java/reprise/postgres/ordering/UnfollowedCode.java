@@ -1,19 +1,19 @@
 package reprise.postgres.ordering;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import reprise.postgres.objects.Effects;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.objects.Effects;
 import reprise.postgres.text.Tokens;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 
 /**
  * How much a statement that cannot be followed may do, by the words in its code. Dynamic SQL is
@@ -21,9 +21,11 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
  */
 final class UnfollowedCode {
   private static final Set<String> OF_ROWS = Tokens.words("select insert update delete merge");
-  private static final Set<String> OF_SCHEMA = Tokens.words("create alter drop truncate refresh grant revoke");
+  private static final Set<String> OF_SCHEMA =
+      Tokens.words("create alter drop truncate refresh grant revoke");
   private static final Pattern OF_MORE =
-      Pattern.compile("temp(orary)?|pg_temp|unlogged|replica|always|prepare|hold|set_config|setval|lo_.*|lowrite|pg_.*advisory.*");
+      Pattern.compile(
+          "temp(orary)?|pg_temp|unlogged|replica|always|prepare|hold|set_config|setval|lo_.*|lowrite|pg_.*advisory.*");
 
   /** What it may change. */
   enum Reach {
@@ -37,10 +39,15 @@ final class UnfollowedCode {
   record Extent(Reach reach, Set<String> words) {}
 
   private final Set<String> volatileRoutines;
-  private final LoadingCache<Effects, Extent> known = Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(this::read);
+  private final LoadingCache<Effects, Extent> known =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(this::read);
 
   UnfollowedCode(Catalog catalog) {
-    volatileRoutines = catalog.routines().stream().filter(it -> it.volatility().equals("v")).map(Catalog.Routine::name).collect(Collectors.toSet());
+    volatileRoutines =
+        catalog.routines().stream()
+            .filter(it -> it.volatility().equals("v"))
+            .map(Catalog.Routine::name)
+            .collect(Collectors.toSet());
   }
 
   Extent of(Effects effects) {
@@ -63,7 +70,11 @@ final class UnfollowedCode {
         || effects.routines().stream().anyMatch(UnfollowedCode::isForeign)) {
       return new Extent(Reach.ANYTHING, words);
     }
-    return new Extent(!Collections.disjoint(words, OF_SCHEMA) ? Reach.SCHEMA : hasCommands ? Reach.ROWS : Reach.ANYTHING, words);
+    return new Extent(
+        !Collections.disjoint(words, OF_SCHEMA)
+            ? Reach.SCHEMA
+            : hasCommands ? Reach.ROWS : Reach.ANYTHING,
+        words);
   }
 
   private static boolean isForeign(Catalog.Routine routine) {

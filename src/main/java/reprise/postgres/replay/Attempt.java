@@ -60,7 +60,7 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param unchanged whether the run restored the base itself, on production's version and settings
    * @param onControl whether the database is on the control server
    * @param resumable whether the run can go on from a cut, once its server has crashed
- * @param slice null in a whole replay's first attempt
+   * @param slice null in a whole replay's first attempt
    */
   record Ticket(
       String database,
@@ -85,7 +85,8 @@ public final class Attempt implements ReplayBackend.Sessions {
       BorrowedRoles.Terms borrowed,
       Boolean unchanged,
       Boolean unordered,
-      Boolean onControl, Boolean resumable,
+      Boolean onControl,
+      Boolean resumable,
       @Nullable Slice slice) {
     /** A run that an earlier release began lacks some. */
     Ticket {
@@ -103,7 +104,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       unordered = Objects.requireNonNullElse(unordered, false);
       onControl = Objects.requireNonNullElse(onControl, false);
       resumable = Objects.requireNonNullElse(resumable, false);
-unlike = Objects.requireNonNullElse(unlike, List.of());
+      unlike = Objects.requireNonNullElse(unlike, List.of());
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
       untested = Objects.requireNonNullElse(untested, Untested.NONE);
       changedRules = Objects.requireNonNullElse(changedRules, ChangedRules.NONE);
@@ -219,12 +220,12 @@ unlike = Objects.requireNonNullElse(unlike, List.of());
   }
 
   @Override
-public boolean startsAtCut() {
- return ticket.slice != null;
-}
+  public boolean startsAtCut() {
+    return ticket.slice != null;
+  }
 
-@Override
-public List<String> outOfReach() {
+  @Override
+  public List<String> outOfReach() {
     var unreached = new ArrayList<>(outages.outOfReach());
     if (watchdog.standsStill()) {
       unreached.add(Outages.SERVER + " (it does not answer)");

@@ -248,7 +248,8 @@ final class Connection implements Wire.Handler {
   private Batch expect() {
     var batch = new Batch(owner, brief);
     brief = false;
-    if (closed.isDone()) { batch.answered.completeExceptionally(lost(Failure.Code.SESSION_LOST));
+    if (closed.isDone()) {
+      batch.answered.completeExceptionally(lost(Failure.Code.SESSION_LOST));
       return batch;
     }
     if (unanswered.isEmpty()) {
@@ -315,7 +316,8 @@ final class Connection implements Wire.Handler {
   @Override
   public void closed() {
     closed.complete(Done.DONE);
-    unanswered.forEach(batch -> batch.answered.completeExceptionally(lost(Failure.Code.REQUEST_LOST)));
+    unanswered.forEach(
+        batch -> batch.answered.completeExceptionally(lost(Failure.Code.REQUEST_LOST)));
   }
 
   private void noteFatal(Frame frame) {
@@ -326,7 +328,9 @@ final class Connection implements Wire.Handler {
     }
   }
 
-  private Failure lost(Failure.Code code) { return Failure.failed(abandoned != null ? Failure.Code.NONE : code,
+  private Failure lost(Failure.Code code) {
+    return Failure.failed(
+        abandoned != null ? Failure.Code.NONE : code,
         abandoned != null
             ? abandoned
             : "a session on the test server was lost ("

@@ -1,17 +1,17 @@
 package reprise.postgres.replay;
 
-import reprise.postgres.state.BaseState;
-import reprise.capture.CaptureSource;
-import reprise.postgres.cuts.Cuts;
-import reprise.postgres.server.Database;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import reprise.model.TableDigests;
-import reprise.replay.TestDatabase;
+import reprise.capture.CaptureSource;
 import reprise.capture.Uncertainty;
+import reprise.model.TableDigests;
 import reprise.postgres.base.End;
+import reprise.postgres.cuts.Cuts;
 import reprise.postgres.objects.Catalog;
+import reprise.postgres.server.Database;
+import reprise.postgres.state.BaseState;
+import reprise.replay.TestDatabase;
 
 /**
  * Whether the way through a capture's cuts leads to production's last rows. A slice that matches
@@ -26,10 +26,12 @@ record CutProof(String flaw, List<String> unverified) {
   /** For a database that has been taken as far as cuts reach. */
   static CutProof of(Database database, Cuts cuts, BaseState base, Approach approach, End end) {
     if (!cuts.placeEveryCommit()) {
-      return new CutProof("the capture's requests do not account for all of its row changes", List.of());
+      return new CutProof(
+          "the capture's requests do not account for all of its row changes", List.of());
     }
     boolean obstructed = cuts.reach() < cuts.end;
-    List<String> written = obstructed ? base.first().differences(approach.digests(database)) : List.of();
+    List<String> written =
+        obstructed ? base.first().differences(approach.digests(database)) : List.of();
     if (obstructed) {
       approach.passObstacle(database);
     }
@@ -40,11 +42,18 @@ record CutProof(String flaw, List<String> unverified) {
     }
     // A schema change that is run again draws other random values.
     CaptureSource.Closing closing = Objects.requireNonNull(cuts.capture.closing());
-    List<String> wrong = differing.stream()
-        .filter(it -> cuts.index.redefinitions().isEmpty() || !closing.taints(it, 1, Uncertainty.END)).toList();
+    List<String> wrong =
+        differing.stream()
+            .filter(
+                it ->
+                    cuts.index.redefinitions().isEmpty() || !closing.taints(it, 1, Uncertainty.END))
+            .toList();
     return wrong.isEmpty()
         ? SOUND
-        : new CutProof("on this server the capture's row changes do not lead to production's last rows in " + TableDigests.some(wrong), List.of());
+        : new CutProof(
+            "on this server the capture's row changes do not lead to production's last rows in "
+                + TableDigests.some(wrong),
+            List.of());
   }
 
   /**
@@ -54,11 +63,17 @@ record CutProof(String flaw, List<String> unverified) {
    * @param early whether it ends before the capture does
    */
   TestDatabase.FinalState weigh(TestDatabase.FinalState state, boolean confirmed, boolean early) {
-    String why = !flaw.isEmpty() || confirmed || unverified.isEmpty()
-        ? flaw
-        : "nothing confirms the rows that the stretch began with in " + TableDigests.some(unverified);
+    String why =
+        !flaw.isEmpty() || confirmed || unverified.isEmpty()
+            ? flaw
+            : "nothing confirms the rows that the stretch began with in "
+                + TableDigests.some(unverified);
     return state.doubting(
         early ? unverified : List.of(),
-        why.isEmpty() ? List.of() : List.of(Uncertainty.whole(Uncertainty.Cause.UNVERIFIED_CUT, why + ": replay the capture whole")));
+        why.isEmpty()
+            ? List.of()
+            : List.of(
+                Uncertainty.whole(
+                    Uncertainty.Cause.UNVERIFIED_CUT, why + ": replay the capture whole")));
   }
 }

@@ -1,6 +1,5 @@
 package reprise.postgres.replay;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
@@ -64,9 +64,7 @@ record Finish(
     Catalog catalog = Catalog.read(database);
     Format format = format();
     Catalog last =
-         format.hasEnd()
-                ? End.read(loop, vault, capture.folder()).moment().catalog()
-                : catalog;
+        format.hasEnd() ? End.read(loop, vault, capture.folder()).moment().catalog() : catalog;
     Layout layout = earlier != null ? earlier : new Layout(last, catalog);
     var contents = new Contents(database, expected, layout, ticket.added());
     contents.excuseStaleViews(base(database).first());
@@ -175,10 +173,10 @@ record Finish(
   }
 
   boolean hasMismatch() {
- return firstMismatch().isPresent();
-}
+    return firstMismatch().isPresent();
+  }
 
-private Optional<Finding> firstMismatch() {
+  private Optional<Finding> firstMismatch() {
     var found = new ArrayList<Finding>();
     loop.call(
         () ->

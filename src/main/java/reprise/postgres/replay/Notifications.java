@@ -1,24 +1,22 @@
 package reprise.postgres.replay;
 
-import java.util.BitSet;
-import reprise.model.Codec;
-import java.util.stream.Collectors;
-import java.util.Objects;
-import reprise.run.RunInfo;
-import reprise.run.Runs;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Codec;
 import reprise.model.Hashes;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
@@ -29,6 +27,8 @@ import reprise.postgres.raw.Drift;
 import reprise.postgres.raw.Heard;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.run.RunInfo;
+import reprise.run.Runs;
 import reprise.vault.Vault;
 
 /**
@@ -71,20 +71,22 @@ final class Notifications {
 
   private final OffLoop loop;
 
-/** Whether it has listened throughout. */
-private boolean whole;
-private boolean leftOut;
-private @Nullable Pool pool;
+  /** Whether it has listened throughout. */
+  private boolean whole;
 
-private record Pool(Runs runs, RunInfo attempt) {}
+  private boolean leftOut;
+  private @Nullable Pool pool;
 
-/**
- * What one slice has heard.
- *
- * @param sent a bit for each of production's
- * @param undecidable those of the statements that send chance which it could not judge
- */
-record Share(long from, boolean whole, byte[] sent, Map<String, Long> others, Set<String> undecidable) {}
+  private record Pool(Runs runs, RunInfo attempt) {}
+
+  /**
+   * What one slice has heard.
+   *
+   * @param sent a bit for each of production's
+   * @param undecidable those of the statements that send chance which it could not judge
+   */
+  record Share(
+      long from, boolean whole, byte[] sent, Map<String, Long> others, Set<String> undecidable) {}
 
   private @Nullable Listening listening;
 
@@ -120,72 +122,72 @@ record Share(long from, boolean whole, byte[] sent, Map<String, Long> others, Se
   }
 
   /** Nothing tells which of them a lone stretch is due to send. */
-void leaveOut() {
-  leftOut = !states.isEmpty();
-}
-
-/** The slice that ends last compares them for all. */
-void poolWithOtherSlices(Runs runs, RunInfo attempt) {
-  pool = new Pool(runs, attempt);
-}
-
-/** Takes over what a lost attempt of the same run has heard. */
-void follow(Notifications earlier) {
-  earlier.stopListening();
-  add(earlier.share(1, Set.of()));
-}
-
-private void stopListening() {
-  Listening open = listening;
-  listening = null;
-  if (open != null) {
-    whole = loop.call(open::end);
+  void leaveOut() {
+    leftOut = !states.isEmpty();
   }
-}
 
-private Share share(long from, Set<String> undecidable) {
-  var sent = new BitSet();
-  int number = 0;
-  for (Long2ObjectMap<State> payloads : states.values()) {
-    for (Long2ObjectMap.Entry<State> one : payloads.long2ObjectEntrySet()) {
-      sent.set(number++, one.getValue() == State.SENT);
+  /** The slice that ends last compares them for all. */
+  void poolWithOtherSlices(Runs runs, RunInfo attempt) {
+    pool = new Pool(runs, attempt);
+  }
+
+  /** Takes over what a lost attempt of the same run has heard. */
+  void follow(Notifications earlier) {
+    earlier.stopListening();
+    add(earlier.share(1, Set.of()));
+  }
+
+  private void stopListening() {
+    Listening open = listening;
+    listening = null;
+    if (open != null) {
+      whole = loop.call(open::end);
     }
   }
-  return new Share(from, whole, sent.toByteArray(), Map.copyOf(others), undecidable);
-}
 
-private void add(Share share) {
-  BitSet sent = BitSet.valueOf(share.sent);
-  int number = 0;
-  for (Long2ObjectMap<State> payloads : states.values()) {
-    for (Long2ObjectMap.Entry<State> one : payloads.long2ObjectEntrySet()) {
-      if (sent.get(number++)) {
-        one.setValue(State.SENT);
+  private Share share(long from, Set<String> undecidable) {
+    var sent = new BitSet();
+    int number = 0;
+    for (Long2ObjectMap<State> payloads : states.values()) {
+      for (Long2ObjectMap.Entry<State> one : payloads.long2ObjectEntrySet()) {
+        sent.set(number++, one.getValue() == State.SENT);
       }
     }
+    return new Share(from, whole, sent.toByteArray(), Map.copyOf(others), undecidable);
   }
-  share.others.forEach((channel, count) -> others.merge(channel, count, Long::sum));
-}
 
-/** Each slice saves its share before it looks, so at least one finds them all. */
-private void trade(Pool with, Set<String> undecidable) {
-  String run = with.attempt.wholeRun();
-  Codec<Share> codec = Codec.json(Share.class);
-  Share own = share(Objects.requireNonNull(with.attempt.slice()).from(), undecidable);
-  var heardOf = new HashSet<>(Set.of(own.from));
-  for (Share other : loop.call(() -> with.runs.trade(run, "notifications", codec, own))) {
-    if (other.whole && heardOf.add(other.from)) {
-      add(other);
-      undecidable.addAll(other.undecidable);
+  private void add(Share share) {
+    BitSet sent = BitSet.valueOf(share.sent);
+    int number = 0;
+    for (Long2ObjectMap<State> payloads : states.values()) {
+      for (Long2ObjectMap.Entry<State> one : payloads.long2ObjectEntrySet()) {
+        if (sent.get(number++)) {
+          one.setValue(State.SENT);
+        }
+      }
+    }
+    share.others.forEach((channel, count) -> others.merge(channel, count, Long::sum));
+  }
+
+  /** Each slice saves its share before it looks, so at least one finds them all. */
+  private void trade(Pool with, Set<String> undecidable) {
+    String run = with.attempt.wholeRun();
+    Codec<Share> codec = Codec.json(Share.class);
+    Share own = share(Objects.requireNonNull(with.attempt.slice()).from(), undecidable);
+    var heardOf = new HashSet<>(Set.of(own.from));
+    for (Share other : loop.call(() -> with.runs.trade(run, "notifications", codec, own))) {
+      if (other.whole && heardOf.add(other.from)) {
+        add(other);
+        undecidable.addAll(other.undecidable);
+      }
+    }
+    if (whole && heardOf.size() < loop.call(() -> with.runs.info(run)).slices()) {
+      states.clear();
     }
   }
-  if (whole && heardOf.size() < loop.call(() -> with.runs.info(run)).slices()) {
-    states.clear();
-  }
-}
 
-/**
- * Ends the listening, and says in words what differs or could not be compared.
+  /**
+   * Ends the listening, and says in words what differs or could not be compared.
    *
    * @param chance as in {@link Needs#chanceChannels}
    * @param wasUndecidable whether a statement with that text was, in this run
@@ -197,12 +199,16 @@ private void trade(Pool with, Set<String> undecidable) {
       Map<String, Set<String>> chance,
       Predicate<String> wasUndecidable) {
     stopListening();
-Set<String> undecidable = chance.values().stream().flatMap(Set::stream).filter(wasUndecidable).collect(Collectors.toCollection(HashSet::new));
-if (leftOut) {
-  states.clear();
-} else if (pool != null && !states.isEmpty()) {
-  trade(pool, undecidable);
-}
+    Set<String> undecidable =
+        chance.values().stream()
+            .flatMap(Set::stream)
+            .filter(wasUndecidable)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (leftOut) {
+      states.clear();
+    } else if (pool != null && !states.isEmpty()) {
+      trade(pool, undecidable);
+    }
     var findings = new ArrayList<String>();
     var alike = new HashSet<String>();
     states.forEach(
@@ -258,9 +264,9 @@ if (leftOut) {
   /** Sentences for a verdict. */
   List<String> notes() {
     var notes = new ArrayList<String>();
-if (leftOut) {
-notes.add("A stretch does not compare notifications.");
-}
+    if (leftOut) {
+      notes.add("A stretch does not compare notifications.");
+    }
     if (!uncompared.isEmpty()) {
       notes.add(
           "Payloads that hold chance were not compared, on these channels: %s."

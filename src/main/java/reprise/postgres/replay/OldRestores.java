@@ -60,8 +60,9 @@ public final class OldRestores {
                         restored.all(server).stream()
                             .filter(it -> !current.contains(it))
                             .toList()));
-    List.copyOf(old.answering).forEach(url -> old.clean(url, server -> Restored.onSeats(server, cluster)));
-var templates = new Templates(cluster);
+    List.copyOf(old.answering)
+        .forEach(url -> old.clean(url, server -> Restored.onSeats(server, cluster)));
+    var templates = new Templates(cluster);
     List.copyOf(old.answering)
         .forEach(url -> old.clean(url, server -> templates.dispensable(server, captures)));
     return old.swept;
@@ -77,10 +78,10 @@ var templates = new Templates(cluster);
   }
 
   static void dropQuietly(Database server, List<String> unwanted) {
- new OldRestores().drop(server, unwanted);
-}
+    new OldRestores().drop(server, unwanted);
+  }
 
-private void clean(ServerUrl url, Function<Database, List<String>> unwanted) {
+  private void clean(ServerUrl url, Function<Database, List<String>> unwanted) {
     try (var server = new Database(url)) {
       answering.add(url);
       drop(server, unwanted.apply(server));

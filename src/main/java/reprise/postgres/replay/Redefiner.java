@@ -1,29 +1,29 @@
 package reprise.postgres.replay;
 
-import reprise.capture.block.BlockReader;
-import reprise.capture.Captures;
-import reprise.runtime.Cluster;
-import java.util.concurrent.CompletableFuture;
-import reprise.postgres.cuts.Crossing;
-import reprise.postgres.cuts.Cuts;
-import reprise.runtime.Env;
-import reprise.model.Failure;
-import reprise.model.Json;
 import java.util.List;
 import java.util.Map;
-import reprise.runtime.Node;
-import tools.jackson.databind.node.ObjectNode;
-import reprise.postgres.server.OffLoop;
-import reprise.model.Outcome;
-import reprise.postgres.cuts.Redefinition;
-import reprise.model.Request;
-import reprise.plan.input.RequestLookup;
-import reprise.runtime.RpcServer;
-import reprise.postgres.server.ServerUrl;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import reprise.vault.Vault;
+import reprise.capture.Captures;
+import reprise.capture.block.BlockReader;
+import reprise.model.Failure;
+import reprise.model.Json;
+import reprise.model.Outcome;
+import reprise.model.Request;
 import reprise.plan.format.Step;
+import reprise.plan.input.RequestLookup;
+import reprise.postgres.cuts.Crossing;
+import reprise.postgres.cuts.Cuts;
+import reprise.postgres.cuts.Redefinition;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
 import reprise.run.Slice;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Node;
+import reprise.runtime.RpcServer;
+import reprise.vault.Vault;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Runs schema changes on the way to a cut. It uses a replay's own kind of session, so they get
@@ -36,13 +36,22 @@ record Redefiner(OffLoop loop, Cluster cluster, Vault vault, Cuts cuts, Attempt.
     Env env = loop.env();
     List<Long> steps = change.steps();
     List<Request> requests =
-        loop.call(() -> RequestLookup.of(env, new Captures(env, vault), cuts.capture)
-            .thenCompose(it -> it.read(steps, BlockReader.Need.EVERYTHING, BlockReader::requests)));
+        loop.call(
+            () ->
+                RequestLookup.of(env, new Captures(env, vault), cuts.capture)
+                    .thenCompose(
+                        it -> it.read(steps, BlockReader.Need.EVERYTHING, BlockReader::requests)));
     var crossing = new Crossing(cuts.index.sessionsAt(steps.getFirst()), Map.of(), Map.of());
     Attempt attempt = onLoop(this::newAttempt);
     try {
-      SliceSession session = onLoop(() -> new SliceSession(attempt, change.session(),
-          new Slice(steps.getFirst(), steps.getLast()), CompletableFuture.completedFuture(crossing)));
+      SliceSession session =
+          onLoop(
+              () ->
+                  new SliceSession(
+                      attempt,
+                      change.session(),
+                      new Slice(steps.getFirst(), steps.getLast()),
+                      CompletableFuture.completedFuture(crossing)));
       for (int i = 0; i < steps.size(); i++) {
         execute(session, steps.get(i), requests.get(i));
       }
@@ -55,17 +64,27 @@ record Redefiner(OffLoop loop, Cluster cluster, Vault vault, Cuts cuts, Attempt.
     ObjectNode unsliced = Json.MAPPER.valueToTree(ticket);
     unsliced.putNull("slice");
     var holders = new Holders(cluster, new RpcServer(loop.env()));
-    return (Attempt) new ServerReplay(cluster, ServerUrl.of(cluster, Node.Side.TEST), holders, 0)
-        .join(unsliced.toString(), loop.env(), false);
+    return (Attempt)
+        new ServerReplay(cluster, ServerUrl.of(cluster, Node.Side.TEST), holders, 0)
+            .join(unsliced.toString(), loop.env(), false);
   }
 
   private void execute(SliceSession session, long position, Request request) {
-    var work = new Step.Work(request.kind(), request.opens(), request.closes(), false, request.startMicros(),
-        request.call(), request.outcome(), request.check());
+    var work =
+        new Step.Work(
+            request.kind(),
+            request.opens(),
+            request.closes(),
+            false,
+            request.startMicros(),
+            request.call(),
+            request.outcome(),
+            request.check());
     Outcome outcome = loop.call(() -> session.execute(position, work)).answered();
     if (outcome.failed() && !outcome.isMended() && !request.outcome().failed()) {
       throw Failure.failed(
-          "the schema change of request %d failed on the way to a cut, with error %s".formatted(position, outcome.sqlState()));
+          "the schema change of request %d failed on the way to a cut, with error %s"
+              .formatted(position, outcome.sqlState()));
     }
   }
 

@@ -1,6 +1,5 @@
 package reprise.postgres.replay;
 
-import reprise.runtime.Futures;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -22,6 +21,7 @@ import reprise.postgres.server.Pipe;
 import reprise.postgres.text.PreparedTexts;
 import reprise.replay.ReplayBackend;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 
 /** Runs one captured session's steps on its own connection, nearly all in one round trip each. */
 final class ReplaySession implements ReplayBackend.Session {
@@ -303,28 +303,32 @@ final class ReplaySession implements ReplayBackend.Session {
               }
               List<String> statements =
                   SessionSetup.statements(whole, attempt.ticket.databaseName());
-              return CompletableFuture.allOf(requireRightDatabase(link), requireNoCrash(link)).thenCompose(_ -> setUp(link, statements));
-});
+              return CompletableFuture.allOf(requireRightDatabase(link), requireNoCrash(link))
+                  .thenCompose(_ -> setUp(link, statements));
+            });
   }
 
   /** So no result that counts is from after a crash, which may have lost rows. */
-private CompletableFuture<?> requireNoCrash(Connection link) {
-  if (!attempt.ticket.resumable()) {
-    return Futures.done();
-  }
-  var answer = new Answer(Pipe.UNHEARD);
-  link.send("TABLE reprise.no_crash", List.of(), answer);
-  return link.finish(answer::noteError).answered.thenAccept(_ -> {
-    if (answer.tag.equals("SELECT 0")) {
-      throw Failure.failed(Failure.Code.SESSION_LOST, "the test server has crashed");
+  private CompletableFuture<?> requireNoCrash(Connection link) {
+    if (!attempt.ticket.resumable()) {
+      return Futures.done();
     }
-  });
-}
+    var answer = new Answer(Pipe.UNHEARD);
+    link.send("TABLE reprise.no_crash", List.of(), answer);
+    return link.finish(answer::noteError)
+        .answered
+        .thenAccept(
+            _ -> {
+              if (answer.tag.equals("SELECT 0")) {
+                throw Failure.failed(Failure.Code.SESSION_LOST, "the test server has crashed");
+              }
+            });
+  }
 
-private CompletableFuture<?> requireRightDatabase(Connection link) {
-if (attempt.hasRightDatabase) {
- return Futures.done();
-}
+  private CompletableFuture<?> requireRightDatabase(Connection link) {
+    if (attempt.hasRightDatabase) {
+      return Futures.done();
+    }
     var answer = new Answer(Pipe.UNHEARD);
     link.send(StandIns.UNPREPARED, List.of(), answer);
     return link.finish(answer::noteError)

@@ -33,7 +33,9 @@ public final class Restored {
   private final String number;
 
   public Restored(Cluster cluster) {
-    number = (cluster.testDatabase() == 1 ? "" : cluster.testDatabase() + "_") + (cluster.seat() == 0 ? "" : "s" + cluster.seat() + "_");
+    number =
+        (cluster.testDatabase() == 1 ? "" : cluster.testDatabase() + "_")
+            + (cluster.seat() == 0 ? "" : "s" + cluster.seat() + "_");
     mark = "Restored by Reprise cluster " + number + cluster.id() + " from capture ";
   }
 
@@ -44,12 +46,14 @@ public final class Restored {
   }
 
   /** Those that any of the cluster's slices have left on seats. */
-static List<String> onSeats(Database server, Cluster cluster) {
-  return server.column("SELECT datname FROM pg_database WHERE datname ~ '^reprise_.*_[0-9]{8}_[0-9]{6}_[0-9]{3}$' AND shobj_description(oid, 'pg_database') ~ ?",
-     "^Restored by Reprise cluster ([0-9]+_)?s[0-9]+_" + cluster.id() + " ");
-}
+  static List<String> onSeats(Database server, Cluster cluster) {
+    return server.column(
+        "SELECT datname FROM pg_database WHERE datname ~ '^reprise_.*_[0-9]{8}_[0-9]{6}_[0-9]{3}$'"
+            + " AND shobj_description(oid, 'pg_database') ~ ?",
+        "^Restored by Reprise cluster ([0-9]+_)?s[0-9]+_" + cluster.id() + " ");
+  }
 
-/** The newest comes first. */
+  /** The newest comes first. */
   List<String> all(Database server) {
     return commented(server, mark, "");
   }
@@ -82,7 +86,10 @@ static List<String> onSeats(Database server, Cluster cluster) {
     Optional<Instant> latest = all(server).stream().findFirst().map(Restored::timeOf);
     millis = Math.max(millis, latest.map(time -> time.toEpochMilli() + 1).orElse(0L));
     String prefix =
-        "reprise_" + number + plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS - number.length())) + "_";
+        "reprise_"
+            + number
+            + plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS - number.length()))
+            + "_";
     // A restore that was killed has left its name taken, and its database unmarked.
     List<String> taken = server.column("SELECT datname FROM pg_database");
     return LongStream.iterate(millis, time -> time + 1)

@@ -1,6 +1,5 @@
 package reprise.postgres.replay;
 
-import reprise.postgres.state.RollForward;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -13,6 +12,7 @@ import reprise.postgres.base.LiftedChecks;
 import reprise.postgres.base.SearchPaths;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.Pipe;
+import reprise.postgres.state.RollForward;
 
 /**
  * The test database's functions that write production's rows. They run with their owner's rights,
@@ -21,8 +21,6 @@ import reprise.postgres.server.Pipe;
  */
 final class RowFunctions {
   private static final String APPLY = "SELECT reprise.apply($1, $2, $3)";
-
-  
 
   /** Why a step writes production's rows. */
   enum Origin {

@@ -1,29 +1,30 @@
 package reprise.postgres.replay;
 
-
-import reprise.runtime.Futures;
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.replay.Cut;
 import reprise.replay.NextAttempt;
 import reprise.replay.TestDatabase;
+import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 
 /** The test server, with a cut in the place of the base. The slice is compared at {@code end}. */
-record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start, long end) implements TestDatabase {
+record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start, long end)
+    implements TestDatabase {
   @Override
   public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
     return restoreIf(Futures::done, capture, progress);
-}
+  }
 
-@Override
-public CompletableFuture<Done> restoreIf(Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
- return slicer.restore(stillWanted, capture, start, end, progress);
-}
+  @Override
+  public CompletableFuture<Done> restoreIf(
+      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
+    return slicer.restore(stillWanted, capture, start, end, progress);
+  }
 
   @Override
   public CompletableFuture<Done> checkReady(Manifest capture) {

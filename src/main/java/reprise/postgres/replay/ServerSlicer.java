@@ -1,50 +1,50 @@
 package reprise.postgres.replay;
 
-import java.util.Locale;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
-import reprise.postgres.state.BaseState;
-import reprise.postgres.base.Beginning;
-import java.util.function.BiFunction;
-import reprise.runtime.Cluster;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import reprise.postgres.cuts.Crossing;
-import reprise.replay.Cut;
-import reprise.postgres.cuts.Cuts;
-import reprise.postgres.server.Database;
-import reprise.model.Done;
-import reprise.model.Failure;
 import java.util.HashMap;
-import reprise.model.Json;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
-import java.util.Map;
+import reprise.capture.Uncertainty;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Json;
+import reprise.model.TableDigests;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.End;
 import reprise.postgres.base.Needs;
-import reprise.runtime.Node;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import reprise.postgres.server.OffLoop;
-import java.util.Optional;
-import reprise.runtime.Progress;
+import reprise.postgres.cuts.Crossing;
+import reprise.postgres.cuts.Cuts;
 import reprise.postgres.rows.RowUse;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+import reprise.postgres.state.BaseState;
+import reprise.replay.Cut;
+import reprise.replay.Slicer;
+import reprise.replay.TestDatabase;
+import reprise.replay.TestDatabase.FinalState;
 import reprise.run.RunInfo;
 import reprise.run.Runs;
-import reprise.postgres.server.ServerUrl;
-import java.util.Set;
-import reprise.replay.Slicer;
-import java.util.function.Supplier;
-import reprise.model.TableDigests;
-import reprise.replay.TestDatabase;
-import java.util.TreeMap;
-import reprise.capture.Uncertainty;
-import reprise.vault.Vault;
-import reprise.postgres.base.End;
 import reprise.run.Slice;
-import reprise.replay.TestDatabase.FinalState;
+import reprise.runtime.Cluster;
+import reprise.runtime.Node;
+import reprise.runtime.Progress;
+import reprise.vault.Vault;
 
 /**
  * Brings a test server's databases to cuts. Each slice gets a new database, and works out its own
@@ -57,7 +57,8 @@ final class ServerSlicer implements Slicer.Resuming {
   private static final String PROVED = "cuts-proved";
 
   /** By server and run, so that the slices of one command look for it once. */
-  private static final Map<String, AtomicReference<@Nullable CutProof>> PROOFS = new ConcurrentHashMap<>();
+  private static final Map<String, AtomicReference<@Nullable CutProof>> PROOFS =
+      new ConcurrentHashMap<>();
 
   /** A database that has been restored for a cut, and production's digests at later positions. */
   private record Ready(Cut cut, Approach approach, Map<Long, Optional<TableDigests>> forecasts) {}
@@ -89,56 +90,93 @@ final class ServerSlicer implements Slicer.Resuming {
   }
 
   @Override
-  public CompletableFuture<List<Cut>> cuts(Manifest capture, List<Long> positions, Progress progress) {
-    return server.checkReady(capture).thenCombine(server.onServer(
-        database -> {
-          Cuts cuts = open(capture);
-          RowUse.requireAllowed(database);
-          var all = new LinkedHashMap<Long, Cut>();
-          all.put(positions.getFirst(), cutAt(positions.getFirst(), positions.getFirst()));
-          for (int i = 1; i < positions.size(); i++) {
-            var slice = new Slice(positions.get(i - 1), positions.get(i) - 1);
-            all.put(positions.get(i), cutAt(positions.get(i), Crossing.endOf(slice, cuts.index)));
-          }
-          List.copyOf(all.values()).forEach(cut -> all.computeIfAbsent(cut.comparedAt(), end -> cutAt(end, end)));
-          return List.copyOf(all.values());
-        }), (_, all) -> all);
+  public CompletableFuture<List<Cut>> cuts(
+      Manifest capture, List<Long> positions, Progress progress) {
+    return server
+        .checkReady(capture)
+        .thenCombine(
+            server.onServer(
+                database -> {
+                  Cuts cuts = open(capture);
+                  RowUse.requireAllowed(database);
+                  var all = new LinkedHashMap<Long, Cut>();
+                  all.put(positions.getFirst(), cutAt(positions.getFirst(), positions.getFirst()));
+                  for (int i = 1; i < positions.size(); i++) {
+                    var slice = new Slice(positions.get(i - 1), positions.get(i) - 1);
+                    all.put(
+                        positions.get(i),
+                        cutAt(positions.get(i), Crossing.endOf(slice, cuts.index)));
+                  }
+                  List.copyOf(all.values())
+                      .forEach(
+                          cut -> all.computeIfAbsent(cut.comparedAt(), end -> cutAt(end, end)));
+                  return List.copyOf(all.values());
+                }),
+            (_, all) -> all);
   }
 
   @Override
-public CompletableFuture<Cut> cutBelow(Manifest capture, long judged) {
-  return loop.env().offload(() -> open(capture).below(judged)).thenApply(cut -> cutAt(cut, cut));
-}
+  public CompletableFuture<Cut> cutBelow(Manifest capture, long judged) {
+    return loop.env().offload(() -> open(capture).below(judged)).thenApply(cut -> cutAt(cut, cut));
+  }
 
-/** A crash is none, since no session of the attempt has run anything after one. */
-@Override
-public CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt) {
-  return server.atEnd(capture, attempt, (finish, database) -> {
-    database.execute("INSERT INTO reprise.no_crash DEFAULT VALUES");
-    return finish.doubtsSoFar(database);
-  });
-}
+  /** A crash is none, since no session of the attempt has run anything after one. */
+  @Override
+  public CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt) {
+    return server.atEnd(
+        capture,
+        attempt,
+        (finish, database) -> {
+          database.execute("INSERT INTO reprise.no_crash DEFAULT VALUES");
+          return finish.doubtsSoFar(database);
+        });
+  }
 
-private static Cut cutAt(long position, long comparedAt) {
+  private static Cut cutAt(long position, long comparedAt) {
     return new Cut(position, position - 1, TableDigests.NONE, new TreeMap<>(), comparedAt);
   }
 
   /** Each needs a connection for every session, and a few for the replay's own work. */
   @Override
   public CompletableFuture<Integer> mostAtOnce(Manifest capture) {
-    return server.answers().thenCompose(answers -> !answers ? CompletableFuture.completedFuture(1) : server.onServer(
-        database -> {
-          long cores = database.number("SELECT current_setting('max_parallel_workers')");
-          long each = Math.max(Needs.read(loop, vault, capture.folder()).connections(), cores) + 4;
-          long room = database.number(
-              "SELECT current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int - count(datid) FROM pg_stat_activity") / each;
-          if (room < cores) {
-            LOG.warn("the test server's max_connections leaves room for {} slices at once: each needs {}", Math.max(1, room), each);
-          }
-          long sharing = cluster.testDatabases().stream()
-              .filter(it -> ServerUrl.of(it, Node.Side.TEST).address().equals(database.url().address())).count();
-          return Math.clamp(Math.min(cores, room) / sharing, 1, Cluster.MOST_SEATS);
-        }));
+    return server
+        .answers()
+        .thenCompose(
+            answers ->
+                !answers
+                    ? CompletableFuture.completedFuture(1)
+                    : server.onServer(
+                        database -> {
+                          long cores =
+                              database.number("SELECT current_setting('max_parallel_workers')");
+                          long each =
+                              Math.max(
+                                      Needs.read(loop, vault, capture.folder()).connections(),
+                                      cores)
+                                  + 4;
+                          long room =
+                              database.number(
+                                      "SELECT current_setting('max_connections')::int -"
+                                          + " current_setting('superuser_reserved_connections')::int"
+                                          + " - count(datid) FROM pg_stat_activity")
+                                  / each;
+                          if (room < cores) {
+                            LOG.warn(
+                                "the test server's max_connections leaves room for {} slices at"
+                                    + " once: each needs {}",
+                                Math.max(1, room),
+                                each);
+                          }
+                          long sharing =
+                              cluster.testDatabases().stream()
+                                  .filter(
+                                      it ->
+                                          ServerUrl.of(it, Node.Side.TEST)
+                                              .address()
+                                              .equals(database.url().address()))
+                                  .count();
+                          return Math.clamp(Math.min(cores, room) / sharing, 1, Cluster.MOST_SEATS);
+                        }));
   }
 
   @Override
@@ -149,12 +187,17 @@ private static Cut cutAt(long position, long comparedAt) {
   @Override
   public TestDatabase startingAt(Cut cut, List<Cut> known) {
     int next = known.indexOf(cut) + 1;
-    return new ServerAtCut(server, this, cut, next < known.size() ? known.get(next).comparedAt() : Long.MAX_VALUE);
+    return new ServerAtCut(
+        server, this, cut, next < known.size() ? known.get(next).comparedAt() : Long.MAX_VALUE);
   }
 
   /** {@code end} is where the slice that begins there will probably have its rows compared. */
   CompletableFuture<Done> restore(
-      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Cut cut, long end, Progress progress) {
+      Supplier<CompletableFuture<Done>> stillWanted,
+      Manifest capture,
+      Cut cut,
+      long end,
+      Progress progress) {
     Ready last = unused;
     if (last != null && last.cut.equals(cut) && !reused) {
       reused = true;
@@ -162,24 +205,32 @@ private static Cut cutAt(long position, long comparedAt) {
     }
     unused = null;
     reused = false;
-    return server.restoreIf(stillWanted, capture, progress)
+    return server
+        .restoreIf(stillWanted, capture, progress)
         .thenCompose(_ -> server.markSpent(capture))
-        .thenCompose(_ -> {
-          progress.update("applying production's rows up to request " + cut.position(), 0, 0, "");
-          return server.inNewest(
-              database -> {
-                var ready = new Ready(cut, new Approach(open(capture), base(database, capture)), new HashMap<>());
-                ready.approach.rollToward(database, cut.lastCommit() + 1);
-                if (open(capture).redefinitions(1, cut.position()).isEmpty()) {
-                  forecast(database, open(capture), ready, end);
-                }
-                unused = ready;
-                return Done.DONE;
-              });
-        });
+        .thenCompose(
+            _ -> {
+              progress.update(
+                  "applying production's rows up to request " + cut.position(), 0, 0, "");
+              return server.inNewest(
+                  database -> {
+                    var ready =
+                        new Ready(
+                            cut,
+                            new Approach(open(capture), base(database, capture)),
+                            new HashMap<>());
+                    ready.approach.rollToward(database, cut.lastCommit() + 1);
+                    if (open(capture).redefinitions(1, cut.position()).isEmpty()) {
+                      forecast(database, open(capture), ready, end);
+                    }
+                    unused = ready;
+                    return Done.DONE;
+                  });
+            });
   }
 
-  private static Optional<TableDigests> forecast(Database database, Cuts cuts, Ready ready, long end) {
+  private static Optional<TableDigests> forecast(
+      Database database, Cuts cuts, Ready ready, long end) {
     return end == cuts.end || end > cuts.reach()
         ? Optional.empty()
         : ready.forecasts.computeIfAbsent(end, _ -> ready.approach.forecast(database, end));
@@ -188,11 +239,14 @@ private static Cut cutAt(long position, long comparedAt) {
   /** For a database in which no write can go unnoticed any more. */
   void requireStart(Database database, Layout layout, Cut start) {
     Ready ready = unused;
-    String wrong = "the test database does not hold production's rows before request " + start.position();
+    String wrong =
+        "the test database does not hold production's rows before request " + start.position();
     if (ready == null || ready.cut.lastCommit() + 1 != start.position()) {
       throw Failure.failed(wrong);
     }
-    List<String> differing = new Contents(database, ready.approach.digests(database), layout, layout.added()).differingRows();
+    List<String> differing =
+        new Contents(database, ready.approach.digests(database), layout, layout.added())
+            .differingRows();
     if (!differing.isEmpty()) {
       throw Failure.failed(wrong + ", in " + TableDigests.some(differing));
     }
@@ -207,20 +261,23 @@ private static Cut cutAt(long position, long comparedAt) {
     unused = null;
     Cuts cuts = open(capture);
     goTo(database, cuts, ready.approach, slice.from(), ticket);
-    Optional<TableDigests> expected = forecast(database, cuts, ready, Crossing.endOf(slice, cuts.index));
+    Optional<TableDigests> expected =
+        forecast(database, cuts, ready, Crossing.endOf(slice, cuts.index));
     Crossing.of(slice, cuts, ready.approach.keys(database)).saveIn(database);
     database.execute(
         "UPDATE reprise.rows_run SET began = pg_current_xact_id()::xid; CREATE TABLE reprise.expected AS SELECT %s::text"
             .formatted(Database.literal(expected.map(Json.MAPPER::writeValueAsString).orElse(""))));
   }
 
-  private void goTo(Database database, Cuts cuts, Approach approach, long goal, Attempt.Ticket ticket) {
+  private void goTo(
+      Database database, Cuts cuts, Approach approach, long goal, Attempt.Ticket ticket) {
     database.text("SELECT set_config('reprise.run', ?, false)", ticket.token());
     approach.goTo(database, goal, new Redefiner(loop, cluster, vault, cuts, ticket)::run);
   }
 
   @Override
-  public CompletableFuture<FinalState> finishSlice(Manifest capture, String run, String attempt, Cut end) {
+  public CompletableFuture<FinalState> finishSlice(
+      Manifest capture, String run, String attempt, Cut end) {
     Slice slice = Objects.requireNonNull(Attempt.Ticket.parse(attempt).slice());
     return server.atEnd(capture, attempt, (finish, database) -> finish(finish, database, slice));
   }
@@ -239,24 +296,44 @@ private static Cut cutAt(long position, long comparedAt) {
     boolean unknown = layout != null && end > cuts.reach();
     TableDigests expected =
         layout != null && unknown
-            ? new Contents(database, base(database, cuts.capture).last(), layout, Set.of()).digests()
+            ? new Contents(database, base(database, cuts.capture).last(), layout, Set.of())
+                .digests()
             : expectedAt(database, cuts, end, info);
-    FinalState state = finish.finalState(database, expected, layout, cuts.commitsBetween(slice.from(), end)).expecting(expected);
+    FinalState state =
+        finish
+            .finalState(database, expected, layout, cuts.commitsBetween(slice.from(), end))
+            .expecting(expected);
     if (unknown) {
-      state = state.leavingUntested("the stretch's rows were not compared, since it ends behind an obstacle: " + cuts.index.obstacle().orElseThrow());
+      state =
+          state.leavingUntested(
+              "the stretch's rows were not compared, since it ends behind an obstacle: "
+                  + cuts.index.obstacle().orElseThrow());
     }
     if (info.slice() == null && slice.from() > 1) {
- state = state.noting(String.format(Locale.ROOT, "After a fault of the test side, the run went on from production's rows at request %d. So the rows that requests 1 to %d wrote were never compared, except where they were read before then.", slice.from(), slice.from() - 1));
-}
-return (slice.from() > 1 || early) && (finish.hasMismatch() || hasWrongRows(cuts.capture, expected, state))
-        ? proof(database.url(), cuts, info).weigh(state, slice.from() == 1 || info.triesASlice(), early)
+      state =
+          state.noting(
+              String.format(
+                  Locale.ROOT,
+                  "After a fault of the test side, the run went on from production's rows at"
+                      + " request %d. So the rows that requests 1 to %d wrote were never compared,"
+                      + " except where they were read before then.",
+                  slice.from(),
+                  slice.from() - 1));
+    }
+    return (slice.from() > 1 || early)
+            && (finish.hasMismatch() || hasWrongRows(cuts.capture, expected, state))
+        ? proof(database.url(), cuts, info)
+            .weigh(state, slice.from() == 1 || info.triesASlice(), early)
         : state;
   }
 
   private static boolean hasWrongRows(Manifest capture, TableDigests expected, FinalState state) {
     return expected.differences(state.digests()).stream()
-        .anyMatch(table -> !state.doubtful().contains(table)
-            && !Objects.requireNonNull(capture.closing()).taints(table, Uncertainty.END, Uncertainty.END));
+        .anyMatch(
+            table ->
+                !state.doubtful().contains(table)
+                    && !Objects.requireNonNull(capture.closing())
+                        .taints(table, Uncertainty.END, Uncertainty.END));
   }
 
   private TableDigests expectedAt(Database database, Cuts cuts, long end, RunInfo info) {
@@ -275,7 +352,10 @@ return (slice.from() > 1 || early) && (finish.hasMismatch() || hasWrongRows(cuts
     synchronized (known) {
       CutProof proof = known.get();
       if (proof == null) {
-        proof = loop.call(() -> runs.anyHasNote(cuts.capture.folder(), PROVED)) ? CutProof.SOUND : prove(cuts, info);
+        proof =
+            loop.call(() -> runs.anyHasNote(cuts.capture.folder(), PROVED))
+                ? CutProof.SOUND
+                : prove(cuts, info);
         known.set(proof);
       }
       return proof;
@@ -283,10 +363,17 @@ return (slice.from() > 1 || early) && (finish.hasMismatch() || hasWrongRows(cuts
   }
 
   private CutProof prove(Cuts cuts, RunInfo info) {
-    LOG.warn("the run has differences: checking that the capture's row changes lead to production's last rows");
+    LOG.warn(
+        "the run has differences: checking that the capture's row changes lead to production's last"
+            + " rows");
     End end = End.read(loop, vault, cuts.capture.folder());
-    CutProof proof = inScratchAt(cuts, cuts.reach(), info,
-        (scratch, approach) -> CutProof.of(scratch, cuts, base(scratch, cuts.capture), approach, end));
+    CutProof proof =
+        inScratchAt(
+            cuts,
+            cuts.reach(),
+            info,
+            (scratch, approach) ->
+                CutProof.of(scratch, cuts, base(scratch, cuts.capture), approach, end));
     if (proof.equals(CutProof.SOUND)) {
       loop.call(() -> runs.note(info.wholeRun(), PROVED));
     }
@@ -294,21 +381,33 @@ return (slice.from() > 1 || early) && (finish.hasMismatch() || hasWrongRows(cuts
   }
 
   /** Works in another database at that position, and drops it again. */
-  private <T> T inScratchAt(Cuts cuts, long position, RunInfo info, BiFunction<Database, Approach, T> work) {
+  private <T> T inScratchAt(
+      Cuts cuts, long position, RunInfo info, BiFunction<Database, Approach, T> work) {
     TestServer scratch = server.onSeat(cluster.seat() + Cluster.MOST_SEATS + 1);
     try {
       loop.call(() -> scratch.restore(cuts.capture, Progress.NONE));
-      return loop.call(() -> scratch.inNewest(
-          database -> {
-            var approach = new Approach(cuts, base(database, cuts.capture));
-            if (cuts.redefinitions(1, position).isEmpty()) {
-              approach.rollToward(database, position);
-            } else {
-              goTo(database, cuts, approach, position,
-                  scratch.prepare(database, cuts.capture, info.run(), UUID.randomUUID().toString(), null));
-            }
-            return work.apply(database, approach);
-          }));
+      return loop.call(
+          () ->
+              scratch.inNewest(
+                  database -> {
+                    var approach = new Approach(cuts, base(database, cuts.capture));
+                    if (cuts.redefinitions(1, position).isEmpty()) {
+                      approach.rollToward(database, position);
+                    } else {
+                      goTo(
+                          database,
+                          cuts,
+                          approach,
+                          position,
+                          scratch.prepare(
+                              database,
+                              cuts.capture,
+                              info.run(),
+                              UUID.randomUUID().toString(),
+                              null));
+                    }
+                    return work.apply(database, approach);
+                  }));
     } finally {
       loop.call(scratch::dropRestores);
     }

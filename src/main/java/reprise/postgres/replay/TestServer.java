@@ -1,7 +1,5 @@
 package reprise.postgres.replay;
 
-import reprise.vault.Refusals;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +54,7 @@ import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
 import reprise.runtime.RpcClient;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /** The test server, as the coordinator sees it. Each restore makes a new database there. */
@@ -68,7 +67,7 @@ public final class TestServer implements TestDatabase {
 
   private final Env env;
   private final Cluster cluster;
-private final OffLoop loop;
+  private final OffLoop loop;
   private final ServerUrl url;
   private final ServerUrl production;
   private final ServerUrl test;
@@ -95,7 +94,7 @@ private final OffLoop loop;
     this.url = url;
     this.isControl = isControl;
     this.env = env;
-this.cluster = cluster;
+    this.cluster = cluster;
     this.vault = vault;
     loop = new OffLoop(env);
     restored = new Restored(cluster);
@@ -184,13 +183,13 @@ this.cluster = cluster;
         database -> {
           String token = Takeover.claim(database, loop, next);
           Attempt.Ticket ticket = prepare(database, capture, next.run(), token, start);
-if (ticket.slice() != null) {
- slicer.begin(database, capture, ticket, ticket.slice());
-}
+          if (ticket.slice() != null) {
+            slicer.begin(database, capture, ticket, ticket.slice());
+          }
           var notifications = new Notifications(loop, vault, capture.folder());
           Optional.ofNullable(notificationsByRun.get(next.run())).ifPresent(notifications::follow);
-notificationsByRun.clear();
-notifications.listen(database.url());
+          notificationsByRun.clear();
+          notifications.listen(database.url());
           notificationsByRun.put(next.run(), notifications);
           return Json.MAPPER.writeValueAsString(ticket);
         });
@@ -216,19 +215,20 @@ notifications.listen(database.url());
   }
 
   TestServer onSeat(int seat) {
-  var other = new TestServer(env, cluster.onSeat(seat), vault);
-  other.trust(trusted);
-  return other;
-}
+    var other = new TestServer(env, cluster.onSeat(seat), vault);
+    other.trust(trusted);
+    return other;
+  }
 
-CompletableFuture<Done> dropRestores() {
-  return onServer(server -> {
-    OldRestores.dropQuietly(server, restored.all(server));
-    return Done.DONE;
-  });
-}
+  CompletableFuture<Done> dropRestores() {
+    return onServer(
+        server -> {
+          OldRestores.dropQuietly(server, restored.all(server));
+          return Done.DONE;
+        });
+  }
 
-Attempt.Ticket prepare(
+  Attempt.Ticket prepare(
       Database database, Manifest capture, String run, String token, @Nullable Cut start) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     Catalog captured = beginning.moment().catalog();
@@ -264,8 +264,12 @@ Attempt.Ticket prepare(
         .ifPresent(_ -> RowFunctions.waiveChecks(database, asRestored));
     // Without production's last catalog, the final state can only be compared by whole rows.
     var layout = new Layout(beginning.format().hasEnd() ? captured : catalog, catalog);
-    Slice slice = start == null ? null : Objects.requireNonNullElseGet(asked.slice(), () -> new Slice(start.position(), slicer.open(capture).end - 1));
-if (start == null) {
+    Slice slice =
+        start == null
+            ? null
+            : Objects.requireNonNullElseGet(
+                asked.slice(), () -> new Slice(start.position(), slicer.open(capture).end - 1));
+    if (start == null) {
       requireBase(database, BaseState.of(database, capture, beginning), layout);
     } else {
       slicer.requireStart(database, layout, start);
@@ -310,7 +314,11 @@ if (start == null) {
             && Objects.equals(captured.majorVersion(), catalog.majorVersion())
             && asked.restore(),
         asked.unordered(),
-        isControl, asked.restore() && !isControl && loop.call(() -> new Runs(env, vault).hasNote(asked.wholeRun(), Runs.HAS_CUTS)), slice);
+        isControl,
+        asked.restore()
+            && !isControl
+            && loop.call(() -> new Runs(env, vault).hasNote(asked.wholeRun(), Runs.HAS_CUTS)),
+        slice);
   }
 
   private Definitions definitionsOf(Manifest capture, Beginning beginning) {
@@ -394,13 +402,16 @@ if (start == null) {
   }
 
   @Override
-public CompletableFuture<Boolean> resumesAtCuts(Manifest capture) {
-  return isControl ? CompletableFuture.completedFuture(false) :
-    Refusals.recover(env.offload(() -> slicer.open(capture)).thenApply(_ -> true), _ -> CompletableFuture.completedFuture(false));
-}
+  public CompletableFuture<Boolean> resumesAtCuts(Manifest capture) {
+    return isControl
+        ? CompletableFuture.completedFuture(false)
+        : Refusals.recover(
+            env.offload(() -> slicer.open(capture)).thenApply(_ -> true),
+            _ -> CompletableFuture.completedFuture(false));
+  }
 
-@Override
-public CompletableFuture<Long> forgetBelow(String attempt, long position) {
+  @Override
+  public CompletableFuture<Long> forgetBelow(String attempt, long position) {
     return CompletableFuture.completedFuture(0L);
   }
 
@@ -412,7 +423,11 @@ public CompletableFuture<Long> forgetBelow(String attempt, long position) {
   @Override
   public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
     Slice rest = Attempt.Ticket.parse(attempt).slice();
-return atEnd(capture, attempt, (finish, database) -> rest == null ? finish.finalState(database) : slicer.finish(finish, database, rest));
+    return atEnd(
+        capture,
+        attempt,
+        (finish, database) ->
+            rest == null ? finish.finalState(database) : slicer.finish(finish, database, rest));
   }
 
   <T> CompletableFuture<T> atEnd(

@@ -23,7 +23,7 @@ public record RowKeys(Map<String, Key> tables, Set<String> views, Map<String, Ke
   /** Captures before version 8 list only the tables. */
   public RowKeys {
     views = Objects.requireNonNullElse(views, Set.of());
-redefined = Objects.requireNonNullElse(redefined, Map.of());
+    redefined = Objects.requireNonNullElse(redefined, Map.of());
   }
 
   /**
@@ -46,24 +46,25 @@ redefined = Objects.requireNonNullElse(redefined, Map.of());
     var all = new TreeSet<>(views);
     all.addAll(later.views);
     var others = new HashMap<>(tables);
-later.tables.forEach((name, key) -> others.merge(name, key, (old, now) -> old.columns.isEmpty() ? old : now));
-others.keySet().removeAll(both.keySet());
-return new RowKeys(both, all, others);
-}
+    later.tables.forEach(
+        (name, key) -> others.merge(name, key, (old, now) -> old.columns.isEmpty() ? old : now));
+    others.keySet().removeAll(both.keySet());
+    return new RowKeys(both, all, others);
+  }
 
-/** For a database in which the schema changes are repeated too. */
-public RowKeys withRedefined() {
-  var all = new HashMap<>(redefined);
-  all.putAll(tables);
-  return new RowKeys(all, views, Map.of());
-}
+  /** For a database in which the schema changes are repeated too. */
+  public RowKeys withRedefined() {
+    var all = new HashMap<>(redefined);
+    all.putAll(tables);
+    return new RowKeys(all, views, Map.of());
+  }
 
-/** The same, as that database has them now. */
-public RowKeys asIn(Database database) {
-  var all = new HashMap<>(withRedefined().tables);
-  all.putAll(read(database).tables);
-  return new RowKeys(all, views, Map.of());
-}
+  /** The same, as that database has them now. */
+  public RowKeys asIn(Database database) {
+    var all = new HashMap<>(withRedefined().tables);
+    all.putAll(read(database).tables);
+    return new RowKeys(all, views, Map.of());
+  }
 
   /** Why such a change cannot be made again from its record, or empty. */
   public String obstacle(String table, RowChange.Kind kind) {

@@ -1,9 +1,9 @@
 package reprise.replay.agent;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,7 +68,8 @@ public final class Agent {
         poll ->
             agents
                 .computeIfAbsent(
-                    List.of(poll.testDatabase(), poll.seat()), _ -> new Agent(env, cluster.onTestDatabase(poll.testDatabase()), vault, room))
+                    List.of(poll.testDatabase(), poll.seat()),
+                    _ -> new Agent(env, cluster.onTestDatabase(poll.testDatabase()), vault, room))
                 .poll(poll));
     env.metrics()
         .counter(

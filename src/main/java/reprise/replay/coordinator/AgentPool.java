@@ -1,6 +1,5 @@
 package reprise.replay.coordinator;
 
-import reprise.runtime.Cluster;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,6 +23,7 @@ import reprise.plan.read.PlanRepair;
 import reprise.replay.protocol.Poll;
 import reprise.run.RunInfo;
 import reprise.run.Slice;
+import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
@@ -170,7 +170,9 @@ final class AgentPool {
                 new Poll.Lease(
                     lane, epoch, requireNonNull(gatewayOfLane.get(lane)), ledger.mark(lane))));
     Slice slice = info.slice();
-    return new Poll(cluster.testDatabase(), cluster.seat(),
+    return new Poll(
+        cluster.testDatabase(),
+        cluster.seat(),
         info.run(),
         ledger.nextEpoch(),
         attempt,

@@ -1,12 +1,12 @@
 package reprise.replay.coordinator;
 
-import java.util.ArrayList;
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -44,7 +44,7 @@ final class Attempt {
 
   private static final Duration SPREAD_OF_A_CRASH = Duration.ofMillis(500);
 
-/** What the database keeps for each request that may be repeated. */
+  /** What the database keeps for each request that may be repeated. */
   private static final int TICKET_BYTES = 8;
 
   private final Job job;
@@ -57,7 +57,7 @@ final class Attempt {
   private final List<Heartbeat> links;
   private final AgentPool agents;
   private final WriteHorizon writes;
-private final CrashSuspects suspects;
+  private final CrashSuspects suspects;
   private final @Nullable SliceEnd sliceEnd;
   private final CompletableFuture<Ending> ended = new CompletableFuture<>();
   private long agentsSeenNanos;
@@ -80,8 +80,14 @@ private final CrashSuspects suspects;
     }
   }
 
-  Attempt(Job job, Ledger ledger, Pacer pacer, Watch watch, RowChanges changes, CrashSuspects suspects) {
-this.suspects = suspects;
+  Attempt(
+      Job job,
+      Ledger ledger,
+      Pacer pacer,
+      Watch watch,
+      RowChanges changes,
+      CrashSuspects suspects) {
+    this.suspects = suspects;
     this.job = job;
     this.ledger = ledger;
     this.pacer = pacer;
@@ -114,7 +120,10 @@ this.suspects = suspects;
       keepUp(
           () -> ledger.pause(BEAT_INTERVAL), () -> sliceEnd.compareIfReached(job, ledger, pacer));
     }
-    return ended.whenComplete((_, _) -> agents.close()).thenCompose(this::askWhatWasLost).thenCompose(this::holdIfStopped);
+    return ended
+        .thenCompose(this::askWhatWasLost)
+        .whenComplete((_, _) -> agents.close())
+        .thenCompose(this::holdIfStopped);
   }
 
   /** Repeats a chore until the attempt ends. Its failure ends the attempt. */
@@ -137,7 +146,8 @@ this.suspects = suspects;
     Checkpoint saved = ledger.saved();
     long horizon =
         Math.min(
-            Math.min(Math.min(job.until(), suspects.horizon(earliestUnfinished())), writes.position()),
+            Math.min(
+                Math.min(job.until(), suspects.horizon(earliestUnfinished())), writes.position()),
             Math.min(saved.compared(), Long.MAX_VALUE - RUN_AHEAD) + RUN_AHEAD);
     var beat =
         new Beat(
@@ -208,9 +218,11 @@ this.suspects = suspects;
       ended.completeExceptionally(error);
     } else {
       link.refusals = timedOut ? 0 : link.refusals + 1;
-if (job.resumesAtCuts() && link.refusals > 1 && env.nanoTime() - link.healthyNanos > SILENT_PATIENCE.toNanos()) {
- ended.complete(new Ending.Lost(link.gateway + " does not answer", List.of(link.gateway)));
-} else if (++link.misses > 1
+      if (job.resumesAtCuts()
+          && link.refusals > 1
+          && env.nanoTime() - link.healthyNanos > SILENT_PATIENCE.toNanos()) {
+        ended.complete(new Ending.Lost(link.gateway + " does not answer", List.of(link.gateway)));
+      } else if (++link.misses > 1
           && isOutOfPatience(link, link.refusals > 1 ? DEAD_PATIENCE : SILENT_PATIENCE)) {
         giveUp(link.gateway + " does not answer", List.of(link.gateway));
       }
@@ -303,23 +315,40 @@ if (job.resumesAtCuts() && link.refusals > 1 && env.nanoTime() - link.healthyNan
   }
 
   /** A crash ends every gateway's connections, and only the first has said so yet. */
-private CompletableFuture<Ending> askWhatWasLost(Ending ending) {
-  if (!(ending instanceof Ending.CutShort cut) || !job.resumesAtCuts()) {
-    return completedFuture(ending);
+  private CompletableFuture<Ending> askWhatWasLost(Ending ending) {
+    if (!(ending instanceof Ending.CutShort cut) || !job.resumesAtCuts()) {
+      return completedFuture(ending);
+    }
+    pacer.hold();
+    var beat = new Beat(job.claim(), name, pacer.pace(), 0, List.of(), watch.status());
+    var all = new ArrayList<Broken>();
+    return Futures.sleep(env, SPREAD_OF_A_CRASH)
+        .thenCompose(
+            _ ->
+                Futures.all(
+                    links.stream()
+                        .map(
+                            link ->
+                                job.gateways()
+                                    .call(link.gateway, GateControl.BEAT, beat, BEAT_TIMEOUT)
+                                    .handle(
+                                        (report, silent) -> silent == null ? report : link.report)
+                                    .thenAccept(
+                                        report ->
+                                            Optional.ofNullable(report)
+                                                .map(Report::broken)
+                                                .ifPresent(all::add)))
+                        .toList()))
+        .thenApply(
+            _ ->
+                all.stream()
+                    .reduce(Broken::and)
+                    .filter(Broken::sessionLost)
+                    .<Ending>map(it -> new Ending.Lost(cut.why(), List.of(), it.underWay()))
+                    .orElse(cut));
   }
-  pacer.hold();
-  var beat = new Beat(job.claim(), name, pacer.pace(), 0, List.of(), watch.status());
-  var all = new ArrayList<Broken>();
-  return Futures.sleep(env, SPREAD_OF_A_CRASH)
-      .thenCompose(_ -> Futures.all(links.stream().map(link ->
-          job.gateways().call(link.gateway, GateControl.BEAT, beat, BEAT_TIMEOUT)
-             .handle((report, silent) -> silent == null ? report : link.report)
-             .thenAccept(report -> Optional.ofNullable(report).map(Report::broken).ifPresent(all::add))).toList()))
-      .thenApply(_ -> all.stream().reduce(Broken::and).filter(Broken::sessionLost)
-          .<Ending>map(it -> new Ending.Lost(cut.why(), List.of(), it.underWay())).orElse(cut));
-}
 
-/** Tells the gateways to start nothing more, and that nobody drives the run. */
+  /** Tells the gateways to start nothing more, and that nobody drives the run. */
   private CompletableFuture<Ending> holdIfStopped(Ending ending) {
     if (!(ending instanceof Ending.Stopped)) {
       return completedFuture(ending);

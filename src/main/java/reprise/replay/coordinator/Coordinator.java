@@ -1,6 +1,5 @@
 package reprise.replay.coordinator;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -11,6 +10,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
@@ -42,7 +42,7 @@ final class Coordinator {
   private final Watch watch;
   private final FirstReplay firstReplay;
   private final RowChanges changes;
-private final Resumption resumption;
+  private final Resumption resumption;
 
   /** The attempt that began last. The ledger has it only once its gateways are chosen. */
   private String begun;
@@ -62,7 +62,7 @@ private final Resumption resumption;
     Vault vault = Vaults.connect(env, job.cluster());
     firstReplay = new FirstReplay(job, vault);
     changes = new RowChanges(env, vault);
-resumption = new Resumption(job, runs, ledger);
+    resumption = new Resumption(job, runs, ledger);
   }
 
   /** Fences the test database's earlier attempt, and names the next. */
@@ -134,9 +134,11 @@ resumption = new Resumption(job, runs, ledger);
             .toList();
     List<String> trusted = able.stream().filter(gateway -> !suspects.contains(gateway)).toList();
     List<String> fit = trusted.isEmpty() ? able : trusted;
-// Slices that run side by side take a gateway each, so that no step waits for a message.
-int seat = job.cluster().seat();
-return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty() ? fit : List.of(fit.get(seat % fit.size()));
+    // Slices that run side by side take a gateway each, so that no step waits for a message.
+    int seat = job.cluster().seat();
+    return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty()
+        ? fit
+        : List.of(fit.get(seat % fit.size()));
   }
 
   private CompletableFuture<Ending> joinAll(Supplier<CompletableFuture<Done>> beforeRequests) {
@@ -165,7 +167,8 @@ return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty() ? fit : Lis
     if (job.database().canRepeat()) {
       return new Ending.Lost(why, List.of());
     }
-    ledger.withdrawAttempt(); return new Ending.Stopped(why, true);
+    ledger.withdrawAttempt();
+    return new Ending.Stopped(why, true);
   }
 
   private Join invitation(String gateway) {
@@ -200,8 +203,14 @@ return seat == 0 || job.info().seats() < fit.size() || fit.isEmpty() ? fit : Lis
                   case Ending.Complete _ -> finish();
                   case Ending.Lost lost -> conclude(recover(lost));
                   case Ending.Stopped stopped -> stop(stopped).thenCompose(this::save);
-                  case Ending.Crashed crashed -> stop(new Ending.Stopped(crashed.why(), false)).thenApply(it -> Verdicts.ofRegressionsBefore(it, job.capture(), ledger.standing())).thenCompose(this::save);
-case Ending.CutShort cut -> cutShort(cut).thenCompose(this::save);
+                  case Ending.Crashed crashed ->
+                      stop(new Ending.Stopped(crashed.why(), false))
+                          .thenApply(
+                              it ->
+                                  Verdicts.ofRegressionsBefore(
+                                      it, job.capture(), ledger.standing()))
+                          .thenCompose(this::save);
+                  case Ending.CutShort cut -> cutShort(cut).thenCompose(this::save);
                 });
   }
 
@@ -215,10 +224,10 @@ case Ending.CutShort cut -> cutShort(cut).thenCompose(this::save);
   private CompletableFuture<Ending> recover(Ending.Lost lost) {
     LOG.warn("attempt {} was lost: {}", ledger.standing().attempts(), lost.why());
     if (job.resumesAtCuts()) {
- pacer.hold();
- return resumption.after(lost, attempt -> join(attempt, lost.suspects()));
-}
-boolean advanced = ledger.compared() > comparedAtLoss;
+      pacer.hold();
+      return resumption.after(lost, attempt -> join(attempt, lost.suspects()));
+    }
+    boolean advanced = ledger.compared() > comparedAtLoss;
     if (advanced) {
       comparedAtLoss = ledger.compared();
       advancedNanos = env.nanoTime();
@@ -254,7 +263,7 @@ boolean advanced = ledger.compared() > comparedAtLoss;
         .save()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
         .thenCompose(_ -> Futures.retry(env, Job.PATIENCE, () -> job.finish(standing.attempt())))
-.thenCombine(resumption.doubts(), (state, more) -> state.doubting(List.of(), more))
+        .thenCombine(resumption.doubts(), (state, more) -> state.doubting(List.of(), more))
         .thenCompose(
             state ->
                 job.doubts()
@@ -315,7 +324,9 @@ boolean advanced = ledger.compared() > comparedAtLoss;
   private CompletableFuture<Boolean> hasProofSoFar() {
     return job.database()
         .doubtsSoFar(job.capture(), ledger.standing().attempt())
-        .thenCombine(resumption.doubts(), (own, more) -> Stream.concat(own.stream(), more.stream()).toList()).thenApply(job.doubts()::withRun)
+        .thenCombine(
+            resumption.doubts(), (own, more) -> Stream.concat(own.stream(), more.stream()).toList())
+        .thenApply(job.doubts()::withRun)
         .thenCompose(
             doubts ->
                 doubts

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+
 /**
  * Finds a request that crashes the test server. A crash takes all that are under way with it, so
  * once one of those has been caught in a second crash, each runs alone.
@@ -26,7 +27,8 @@ final class CrashSuspects {
       return OptionalLong.empty();
     }
     long only = underWay.getFirst();
-    return lossesAlone.merge(only, 1, Integer::sum) >= LOSSES_ALONE && losses.getOrDefault(only, 0) >= LOSSES
+    return lossesAlone.merge(only, 1, Integer::sum) >= LOSSES_ALONE
+            && losses.getOrDefault(only, 0) >= LOSSES
         ? OptionalLong.of(only)
         : OptionalLong.empty();
   }

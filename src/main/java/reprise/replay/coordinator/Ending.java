@@ -8,23 +8,23 @@ sealed interface Ending {
   record Complete() implements Ending {}
 
   /**
- * Its sessions are gone.
- *
- * @param suspects gateways that the next attempt should avoid
- * @param underWay the requests that were running on connections which the database lost
- */
-record Lost(String why, List<String> suspects, List<Long> underWay) implements Ending {
-  Lost(String why, List<String> suspects) {
-    this(why, suspects, List.of());
+   * Its sessions are gone.
+   *
+   * @param suspects gateways that the next attempt should avoid
+   * @param underWay the requests that were running on connections which the database lost
+   */
+  record Lost(String why, List<String> suspects, List<Long> underWay) implements Ending {
+    Lost(String why, List<String> suspects) {
+      this(why, suspects, List.of());
+    }
   }
-}
 
   /** The database cannot go on with it, nor begin another. What was judged so far stands. */
   record CutShort(String why) implements Ending {}
 
   /** One of its requests ends every attempt, which is a regression. */
-record Crashed(String why) implements Ending {}
+  record Crashed(String why) implements Ending {}
 
-/** The run ends early. Unless {@code keepSessions}, the gateways let go of it. */
+  /** The run ends early. Unless {@code keepSessions}, the gateways let go of it. */
   record Stopped(String why, boolean keepSessions) implements Ending {}
 }

@@ -80,12 +80,14 @@ final class Ledger {
 
   /** Where a run stands before its first attempt. */
   static CompletableFuture<Checkpoint> origin(Job job) {
-Slice slice = job.info().slice();
-return slice == null ? CompletableFuture.completedFuture(origin(job.info().plan().lanes().stream(), Mark.START)) : origin(job, slice.from());
-}
+    Slice slice = job.info().slice();
+    return slice == null
+        ? CompletableFuture.completedFuture(origin(job.info().plan().lanes().stream(), Mark.START))
+        : origin(job, slice.from());
+  }
 
-static CompletableFuture<Checkpoint> origin(Job job, long cut) {
-Plan plan = job.info().plan();
+  static CompletableFuture<Checkpoint> origin(Job job, long cut) {
+    Plan plan = job.info().plan();
     long page = PlanIndex.firstPageOf(Chunks.of(plan).holding(cut));
     return Futures.retry(job.env(), Job.PATIENCE, () -> job.repair().plans().index(plan))
         .thenApply(
@@ -117,17 +119,19 @@ Plan plan = job.info().plan();
     attemptBeganMillis = elapsedMillis();
   }
 
-  /** Gives the attempt up, and has the lanes start from a cut. What they have judged stays judged. */
-void rewind(List<Mark> atCut) {
-  gateways = List.of();
-  for (int lane = 0; lane < marks.size(); lane++) {
-    Mark start = atCut.get(lane);
-    long judged = Math.min(marks.get(lane).compared(), Mark.END.compared() - 1);
-    marks.set(lane, new Mark(start.page(), start.settled(), Math.max(start.compared(), judged)));
+  /**
+   * Gives the attempt up, and has the lanes start from a cut. What they have judged stays judged.
+   */
+  void rewind(List<Mark> atCut) {
+    gateways = List.of();
+    for (int lane = 0; lane < marks.size(); lane++) {
+      Mark start = atCut.get(lane);
+      long judged = Math.min(marks.get(lane).compared(), Mark.END.compared() - 1);
+      marks.set(lane, new Mark(start.page(), start.settled(), Math.max(start.compared(), judged)));
+    }
   }
-}
 
-void withdrawAttempt() {
+  void withdrawAttempt() {
     attempt = "";
     gateways = List.of();
     attempts--;
@@ -146,12 +150,12 @@ void withdrawAttempt() {
   }
 
   /** For a request that no agent will judge. */
-void addMismatch(Finding finding, boolean isRead) {
-  counts = counts.plus(new Counts(1, isRead ? 1 : 0, isRead ? 1 : 0, 0, 1, 0, 0));
-  findings.add(finding);
-}
+  void addMismatch(Finding finding, boolean isRead) {
+    counts = counts.plus(new Counts(1, isRead ? 1 : 0, isRead ? 1 : 0, 0, 1, 0, 0));
+    findings.add(finding);
+  }
 
-private static long bytes(Finding finding) {
+  private static long bytes(Finding finding) {
     return finding.actual().sample().length + 32L;
   }
 

@@ -293,14 +293,24 @@ public final class Replays {
   }
 
   private CompletableFuture<Job> claim(Manifest capture, RunInfo info, long until) {
-    return hasCuts(capture, info).thenCompose(hasCuts -> runs.accepted(info.run()).thenCompose(accepted -> claim(capture, info, accepted, hasCuts, until)));
-}
+    return hasCuts(capture, info)
+        .thenCompose(
+            hasCuts ->
+                runs.accepted(info.run())
+                    .thenCompose(accepted -> claim(capture, info, accepted, hasCuts, until)));
+  }
 
-/** A cut would undo what the user has changed in a database after its restore. */
-private CompletableFuture<Boolean> hasCuts(Manifest capture, RunInfo info) {
-  return (info.restore() && !info.unordered() ? database.resumesAtCuts(capture) : completedFuture(false))
-     .thenCompose(has -> has ? runs.note(info.wholeRun(), Runs.HAS_CUTS).thenApply(_ -> true) : completedFuture(false));
-}
+  /** A cut would undo what the user has changed in a database after its restore. */
+  private CompletableFuture<Boolean> hasCuts(Manifest capture, RunInfo info) {
+    return (info.restore() && !info.unordered()
+            ? database.resumesAtCuts(capture)
+            : completedFuture(false))
+        .thenCompose(
+            has ->
+                has
+                    ? runs.note(info.wholeRun(), Runs.HAS_CUTS).thenApply(_ -> true)
+                    : completedFuture(false));
+  }
 
   private CompletableFuture<Job> claim(
       Manifest capture, RunInfo info, Set<StatementName> accepted, boolean hasCuts, long until) {
@@ -319,7 +329,9 @@ private CompletableFuture<Boolean> hasCuts(Manifest capture, RunInfo info) {
                     env,
                     cluster,
                     repair,
-                    atStart, end, hasCuts && slice == null,
+                    atStart,
+                    end,
+                    hasCuts && slice == null,
                     gateways,
                     capture,
                     doubts,

@@ -1,29 +1,29 @@
 package reprise.replay.coordinator;
 
-import reprise.model.Sensitive;
-import reprise.run.StatementName;
-import java.util.ArrayList;
-import reprise.run.Checkpoint;
-import java.util.concurrent.CompletableFuture;
-import reprise.model.Done;
-import reprise.model.Failure;
-import reprise.run.Finding;
-import java.util.function.Function;
-import reprise.runtime.Futures;
-import reprise.replay.protocol.GateControl;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.OptionalLong;
-import reprise.model.OutcomeBuilder;
-import reprise.model.Request;
-import reprise.run.Runs;
-import reprise.sqltext.Skeleton;
-import reprise.replay.Slicer;
-import reprise.replay.TestDatabase;
-import reprise.capture.Uncertainty;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Uncertainty;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.OutcomeBuilder;
+import reprise.model.Request;
+import reprise.model.Sensitive;
+import reprise.replay.Slicer;
+import reprise.replay.TestDatabase;
+import reprise.replay.protocol.GateControl;
+import reprise.run.Checkpoint;
+import reprise.run.Finding;
+import reprise.run.Runs;
+import reprise.run.StatementName;
+import reprise.runtime.Futures;
 
 /**
  * Takes a whole run on after a lost attempt, on a database that cannot give sessions their
@@ -54,7 +54,8 @@ final class Resumption {
   }
 
   /** If it fails, the run can be resumed. {@code drive} takes the next attempt's name. */
-  CompletableFuture<Ending> after(Ending.Lost lost, Function<String, CompletableFuture<Ending>> drive) {
+  CompletableFuture<Ending> after(
+      Ending.Lost lost, Function<String, CompletableFuture<Ending>> drive) {
     OptionalLong culprit = suspects.note(lost.underWay());
     if (culprit.isPresent()) {
       return blame(culprit.getAsLong());
@@ -69,8 +70,10 @@ final class Resumption {
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
         .thenCompose(_ -> awaitServer(lost))
         .thenCompose(_ -> slicer.cutBelow(job.capture(), ledger.compared()))
-        .thenCompose(cut -> rewind(slicer, cut.position())
-            .thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost, RESTORES)))
+        .thenCompose(
+            cut ->
+                rewind(slicer, cut.position())
+                    .thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost, RESTORES)))
         .thenCompose(drive);
   }
 
@@ -80,20 +83,38 @@ final class Resumption {
       return completedFuture(List.of());
     }
     return runs.notesAfter(job.info().run(), DOUBTED)
-        .thenApply(notes -> notes.stream().map(it -> it.split("-", -1))
-            .map(ends -> new Uncertainty(
-                Uncertainty.Cause.TEST_DISTURBED,
-                "a fault of the test side, or someone else's work there, may have caused the mismatches up to request %s: replay again".formatted(ends[1]),
-                List.of(new Uncertainty.Range(Long.parseLong(ends[0]), Long.parseLong(ends[1]))),
-                List.of()))
-            .toList());
+        .thenApply(
+            notes ->
+                notes.stream()
+                    .map(it -> it.split("-", -1))
+                    .map(
+                        ends ->
+                            new Uncertainty(
+                                Uncertainty.Cause.TEST_DISTURBED,
+                                "a fault of the test side, or someone else's work there, may have caused the mismatches up to request %s: replay again"
+                                    .formatted(ends[1]),
+                                List.of(
+                                    new Uncertainty.Range(
+                                        Long.parseLong(ends[0]), Long.parseLong(ends[1]))),
+                                List.of()))
+                    .toList());
   }
 
   private CompletableFuture<?> awaitServer(Ending.Lost lost) {
     job.progress().update("waiting for the test server", 0, 0, "");
-    return Futures.retry(job.env(), Job.PATIENCE,
-        () -> job.database().answers().thenCompose(answers -> answers ? Futures.done()
-            : failedFuture(Failure.unreachable(lost.why() + ", and the test server does not answer"))));
+    return Futures.retry(
+        job.env(),
+        Job.PATIENCE,
+        () ->
+            job.database()
+                .answers()
+                .thenCompose(
+                    answers ->
+                        answers
+                            ? Futures.done()
+                            : failedFuture(
+                                Failure.unreachable(
+                                    lost.why() + ", and the test server does not answer"))));
   }
 
   private CompletableFuture<Done> rewind(Slicer.Resuming slicer, long cut) {
@@ -101,10 +122,11 @@ final class Resumption {
     return doubtMismatches(slicer, cut)
         .thenCompose(_ -> runs.note(job.info().run(), Runs.RESUMED_AT_A_CUT))
         .thenCompose(_ -> Ledger.origin(job, cut))
-        .thenCompose(origin -> {
-          ledger.rewind(origin.marks());
-          return ledger.save();
-        });
+        .thenCompose(
+            origin -> {
+              ledger.rewind(origin.marks());
+              return ledger.save();
+            });
   }
 
   /**
@@ -118,37 +140,71 @@ final class Resumption {
     }
     String run = job.info().run();
     long[] last = {0};
-    return ledger.save()
-        .thenCompose(_ -> runs.findings(run, Long.MAX_VALUE, batch -> completedFuture(last[0] = batch.getLast().request())))
-        .thenCompose(_ -> slicer.doubtsOfLost(job.capture(), lost.attempt())
-            .handle((doubts, gone) -> gone != null ? 1 : doubts.stream().mapToLong(Uncertainty::first).reduce(cut, Math::min)))
-        .thenCompose(first -> first > last[0] ? Futures.done() : runs.note(run, DOUBTED + first + "-" + last[0]));
+    return ledger
+        .save()
+        .thenCompose(
+            _ ->
+                runs.findings(
+                    run,
+                    Long.MAX_VALUE,
+                    batch -> completedFuture(last[0] = batch.getLast().request())))
+        .thenCompose(
+            _ ->
+                slicer
+                    .doubtsOfLost(job.capture(), lost.attempt())
+                    .handle(
+                        (doubts, gone) ->
+                            gone != null
+                                ? 1
+                                : doubts.stream()
+                                    .mapToLong(Uncertainty::first)
+                                    .reduce(cut, Math::min)))
+        .thenCompose(
+            first ->
+                first > last[0] ? Futures.done() : runs.note(run, DOUBTED + first + "-" + last[0]));
   }
 
   /** The server may be lost again meanwhile. */
   private CompletableFuture<String> begin(TestDatabase atCut, Ending.Lost lost, int tries) {
-    return atCut.restoreIf(job::checkInCharge, job.capture(), job.progress())
+    return atCut
+        .restoreIf(job::checkInCharge, job.capture(), job.progress())
         .thenCompose(_ -> atCut.beginAttempt(job.capture(), job.firstAttempt()))
-        .exceptionallyCompose(error -> tries == 1 || Failure.isRejection(error)
-            ? failedFuture(Failure.expect(error).after(lost.why() + ", and it could not go on from a cut: "))
-            : awaitServer(lost).thenCompose(_ -> begin(atCut, lost, tries - 1)));
+        .exceptionallyCompose(
+            error ->
+                tries == 1 || Failure.isRejection(error)
+                    ? failedFuture(
+                        Failure.expect(error)
+                            .after(lost.why() + ", and it could not go on from a cut: "))
+                    : awaitServer(lost).thenCompose(_ -> begin(atCut, lost, tries - 1)));
   }
 
   /** The replay's own steps, and a request that the capture has in doubt, prove no regression. */
   private CompletableFuture<Ending> blame(long id) {
     var found = new ArrayList<Request>();
-    return job.repair().plans()
+    return job.repair()
+        .plans()
         .trace(job.info().plan(), job.capture(), new long[] {id}, it -> found.add(it.request()))
-        .thenApply(_ -> {
-          Request request = found.getFirst();
-          String how = "crashed the test server, or ended its own connection, each time that it ran";
-          var finding = new Finding(id, request.session(), OutcomeBuilder.failed("08006", "it " + how, 0));
-          String why = "request %d (%s) %s: %s".formatted(id, StatementName.of(request.call().statement().text()), how, Sensitive.of(request.call().statement().text()));
-          if (request.kind() == Request.Kind.AUXILIARY || !job.doubts().leaveProof(List.of(finding), List.of())) {
-            return new Ending.CutShort(why);
-          }
-          ledger.addMismatch(finding, request.kind() == Request.Kind.READ);
-          return new Ending.Crashed(why);
-        });
+        .thenApply(
+            _ -> {
+              Request request = found.getFirst();
+              String how =
+                  "crashed the test server, or ended its own connection, each time that it ran";
+              var finding =
+                  new Finding(
+                      id, request.session(), OutcomeBuilder.failed("08006", "it " + how, 0));
+              String why =
+                  "request %d (%s) %s: %s"
+                      .formatted(
+                          id,
+                          StatementName.of(request.call().statement().text()),
+                          how,
+                          Sensitive.of(request.call().statement().text()));
+              if (request.kind() == Request.Kind.AUXILIARY
+                  || !job.doubts().leaveProof(List.of(finding), List.of())) {
+                return new Ending.CutShort(why);
+              }
+              ledger.addMismatch(finding, request.kind() == Request.Kind.READ);
+              return new Ending.Crashed(why);
+            });
   }
 }

@@ -1,9 +1,9 @@
 package reprise.replay.coordinator;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -137,10 +137,11 @@ final class Starter {
                 ? requireNonNull(holdings.get(gateway)).attempt().equals(standing.attempt())
                 : !database.canRepeat();
     boolean held = standing.gateways().stream().allMatch(holds);
-if (job.resumesAtCuts() && (!held || standing.gateways().isEmpty())) {
-  return coordinator(job, last).thenCompose(it -> it.endWith(new Ending.Lost("its sessions are gone", List.of())));
-}
-if (held) {
+    if (job.resumesAtCuts() && (!held || standing.gateways().isEmpty())) {
+      return coordinator(job, last)
+          .thenCompose(it -> it.endWith(new Ending.Lost("its sessions are gone", List.of())));
+    }
+    if (held) {
       return coordinator(job, last).thenCompose(Coordinator::carryOn);
     }
     return Coordinator.beginAttempt(

@@ -37,7 +37,7 @@ public final class TestGateways {
 
   private final Env env;
   private final boolean onStore;
-private final int seat;
+  private final int seat;
   private final SortedMap<String, RpcClient> clients = new TreeMap<>();
 
   public TestGateways(Env env, Cluster cluster) {
@@ -52,7 +52,7 @@ private final int seat;
   private TestGateways(Env env, List<Cluster> databases) {
     this.env = env;
     seat = databases.stream().mapToInt(Cluster::seat).max().orElse(0);
-onStore = databases.stream().noneMatch(Cluster::usesPostgres);
+    onStore = databases.stream().noneMatch(Cluster::usesPostgres);
     for (Node node : databases.stream().flatMap(one -> one.gates().stream()).toList()) {
       clients.put(node.name(), new RpcClient(env, node.control()));
     }
@@ -187,8 +187,8 @@ onStore = databases.stream().noneMatch(Cluster::usesPostgres);
                 Futures.all(
                     holdings.values().stream()
                         .flatMap(holding -> holding.claims().stream())
-// The other seats have slices of the same run.
-.filter(claim -> seat == 0 || claim.seat() == 0 || claim.seat() == seat)
+                        // The other seats have slices of the same run.
+                        .filter(claim -> seat == 0 || claim.seat() == 0 || claim.seat() == seat)
                         .distinct()
                         .map(claim -> askAll(GateControl.LEAVE, claim))
                         .toList()));

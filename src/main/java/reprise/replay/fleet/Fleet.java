@@ -1,6 +1,5 @@
 package reprise.replay.fleet;
 
-import reprise.model.Failure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Succession;
@@ -29,15 +29,14 @@ import reprise.vault.Vault;
 public final class Fleet {
   public static final int MOST_SLICES = 1024;
 
-/** In the place of a number of slices, has the run choose one. */
-public static final int AUTO = 0;
+  /** In the place of a number of slices, has the run choose one. */
+  public static final int AUTO = 0;
 
-/** A shorter slice takes less time than its start and its end. */
-private static final int FEWEST_REQUESTS = 500;
+  /** A shorter slice takes less time than its start and its end. */
+  private static final int FEWEST_REQUESTS = 500;
 
-/** A store goes on to its next slice with no restore, so several even out the work. */
-private static final int SLICES_PER_STORE = 6;
-
+  /** A store goes on to its next slice with no restore, so several even out the work. */
+  private static final int SLICES_PER_STORE = 6;
 
   private final Env env;
   private final Cluster cluster;
@@ -88,18 +87,30 @@ private static final int SLICES_PER_STORE = 6;
    */
   public CompletableFuture<RunResult> start(
       Manifest capture, String run, int slices, Supplier<CompletableFuture<RunInfo>> plan) {
-if (slices != AUTO) {
-  return start(capture, run, slices, 1, plan);
-}
-return backend.testDatabase(env, cluster).slicer().mostAtOnce(capture).thenCompose(seats -> {
-  int room = cluster.testDatabases().size() * (cluster.usesPostgres() ? seats : SLICES_PER_STORE);
-  long worthwhile = Math.clamp(capture.requests() / FEWEST_REQUESTS, 2, MOST_SLICES);
-  return start(capture, run, (int) Math.min(room, worthwhile), seats, plan);
-});
-}
+    if (slices != AUTO) {
+      return start(capture, run, slices, 1, plan);
+    }
+    return backend
+        .testDatabase(env, cluster)
+        .slicer()
+        .mostAtOnce(capture)
+        .thenCompose(
+            seats -> {
+              int room =
+                  cluster.testDatabases().size()
+                      * (cluster.usesPostgres() ? seats : SLICES_PER_STORE);
+              long worthwhile = Math.clamp(capture.requests() / FEWEST_REQUESTS, 2, MOST_SLICES);
+              return start(capture, run, (int) Math.min(room, worthwhile), seats, plan);
+            });
+  }
 
-private CompletableFuture<RunResult> start(Manifest capture, String run, int slices, int mostSeats, Supplier<CompletableFuture<RunInfo>> plan) {
-return new RowChanges(env, vault)
+  private CompletableFuture<RunResult> start(
+      Manifest capture,
+      String run,
+      int slices,
+      int mostSeats,
+      Supplier<CompletableFuture<RunInfo>> plan) {
+    return new RowChanges(env, vault)
         .evenCuts(capture, slices)
         .thenCompose(even -> backend.testDatabase(env, cluster).slicer().allowedCuts(capture, even))
         .thenApply(allowed -> allowed.stream().distinct().sorted().toList())
@@ -107,10 +118,21 @@ return new RowChanges(env, vault)
         .thenCompose(
             cuts -> {
               CompletableFuture<RunInfo> planned = plan.get();
-int seats = Math.clamp(Math.ceilDiv(cuts.size() - 1, cluster.testDatabases().size()), 1, mostSeats);
+              int seats =
+                  Math.clamp(
+                      Math.ceilDiv(cuts.size() - 1, cluster.testDatabases().size()), 1, mostSeats);
               return drive(
                   new SlicedRun(
-                      env, cluster, runs, reservedFor, backend, capture, run, cuts, seats, progress),
+                      env,
+                      cluster,
+                      runs,
+                      reservedFor,
+                      backend,
+                      capture,
+                      run,
+                      cuts,
+                      seats,
+                      progress),
                   SliceLedger.EMPTY,
                   () ->
                       planned
@@ -133,7 +155,16 @@ int seats = Math.clamp(Math.ceilDiv(cuts.size() - 1, cluster.testDatabases().siz
   private CompletableFuture<RunResult> takeOver(Manifest capture, RunInfo info) {
     var run =
         new SlicedRun(
-            env, cluster, runs, reservedFor, backend, capture, info.run(), info.cuts(), info.seats(), progress);
+            env,
+            cluster,
+            runs,
+            reservedFor,
+            backend,
+            capture,
+            info.run(),
+            info.cuts(),
+            info.seats(),
+            progress);
     return gateways
         .refuseIfRunning(info.run())
         .thenCompose(_ -> claim(capture, info))
@@ -167,12 +198,17 @@ int seats = Math.clamp(Math.ceilDiv(cuts.size() - 1, cluster.testDatabases().siz
               return new Succession(
                       env, runs, gateways, info.run(), () -> resume(totals.capture(), info))
                   .after(totals.log(), run.replay(totals))
-.exceptionallyCompose(error -> forgetIfRefused(run, totals, error).thenCompose(_ -> failedFuture(error)));
-});
-}
+                  .exceptionallyCompose(
+                      error ->
+                          forgetIfRefused(run, totals, error)
+                              .thenCompose(_ -> failedFuture(error)));
+            });
+  }
 
-/** Only a restore shows some of the reasons why a server cannot take a capture. */
-private CompletableFuture<Done> forgetIfRefused(SlicedRun run, Totals totals, Throwable error) {
-  return Failure.is(Failure.Kind.REFUSED, error) && run.isRefusedEverywhere() ? run.release().thenCompose(_ -> runs.delete(totals.info().run())) : Futures.done();
-}
+  /** Only a restore shows some of the reasons why a server cannot take a capture. */
+  private CompletableFuture<Done> forgetIfRefused(SlicedRun run, Totals totals, Throwable error) {
+    return Failure.is(Failure.Kind.REFUSED, error) && run.isRefusedEverywhere()
+        ? run.release().thenCompose(_ -> runs.delete(totals.info().run()))
+        : Futures.done();
+  }
 }

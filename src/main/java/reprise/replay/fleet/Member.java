@@ -19,8 +19,9 @@ import reprise.runtime.Progress;
 import reprise.vault.Vaults;
 
 /**
- * One test database of the fleet, or one seat on its server. Its coordinator counts every request's latency, which would fill
- * a loop that several shared, so it has its own. Calls and answers are on the caller's loop.
+ * One test database of the fleet, or one seat on its server. Its coordinator counts every request's
+ * latency, which would fill a loop that several shared, so it has its own. Calls and answers are on
+ * the caller's loop.
  */
 final class Member {
   private final Env caller;
@@ -40,7 +41,11 @@ final class Member {
     this.caller = caller;
     this.cluster = cluster;
     this.backend = backend;
-    loop = caller.fork("test-database-" + cluster.testDatabase() + (cluster.seat() == 0 ? "" : "-" + cluster.seat()));
+    loop =
+        caller.fork(
+            "test-database-"
+                + cluster.testDatabase()
+                + (cluster.seat() == 0 ? "" : "-" + cluster.seat()));
   }
 
   int number() {
@@ -75,10 +80,12 @@ final class Member {
   }
 
   CompletableFuture<Done> vacate() {
- return cluster.seat() == 0 ? Futures.done() : onLoop(() -> clients().database.slicer().vacate());
-}
+    return cluster.seat() == 0
+        ? Futures.done()
+        : onLoop(() -> clients().database.slicer().vacate());
+  }
 
-private Clients clients() {
+  private Clients clients() {
     if (clients == null) {
       TestDatabase database = backend.testDatabase(loop, cluster);
       Progress progress =

@@ -37,7 +37,7 @@ final class SlicedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SlicedRun.class);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration CLAIM_CHECK = Duration.ofSeconds(1);
-private static final Duration VACATING = Duration.ofSeconds(20);
+  private static final Duration VACATING = Duration.ofSeconds(20);
 
   /** How long the run waits while no test database answers. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -55,7 +55,7 @@ private static final Duration VACATING = Duration.ofSeconds(20);
   private final Schedule schedule;
   private final List<Seat> seats = new ArrayList<>();
   private final Map<Integer, Set<Integer>> failedOn = new HashMap<>();
-private final Set<Integer> refusing = new HashSet<>();
+  private final Set<Integer> refusing = new HashSet<>();
 
   /** Completes with why the run ends early, or with nothing once every slice is finished. */
   private final CompletableFuture<String> ended = new CompletableFuture<>();
@@ -89,7 +89,8 @@ private final Set<Integer> refusing = new HashSet<>();
     boolean busy;
 
     @Nullable Try latest;
-int failures; long restsUntil;
+    int failures;
+    long restsUntil;
 
     Seat(Member member) {
       number = member.number();
@@ -105,7 +106,9 @@ int failures; long restsUntil;
       Fleet.Backend backend,
       Manifest capture,
       String name,
-      List<Long> positions, int atOnce, Progress progress) {
+      List<Long> positions,
+      int atOnce,
+      Progress progress) {
     this.env = env;
     requireReserved =
         () -> reservedFor == null ? Futures.done() : runs.requireReserved(reservedFor);
@@ -117,10 +120,10 @@ int failures; long restsUntil;
     overseer.cancelled.thenRun(() -> stop("it was cancelled"));
     schedule = new Schedule(positions.size() - 1);
     for (int seat = 1; seat <= atOnce; seat++) {
-for (Cluster one : cluster.onSeat(atOnce == 1 ? 0 : seat).testDatabases()) {
- seats.add(new Seat(new Member(env, one, backend, reservedFor)));
-}
-}
+      for (Cluster one : cluster.onSeat(atOnce == 1 ? 0 : seat).testDatabases()) {
+        seats.add(new Seat(new Member(env, one, backend, reservedFor)));
+      }
+    }
   }
 
   void stop(String why) {
@@ -210,14 +213,19 @@ for (Cluster one : cluster.onSeat(atOnce == 1 ? 0 : seat).testDatabases()) {
   /** Leaves the test databases free for another run. */
   CompletableFuture<Done> release() {
     stop("");
-    return mayGoOn().thenCompose(own -> own ? overseer.end().thenCompose(_ -> vacate()) : Futures.done());
-}
+    return mayGoOn()
+        .thenCompose(own -> own ? overseer.end().thenCompose(_ -> vacate()) : Futures.done());
+  }
 
-/** What a server that is away keeps, {@code reprise clean} drops. */
-private CompletableFuture<Done> vacate() {
-  CompletableFuture<Done> dropped = Futures.all(seats.stream().map(seat -> seat.member.vacate()).toList()).handle((_, _) -> Done.DONE);
-  return dropped.isDone() ? dropped : dropped.applyToEither(Futures.sleep(env, VACATING), done -> done);
-}
+  /** What a server that is away keeps, {@code reprise clean} drops. */
+  private CompletableFuture<Done> vacate() {
+    CompletableFuture<Done> dropped =
+        Futures.all(seats.stream().map(seat -> seat.member.vacate()).toList())
+            .handle((_, _) -> Done.DONE);
+    return dropped.isDone()
+        ? dropped
+        : dropped.applyToEither(Futures.sleep(env, VACATING), done -> done);
+  }
 
   /** Stops the run if another has taken the test databases, whose gates are then left alone. */
   private CompletableFuture<Boolean> mayGoOn() {
@@ -319,7 +327,7 @@ private CompletableFuture<Done> vacate() {
     long startedMillis = elapsedMillis();
     LOG.info("slice {} begins on test database {}", slice + 1, seat.number);
     schedule.begin(one);
-seat.latest = one;
+    seat.latest = one;
     seat.busy = true;
     Futures.detach(
         env,
@@ -342,9 +350,13 @@ seat.latest = one;
                   }
                   if (error == null && result.finished()) {
                     keep(seat, one, result, info.run(), startedMillis);
-                  } else if (error != null && Failure.is(Failure.Kind.REFUSED, error) && refusing.add(seat.number) && isRefusedEverywhere()) {
-ended.completeExceptionally(error);
-} else { failed(seat, one, error == null ? result.reason() : Failure.describe(error));
+                  } else if (error != null
+                      && Failure.is(Failure.Kind.REFUSED, error)
+                      && refusing.add(seat.number)
+                      && isRefusedEverywhere()) {
+                    ended.completeExceptionally(error);
+                  } else {
+                    failed(seat, one, error == null ? result.reason() : Failure.describe(error));
                   }
                   assign();
                   return Done.DONE;
@@ -352,11 +364,14 @@ ended.completeExceptionally(error);
   }
 
   /** Whether each server has turned a slice down, before any request ran. */
-boolean isRefusedEverywhere() {
-  return earlierMillis == 0 && !stalls.hasBegun() && requireNonNull(totals).slices() == 0 && seats.stream().allMatch(it -> refusing.contains(it.number));
-}
+  boolean isRefusedEverywhere() {
+    return earlierMillis == 0
+        && !stalls.hasBegun()
+        && requireNonNull(totals).slices() == 0
+        && seats.stream().allMatch(it -> refusing.contains(it.number));
+  }
 
-private void keep(Seat seat, Try one, RunResult result, String run, long startedMillis) {
+  private void keep(Seat seat, Try one, RunResult result, String run, long startedMillis) {
     Totals counted = requireNonNull(totals);
     LOG.info(
         "slice {} is finished on test database {}: {} s of replay, after {} ms",
@@ -368,7 +383,8 @@ private void keep(Seat seat, Try one, RunResult result, String run, long started
     seat.next = OptionalInt.of(one.slice + 1);
     for (Try rival : schedule.running()) {
       if (rival.slice == one.slice) {
-        Seat overtaken = seats.stream().filter(it -> rival.equals(it.latest)).findAny().orElseThrow();
+        Seat overtaken =
+            seats.stream().filter(it -> rival.equals(it.latest)).findAny().orElseThrow();
         abandon(overtaken);
         // A slow database would only hold up the next slice that it took.
         overtaken.restsUntil = schedule.isSound(rival, now()) ? 0 : 3 * now() - 2 * rival.started;

@@ -1,13 +1,13 @@
 package reprise.replay.gate;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +23,6 @@ import reprise.replay.protocol.GateControl.Holding;
 import reprise.replay.protocol.GateControl.Join;
 import reprise.replay.protocol.GateControl.Report;
 import reprise.replay.protocol.Oversight;
-import reprise.run.RunLog;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -42,7 +41,6 @@ public final class Gate {
   private final Steering steering;
   private final Map<Integer, Seat> seats = new ConcurrentSkipListMap<>();
   private final LongAdder replayed = new LongAdder();
-  
 
   private Gate(Env env, Cluster cluster, ReplayBackend backend) {
     this.env = env;
@@ -75,41 +73,47 @@ public final class Gate {
 
   private long pageBytes() {
     return attempts().mapToLong(HeldAttempt::pageBytes).sum();
-}
+  }
 
-private Stream<HeldAttempt> attempts() {
-  return seats.values().stream().flatMap(seat -> Stream.ofNullable(seat.held));
-}
+  private Stream<HeldAttempt> attempts() {
+    return seats.values().stream().flatMap(seat -> Stream.ofNullable(seat.held));
+  }
 
-private Seat seat(int number) {
-  return seats.computeIfAbsent(number, Seat::new);
-}
+  private Seat seat(int number) {
+    return seats.computeIfAbsent(number, Seat::new);
+  }
 
   private Holding fence(Claim newer) {
     obeyIfOfItsRun(newer);
-return holding(seat(newer.seat()));
-}
+    return holding(seat(newer.seat()));
+  }
 
-private Holding inquire() {
-  return holding(seats.values().stream().filter(it -> !it.attemptName().isEmpty()).findFirst().orElseGet(() -> seat(0)));
-}
+  private Holding inquire() {
+    return holding(
+        seats.values().stream()
+            .filter(it -> !it.attemptName().isEmpty())
+            .findFirst()
+            .orElseGet(() -> seat(0)));
+  }
 
   private CompletableFuture<Done> join(Join join) {
     Seat seat = seat(join.claim().seat());
-obey(seat, join.claim());
-if (join.number() > seat.attemptNumber) {
+    obey(seat, join.claim());
+    if (join.number() > seat.attemptNumber) {
       LOG.info(
           "joining attempt {} of run {} with {} lanes",
-          join.number(), seat.claim.run(),
+          join.number(),
+          seat.claim.run(),
           join.lanes().size());
       dropAttempt(seat);
-seat.attemptNumber = join.number();
-List<Env> loops = loopsOf(seat);
+      seat.attemptNumber = join.number();
+      List<Env> loops = loopsOf(seat);
       var frontier = new Frontier(loops.size());
       Env first = loops.getFirst();
       CommittedRows rows =
           join.slice() == null ? null : new CommittedRows(first, vaultOf(first), join.capture());
-      seat.held = new HeldAttempt(
+      seat.held =
+          new HeldAttempt(
               env,
               loops,
               cluster,
@@ -119,7 +123,7 @@ List<Env> loops = loopsOf(seat);
               replayed::increment);
     }
     HeldAttempt held = seat.held;
-return held == null ? Futures.done() : held.joined();
+    return held == null ? Futures.done() : held.joined();
   }
 
   private ReplayBackend.Sessions sessions(
@@ -137,13 +141,16 @@ return held == null ? Futures.done() : held.joined();
   }
 
   /** Slices that run side by side get a loop each, so that no step waits for another thread. */
-private List<Env> loopsOf(Seat seat) {
-  if (seat.loops.isEmpty()) {
-    int count = seat.claim.seat() == 0 ? backend.loops() : 1;
-    seat.loops = count == 0 ? List.of(env) : IntStream.range(0, count).mapToObj(_ -> env.fork("replay")).toList();
+  private List<Env> loopsOf(Seat seat) {
+    if (seat.loops.isEmpty()) {
+      int count = seat.claim.seat() == 0 ? backend.loops() : 1;
+      seat.loops =
+          count == 0
+              ? List.of(env)
+              : IntStream.range(0, count).mapToObj(_ -> env.fork("replay")).toList();
+    }
+    return seat.loops;
   }
-  return seat.loops;
-}
 
   private CompletableFuture<Report> beat(Beat beat) {
     obeyIfOfItsRun(beat.claim());
@@ -152,43 +159,44 @@ private List<Env> loopsOf(Seat seat) {
 
   private Done leave(Claim leaving) {
     if (obeyIfOfItsRun(leaving)) {
-  dropAttempt(seat(leaving.seat()));
-}
-return Done.DONE;
-}
-
-private boolean obeyIfOfItsRun(Claim next) {
-  Seat seat = seat(next.seat());
-  boolean same = next.run().equals(seat.claim.run());
-  if (same) {
-    obey(seat, next);
+      dropAttempt(seat(leaving.seat()));
+    }
+    return Done.DONE;
   }
-  return same;
-}
 
-private void obey(Seat seat, Claim next) {
-  if (seat.obey(next)) {
-    steering.forgetWish();
+  private boolean obeyIfOfItsRun(Claim next) {
+    Seat seat = seat(next.seat());
+    boolean same = next.run().equals(seat.claim.run());
+    if (same) {
+      obey(seat, next);
+    }
+    return same;
   }
-}
 
-private Holding holding(Seat seat) {
-  List<Claim> claims = seats.values().stream().map(it -> it.claim).toList();
-  return new Holding(seat.claim, seat.attemptName(), steering.status(), backend.canJoin(), claims);
-}
-
-private HeldAttempt attempt(String name) {
-  for (Seat seat : seats.values()) {
-    HeldAttempt held = seat.held;
-    if (held != null && held.name.equals(name)) {
-      return held;
+  private void obey(Seat seat, Claim next) {
+    if (seat.obey(next)) {
+      steering.forgetWish();
     }
   }
-  throw Failure.refused("the node no longer holds the run's sessions");
-}
 
-private void dropAttempt(Seat seat) {
-  seat.dropAttempt();
-  steering.forgetStatus();
-}
+  private Holding holding(Seat seat) {
+    List<Claim> claims = seats.values().stream().map(it -> it.claim).toList();
+    return new Holding(
+        seat.claim, seat.attemptName(), steering.status(), backend.canJoin(), claims);
+  }
+
+  private HeldAttempt attempt(String name) {
+    for (Seat seat : seats.values()) {
+      HeldAttempt held = seat.held;
+      if (held != null && held.name.equals(name)) {
+        return held;
+      }
+    }
+    throw Failure.refused("the node no longer holds the run's sessions");
+  }
+
+  private void dropAttempt(Seat seat) {
+    seat.dropAttempt();
+    steering.forgetStatus();
+  }
 }

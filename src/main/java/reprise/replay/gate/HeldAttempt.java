@@ -1,6 +1,5 @@
 package reprise.replay.gate;
 
-import reprise.replay.protocol.GateControl;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.replay.ReplayBackend;
 import reprise.replay.protocol.Exchange;
+import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Beat;
 import reprise.replay.protocol.GateControl.Join;
 import reprise.replay.protocol.GateControl.Report;
@@ -169,7 +169,10 @@ final class HeldAttempt {
         first.oldestStarved() || all.stream().anyMatch(LaneGroup.Standing::starved),
         all.stream().flatMap(it -> it.silentPeers().stream()).distinct().toList(),
         all.stream().flatMap(it -> it.outOfReach().stream()).distinct().toList(),
-        all.stream().flatMap(it -> Stream.ofNullable(it.broken())).reduce(GateControl.Broken::and).orElse(null),
+        all.stream()
+            .flatMap(it -> Stream.ofNullable(it.broken()))
+            .reduce(GateControl.Broken::and)
+            .orElse(null),
         wish,
         GateTimes.CODEC.encode(times));
   }

@@ -1,6 +1,5 @@
 package reprise.replay.gate;
 
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -254,7 +253,11 @@ final class Scheduler {
   private boolean start(HeldSession session) {
     HeldStep held = session.steps.element();
     Step.Work work = held.step.work();
-    if (work != null && held.judged && session.connection == null && !work.opens() && !database.startsAtCut()) {
+    if (work != null
+        && held.judged
+        && session.connection == null
+        && !work.opens()
+        && !database.startsAtCut()) {
       // The tail of a transaction that an earlier attempt settled.
       return finish(session, null);
     }
@@ -358,16 +361,16 @@ final class Scheduler {
     running--;
     now = env.nanoTime();
     if (error != null && !closed) {
- Broken earlier = broken;
- Broken by = Broken.by(error, session.steps.element().step.position());
- if (earlier == null) {
-   noteError(Failure.unwrap(error));
- }
- broken = earlier == null ? by : earlier.and(by);
-}
-if (!isLive()) {
- return false;
-} else if (!outcome.isElsewhere()) {
+      Broken earlier = broken;
+      Broken by = Broken.by(error, session.steps.element().step.position());
+      if (earlier == null) {
+        noteError(Failure.unwrap(error));
+      }
+      broken = earlier == null ? by : earlier.and(by);
+    }
+    if (!isLive()) {
+      return false;
+    } else if (!outcome.isElsewhere()) {
       times.latency.recordValue(outcome.micros());
       times.databaseMicros += outcome.micros();
       onReplayed.run();

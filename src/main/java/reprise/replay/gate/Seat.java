@@ -1,10 +1,10 @@
 package reprise.replay.gate;
 
-import reprise.runtime.Env;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import reprise.run.RunLog;
 import reprise.replay.protocol.GateControl.Claim;
+import reprise.run.RunLog;
+import reprise.runtime.Env;
 
 /** A gate's room for one attempt, and who may drive it. */
 final class Seat {

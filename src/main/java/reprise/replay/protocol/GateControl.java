@@ -1,12 +1,12 @@
 package reprise.replay.protocol;
 
-import reprise.model.Failure;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.run.Mark;
 import reprise.run.Slice;
 import reprise.runtime.Method;
@@ -38,7 +38,7 @@ public final class GateControl {
   private GateControl() {}
 
   /** A coordinator's right to a run. A higher term wins. {@code seat} is as in {@code Cluster}. */
-public record Claim(String run, long term, int seat) {}
+  public record Claim(String run, long term, int seat) {}
 
   /**
    * What a gateway holds.
@@ -46,9 +46,14 @@ public record Claim(String run, long term, int seat) {}
    * @param attempt empty if none, or if it has failed
    * @param status null unless a coordinator is driving the run now
    * @param canJoin whether the attempt that the test database began last can run here
- * @param claims those of all its seats
+   * @param claims those of all its seats
    */
-  public record Holding(Claim claim, String attempt, @Nullable RunStatus status, boolean canJoin, List<Claim> claims) {}
+  public record Holding(
+      Claim claim,
+      String attempt,
+      @Nullable RunStatus status,
+      boolean canJoin,
+      List<Claim> claims) {}
 
   /**
    * Starts an attempt.
@@ -127,24 +132,31 @@ public record Claim(String run, long term, int seat) {}
   }
 
   /**
- * Why the attempt cannot go on.
- *
- * @param cutOff whether this gateway could not reach the database
- * @param sessionLost whether a connection to it has ended
- * @param underWay the steps that were running on such connections
- */
-public record Broken(String why, boolean cutOff, boolean sessionLost, List<Long> underWay) {
-  public static Broken by(Throwable error, long position) {
-    Failure.Code code = Failure.unwrap(error) instanceof Failure it ? it.code : Failure.Code.NONE;
-    boolean ran = code == Failure.Code.REQUEST_LOST;
-    return new Broken(Failure.describe(error), Failure.is(Failure.Kind.UNREACHABLE, error),
-        ran || code == Failure.Code.SESSION_LOST, ran ? List.of(position) : List.of());
-  }
+   * Why the attempt cannot go on.
+   *
+   * @param cutOff whether this gateway could not reach the database
+   * @param sessionLost whether a connection to it has ended
+   * @param underWay the steps that were running on such connections
+   */
+  public record Broken(String why, boolean cutOff, boolean sessionLost, List<Long> underWay) {
+    public static Broken by(Throwable error, long position) {
+      Failure.Code code = Failure.unwrap(error) instanceof Failure it ? it.code : Failure.Code.NONE;
+      boolean ran = code == Failure.Code.REQUEST_LOST;
+      return new Broken(
+          Failure.describe(error),
+          Failure.is(Failure.Kind.UNREACHABLE, error),
+          ran || code == Failure.Code.SESSION_LOST,
+          ran ? List.of(position) : List.of());
+    }
 
-  public Broken and(Broken later) {
-    return new Broken(why, cutOff, sessionLost || later.sessionLost, Stream.concat(underWay.stream(), later.underWay.stream()).toList());
+    public Broken and(Broken later) {
+      return new Broken(
+          why,
+          cutOff,
+          sessionLost || later.sessionLost,
+          Stream.concat(underWay.stream(), later.underWay.stream()).toList());
+    }
   }
-}
 
   /** What a user wants of a running replay. */
   public enum Wish {

@@ -18,7 +18,8 @@ import reprise.runtime.Method;
  * @param lastChunk the plan's pages after it are fetched only once they are needed
  */
 public record Poll(
-    int testDatabase, int seat,
+    int testDatabase,
+    int seat,
     String run,
     long epoch,
     String attempt,
@@ -82,7 +83,8 @@ public record Poll(
           "agent.poll",
           new Codec<>(
               (poll, out) ->
-                  out.varint(poll.testDatabase).varint(poll.seat)
+                  out.varint(poll.testDatabase)
+                      .varint(poll.seat)
                       .string(poll.run)
                       .varint(poll.epoch)
                       .string(poll.attempt)
@@ -91,7 +93,9 @@ public record Poll(
                       .bool(poll.keepFindings)
                       .list(poll.lanes, LEASE),
               in ->
-                  new Poll(in.smallVarint(), in.smallVarint(),
+                  new Poll(
+                      in.smallVarint(),
+                      in.smallVarint(),
                       in.string(),
                       in.varint(),
                       in.string(),
