@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -102,8 +103,7 @@ public final class CutIndex {
 
   /** In their order. */
   public List<Redefinition> redefinitions() {
-    return Stream.ofNullable(head.redefinitions)
-        .flatMap(List::stream)
+    return Objects.requireNonNullElse(head.redefinitions, List.<Redefinition>of()).stream()
         .map(it -> it.renumbered(this::idOf))
         .sorted(Comparator.comparingLong(Redefinition::at))
         .toList();

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Digests;
 import reprise.postgres.cuts.Cuts;

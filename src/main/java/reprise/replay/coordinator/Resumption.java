@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,7 +140,7 @@ final class Resumption {
       return Futures.done();
     }
     String run = job.info().run();
-    long[] last = {0};
+    var last = new AtomicLong();
     return ledger
         .save()
         .thenCompose(
@@ -147,7 +148,7 @@ final class Resumption {
                 runs.findings(
                     run,
                     Long.MAX_VALUE,
-                    batch -> completedFuture(last[0] = batch.getLast().request())))
+                    batch -> completedFuture(last.getAndSet(batch.getLast().request()))))
         .thenCompose(
             _ ->
                 slicer
@@ -161,7 +162,9 @@ final class Resumption {
                                     .reduce(cut, Math::min)))
         .thenCompose(
             first ->
-                first > last[0] ? Futures.done() : runs.note(run, DOUBTED + first + "-" + last[0]));
+                first > last.get()
+                    ? Futures.done()
+                    : runs.note(run, DOUBTED + first + "-" + last.get()));
   }
 
   /** The server may be lost again meanwhile. */
