@@ -400,7 +400,7 @@ final class CutSurvey {
       if (hasSet && effects.command().is(0, "prepare")) {
         hold("a statement that was prepared under its transaction's settings");
       }
-      if ((effects.command().has("from", "current") && action.verb == Verb.SESSION)
+      if ((action.verb == Verb.SESSION && effects.command().has("from", "current"))
           || (hasSet && SessionChanges.computesValue(action))) {
         hold(UNREPEATABLE);
       }

@@ -88,7 +88,7 @@ public final class Ordering {
   private final Stage<Runnable> stamping =
       new Stage<>(
           "stamping", it -> it instanceof FirstEvent event ? event.action : null, Runnable::run);
-  private final Prefetch prefetch = new Prefetch();
+  private final Prefetch prefetch = new Prefetch(false);
   private int connections;
   private boolean asItself;
   private boolean changesSchema;

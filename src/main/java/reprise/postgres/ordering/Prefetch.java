@@ -14,11 +14,19 @@ import reprise.postgres.raw.Exchange;
  */
 final class Prefetch {
   private static final int GROUP = 96;
+  private static final int TOUCHES = 16;
 
   private final Action[] actions = new Action[GROUP];
 
+  private final boolean touches;
+
   /** Keeps the compiler from dropping the reads. */
   long sum;
+
+  /** {@code touches} is whether the stage needs what the statements touch. */
+  Prefetch(boolean touches) {
+    this.touches = touches;
+  }
 
   /** {@code subject} gives the statement that an item is the first to use. */
   <T> void forEach(List<T> items, Function<T, @Nullable Action> subject, Consumer<T> stage) {
@@ -31,14 +39,14 @@ final class Prefetch {
           actions[count++] = action;
         }
       }
-      load(count);
+      sum += loadCalls(count) + (touches ? loadTouches(count) : 0);
       for (int i = from; i < to; i++) {
         stage.accept(items.get(i));
       }
     }
   }
 
-  private void load(int count) {
+  private long loadCalls(int count) {
     long read = 0;
     for (int i = 0; i < count; i++) {
       read += actions[i].begunAt;
@@ -50,19 +58,36 @@ final class Prefetch {
     }
     for (int i = 0; i < count; i++) {
       Exchange call = actions[i].call;
-      read += call.outcome.rowCount() + call.flags.size() + call.rowOrder.length;
+      read += call.outcome.sqlState().length() + call.flags.size() + call.rowOrder.length;
       read += call.statement.parameterTypes().size();
       read += call.before == null ? 0 : call.before.xmax();
     }
+    return read;
+  }
+
+  private long loadTouches(int count) {
+    long read = 0;
     for (int i = 0; i < count; i++) {
       Footprint footprint = actions[i].footprint;
       read += footprint.releases.size() + footprint.uses.size() + footprint.changes.size();
       read += footprint.values.unknown.size() + actions[i].transaction.actions.size();
+      read +=
+          footprint.doubts.size() + footprint.needs.size() + actions[i].transaction.changes.size();
     }
     for (int i = 0; i < count; i++) {
       List<Footprint.Cells> uses = actions[i].footprint.uses;
+      read += actions[i].transaction.actions.getFirst().begunAt;
       read += uses.isEmpty() ? 0 : uses.getFirst().rows().low();
     }
-    sum += read;
+    for (int i = 0; i < count; i++) {
+      Footprint footprint = actions[i].footprint;
+      for (int j = 0; j < Math.min(footprint.releases.size(), TOUCHES); j++) {
+        read += footprint.releases.get(j).low();
+      }
+      for (int j = 0; j < Math.min(footprint.changes.size(), TOUCHES); j++) {
+        read += footprint.changes.get(j).rows().low();
+      }
+    }
+    return read;
   }
 }

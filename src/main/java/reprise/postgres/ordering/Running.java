@@ -3,6 +3,7 @@ package reprise.postgres.ordering;
 import static reprise.postgres.ordering.Watchlist.allColumns;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,9 @@ final class Running {
   /** Most end before any lock is freed, and are never put on the watchlists. */
   private final SequencedSet<Action> unwatched = new LinkedHashSet<>();
 
+  /** Those that only a schema change can disturb are watched only once there has been one. */
+  private final Set<Action> watchedReads = new HashSet<>();
+
   private final Watchlist<Action> mayWait = new Watchlist<>();
   private final Watchlist<Action> mayRace = new Watchlist<>();
   private final Watchlist<Action> mayRaceUnseen = new Watchlist<>();
@@ -39,14 +43,14 @@ final class Running {
 
   void add(Action action, Output.Place start) {
     all.put(action, start);
-    if (!action.tooLate) {
+    if (!action.tooLate && !onlyNeedsSchema(action)) {
       unwatched.add(action);
     }
   }
 
   /** Returns the place where it began. */
   Output.Place remove(Action action) {
-    if (!unwatched.remove(action)) {
+    if (onlyNeedsSchema(action) ? watchedReads.remove(action) : !unwatched.remove(action)) {
       watchlists.forEach(list -> list.remove(action));
     }
     return Objects.requireNonNull(all.remove(action));
@@ -78,6 +82,13 @@ final class Running {
     while (!unwatched.isEmpty()) {
       watch(unwatched.removeFirst());
     }
+    if (Touches.conflict(Step.SCHEMA, locks)) {
+      for (Action other : all.keySet()) {
+        if (onlyNeedsSchema(other) && watchedReads.add(other)) {
+          watch(other);
+        }
+      }
+    }
     var release = new Release(source, commits);
     List<Cells> changes = commits ? source.changes : List.of();
     for (Action other : release.reached(mayWait, allColumns(locks))) {
@@ -108,10 +119,20 @@ final class Running {
         disturbed.add(other);
       }
     }
+    if (disturbed.isEmpty()) {
+      return List.of();
+    }
     return disturbed.stream()
         .sorted(Comparator.comparing(all::get))
         .filter(other -> takeTry(other, inItsRows.contains(other)))
         .toList();
+  }
+
+  private static boolean onlyNeedsSchema(Action action) {
+    return !action.failed()
+        && action.footprint.needs.isEmpty()
+        && action.needs.isEmpty()
+        && !action.floats();
   }
 
   private record Release(Transaction source, boolean commits) {

@@ -21,7 +21,7 @@ final class Stage<T> {
   /** {@code subject} is as for a {@link Prefetch}. */
   Stage(String name, Function<T, @Nullable Action> subject, Consumer<T> work) {
     thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(name).factory());
-    var prefetch = new Prefetch();
+    var prefetch = new Prefetch(true);
     this.work = items -> prefetch.forEach(items, subject, work);
   }
 

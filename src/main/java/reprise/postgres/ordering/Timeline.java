@@ -136,7 +136,8 @@ final class Timeline {
       }
       current = next.snapshot;
       fireTimedBefore(next.event);
-      firing.execute(() -> observer.accept(next.snapshot));
+      Snapshot seen = current;
+      firing.execute(() -> observer.accept(seen));
       fireChained(next.event);
     }
   }

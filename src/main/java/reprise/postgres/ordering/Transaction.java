@@ -122,7 +122,10 @@ final class Transaction {
     var reads = new ArrayList<List<Touch>>();
     var releases = new ArrayList<List<Touch>>();
     endCounts = end != null;
+    // An object's first hash is slow, and would fall to the stamping thread.
+    var _ = hashCode();
     for (Action action : actions) {
+      var _ = action.hashCode();
       endCounts |= committed && !stray && action.isCommittedWrite();
       dependsOnUser |= action.footprint.dependsOnUser();
       mayDrop |= action.mayDrop();
