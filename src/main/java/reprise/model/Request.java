@@ -30,7 +30,7 @@ public record Request(
     Outcome outcome,
     Check check,
     boolean snapshotNode) {
-  private static final long SLOW_MICROS = 10_000;
+  public static final long SLOW_MICROS = 10_000;
   private static final long SLOW_SCAN_MICROS = 1_000;
 
   public Request(

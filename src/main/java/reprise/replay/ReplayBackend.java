@@ -43,6 +43,14 @@ public interface ReplayBackend {
       return false;
     }
 
+    /** Whether the step only opens its session, and so may run before the clock starts. */
+    default boolean isLogin(Step.Work work) {
+      return false;
+    }
+
+    /** Says that a busy run has yet to start its clock, so that a login may take its time. */
+    default void warmUp() {}
+
     /** Hints at a step that will soon run. */
     default void prefetch(Step.Work work) {}
 
@@ -104,7 +112,7 @@ public interface ReplayBackend {
     /**
      * Offers the next step while earlier ones are under way, since it waits for nothing else. If
      * that is taken, the database runs it after them, and {@link #execute} only fetches its
-     * outcome.
+     * outcome. A snapshot node then finishes with its read.
      */
     default boolean sendAhead(long position, Step.Work work) {
       return false;

@@ -234,6 +234,21 @@ class ReplayTest {
   }
 
   @Test
+  void startsItsClockOnceSessionsHaveLoggedIn() {
+    var replay = new SimulatedReplay(2, 300, false);
+    replay.database.login = Duration.ofSeconds(5);
+    replay.start(0.01, false, ALL);
+    replay.awaitExactVerdict();
+    Duration login = replay.database.starts.remove(1L);
+    Duration first = replay.database.starts.get(2L);
+    assertThat(first.minus(login)).isGreaterThan(replay.database.login);
+    replay.database.starts.forEach(
+        (id, start) ->
+            assertThat(start.minus(first))
+                .isCloseTo(Duration.ofMillis((id - 2) * 100), Duration.ofMillis(10)));
+  }
+
+  @Test
   void skipsIdleTime() {
     var replay = new SimulatedReplay(3, 100, false);
     replay.start(0.0001, true, ALL);

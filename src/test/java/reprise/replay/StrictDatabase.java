@@ -53,6 +53,9 @@ final class StrictDatabase implements TestDatabase {
   /** Whether it turns a new run away. */
   boolean unfit;
 
+  /** If positive, the first request is a login that takes this long. */
+  Duration login = Duration.ZERO;
+
   long foreignWrites;
   CompletableFuture<Done> durable = Futures.done();
   CompletableFuture<Done> reachable = Futures.done();
@@ -91,6 +94,11 @@ final class StrictDatabase implements TestDatabase {
         }
 
         @Override
+        public boolean isLogin(Step.Work work) {
+          return login.isPositive() && work.startMicros() == history.getFirst().startMicros();
+        }
+
+        @Override
         public List<String> outOfReach() {
           return reachable.isDone() ? List.of() : List.of("the database");
         }
@@ -119,7 +127,7 @@ final class StrictDatabase implements TestDatabase {
       assertThat(work.opens()).as("request %d opens a transaction", id).isNotEqualTo(inTransaction);
       inTransaction = !work.closes();
       checkStart((int) id);
-      return reachable
+      return (id == 1 && login.isPositive() ? Futures.sleep(env, login) : reachable)
           .thenCompose(_ -> Futures.sleep(env, Duration.ofNanos(sim.random().nextInt(8_000_000))))
           .thenApply(
               _ -> {

@@ -128,6 +128,7 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   final Ticket ticket;
   final Shapes shapes;
+  final WarmUp warmUp;
   final Holders holders;
   final Divergence divergence;
 
@@ -165,6 +166,7 @@ public final class Attempt implements ReplayBackend.Sessions {
     this.vault = vault;
     this.env = env;
     this.shared = shared;
+    warmUp = shared.newWarmUp();
     this.holders = holders;
     ticket = shared.ticket;
     shapes = new Shapes(ticket, shared.shapes);
@@ -222,6 +224,16 @@ public final class Attempt implements ReplayBackend.Sessions {
   @Override
   public boolean startsAtCut() {
     return ticket.slice != null;
+  }
+
+  @Override
+  public boolean isLogin(Step.Work work) {
+    return Directions.decode(work.call().context()).action == Directions.Action.CONNECT;
+  }
+
+  @Override
+  public void warmUp() {
+    warmUp.ask();
   }
 
   @Override
@@ -327,11 +339,12 @@ public final class Attempt implements ReplayBackend.Sessions {
 
   /** The test database's OIDs for production's types. */
   List<Integer> translate(List<Integer> types) {
-    return types.stream()
-        .map(
-            oid ->
-                oid >= 0 && oid < Catalog.FIRST_USER_OID ? oid : ticket.types.getOrDefault(oid, 0))
-        .toList();
+    var translated = new ArrayList<Integer>(types.size());
+    for (Integer oid : types) {
+      translated.add(
+          oid >= 0 && oid < Catalog.FIRST_USER_OID ? oid : ticket.types.getOrDefault(oid, 0));
+    }
+    return translated;
   }
 
   Shape shapeOf(Statement captured) {

@@ -1,5 +1,7 @@
 package reprise.postgres.replay;
 
+import reprise.runtime.Futures;
+import reprise.model.Request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -100,7 +102,7 @@ final class ReplaySession implements ReplayBackend.Session {
     boolean alone = keptBack || shape.sampling.nextGoesAlone();
     keptBack = false;
     Answer answer = new Answer(directions);
-    answer.onBound = onSnapshot;
+    answer.onBound = tellsSnapshot(work, shape) ? onSnapshot : null;
     followable = alone || goesAlone(directions, shape) || endsBatch(directions) ? null : answer;
     return admitted(shape, () -> send(link, position, work, directions, shape, answer));
   }
@@ -126,7 +128,7 @@ final class ReplaySession implements ReplayBackend.Session {
     if (sendsNothing(directions, shape)) {
       return sentAhead.add(CompletableFuture.completedFuture(Exchange.NOTHING));
     }
-    if (goesAlone(directions, shape)) {
+    if (tellsSnapshot(work, shape) || goesAlone(directions, shape)) {
       return false;
     }
     keptBack = shape.sampling.nextGoesAlone();
@@ -163,6 +165,15 @@ final class ReplaySession implements ReplayBackend.Session {
           Outcome outcome = answer.outcome(work.expected(), micros);
           return conclude(link, directions, work.expected(), outcome, answer);
         });
+  }
+
+  /**
+   * A busy production makes quick reads look slow. To hear of such a snapshot early would cost more
+   * than it gains.
+   */
+  private static boolean tellsSnapshot(Step.Work work, Shape shape) {
+    return work.snapshotNode()
+        && (work.expected().micros() >= Request.SLOW_MICROS || !shape.sampling.isQuick());
   }
 
   private static boolean sendsNothing(Directions directions, Shape shape) {
@@ -304,6 +315,7 @@ final class ReplaySession implements ReplayBackend.Session {
               List<String> statements =
                   SessionSetup.statements(whole, attempt.ticket.databaseName());
               return CompletableFuture.allOf(requireRightDatabase(link), requireNoCrash(link))
+                  .thenCompose(_ -> attempt.warmUp.runIfDue(this, link))
                   .thenCompose(_ -> setUp(link, statements));
             });
   }

@@ -8,6 +8,7 @@ package reprise.postgres.replay;
 final class Sampling {
   private static final int EXECUTIONS_PER_STRIDE = 256;
   private static final int LONGEST_STRIDE = 32;
+  private static final long QUICK_MICROS = 1000;
 
   private long executions;
   private long nextAlone;
@@ -20,6 +21,11 @@ final class Sampling {
     }
     nextAlone = executions + Math.min(LONGEST_STRIDE, 1 + executions / EXECUTIONS_PER_STRIDE);
     return true;
+  }
+
+  /** Whether the statement is a frequent one, and was quick when it was last timed. */
+  synchronized boolean isQuick() {
+    return executions > EXECUTIONS_PER_STRIDE && aloneMicros > 0 && aloneMicros < QUICK_MICROS;
   }
 
   /**

@@ -45,7 +45,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
    * @param matched whether an earlier try of the statement gave production's result
    */
   Batch send(Step.Work work, Shape shape, Answer answer, boolean matched) {
-    if (isSimpleQuery(work, shape)) {
+    if (answer.onBound == null && isSimpleQuery(work, shape)) {
       if (directions.is(Directions.Flag.BEGIN_READ_COMMITTED)
           || directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)) {
         open(answer);
@@ -79,7 +79,6 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   /** Whether the step is one statement that needs nothing of the extended protocol. */
   private boolean isSimpleQuery(Step.Work work, Shape shape) {
     return directions.onlyRuns()
-        && !work.snapshotNode()
         && !work.expected().failed()
         && !shape.needsAnswer
         && !shape.setsByName

@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.github.benmanes.caffeine.cache.Cache;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,6 +26,7 @@ public final class ServerReplay implements ReplayBackend {
   private final Optional<ServerUrl> control;
   private final Holders holders;
   private final int loops;
+  private final AtomicBoolean warm = new AtomicBoolean();
   private final Map<Env, Clients> clients = new ConcurrentHashMap<>();
   private final Map<String, Shared> attempts = new ConcurrentHashMap<>();
 
@@ -49,6 +51,10 @@ public final class ServerReplay implements ReplayBackend {
         crossing = read.get();
       }
       return crossing;
+    }
+
+    WarmUp newWarmUp() {
+      return new WarmUp(warm);
     }
 
     void close() {

@@ -5,7 +5,7 @@ import reprise.replay.protocol.GateControl.Pace;
 import reprise.run.RunInfo;
 import reprise.runtime.Env;
 
-/** Says which moment of the capture is due. It starts held, until the gateways have their pages. */
+/** Says which moment of the capture is due. It starts held, until the gateways are ready. */
 final class Pacer {
   /** With {@code --skip-idle}, a pause in the capture of more than twice this is cut to it. */
   private static final long IDLE_MICROS = 200_000;

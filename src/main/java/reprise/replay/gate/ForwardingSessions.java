@@ -25,6 +25,16 @@ abstract class ForwardingSessions implements ReplayBackend.Sessions {
   }
 
   @Override
+  public boolean isLogin(Step.Work work) {
+    return database.isLogin(work);
+  }
+
+  @Override
+  public void warmUp() {
+    database.warmUp();
+  }
+
+  @Override
   public void prefetch(Step.Work work) {
     database.prefetch(work);
   }

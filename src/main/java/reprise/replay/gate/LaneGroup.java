@@ -95,6 +95,9 @@ final class LaneGroup {
         furthestBehind = lane;
       }
     }
+    List<String> outOfReach = database.outOfReach();
+    // A login that the database turns away may need others to run and leave first.
+    starved |= scheduler.isLoggingIn() && outOfReach.isEmpty();
     return new Standing(
         furthestBehind == null ? Oldest.NONE : furthestBehind.oldest(),
         scheduler.nextDueMicros(),
@@ -102,7 +105,7 @@ final class LaneGroup {
         starved,
         furthestBehind != null && furthestBehind.isStarved(),
         peers.silent(),
-        database.outOfReach(),
+        outOfReach,
         scheduler.broken(),
         scheduler.takeTimes());
   }

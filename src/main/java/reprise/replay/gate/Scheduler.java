@@ -33,6 +33,9 @@ final class Scheduler {
 
   private static final int LANES_PER_TURN = 2;
 
+  /** A run that begins with this many steps on one loop would fall behind on cold code. */
+  private static final int BUSY_STEPS = 2 * HeldLane.WINDOW;
+
   private final Env env;
   private final ReplayBackend.Sessions database;
   private final SessionProgress progress;
@@ -51,6 +54,7 @@ final class Scheduler {
 
   private GateTimes times = new GateTimes();
   private volatile @Nullable Broken broken;
+  private long admitted;
   private int running;
   private int stepsLeft;
 
@@ -132,6 +136,9 @@ final class Scheduler {
     if (work != null) {
       database.prefetch(work);
     }
+    if (++admitted == BUSY_STEPS && isBeforePacedStart()) {
+      database.warmUp();
+    }
     long position = held.step.position();
     long[] predecessors = held.step.predecessors();
     for (int pair = 0; pair < predecessors.length; pair += 2) {
@@ -167,6 +174,15 @@ final class Scheduler {
 
   int running() {
     return running;
+  }
+
+  /** Whether a paced run's clock should wait, since sessions are still logging in. */
+  boolean isLoggingIn() {
+    return running > 0 && isBeforePacedStart();
+  }
+
+  private boolean isBeforePacedStart() {
+    return timetable.isPaced() && !timetable.hasStarted();
   }
 
   @Nullable Broken broken() {
@@ -226,6 +242,7 @@ final class Scheduler {
     now = env.nanoTime();
     while (stepsLeft > 0 && !runnable.isEmpty() && isLive()) {
       run(runnable.remove());
+      waiters.readNews();
     }
     peers.flush();
     draining = false;
@@ -267,22 +284,25 @@ final class Scheduler {
       return false;
     } else if (work == null) {
       return finish(session, null);
+    } else if (!timetable.hasStarted() && database.isLogin(work)) {
+      return send(session, held.step.position(), work);
     } else if (!timetable.isDue(work.startMicros(), now)) {
       timetable.hold(work.startMicros(), session);
       return false;
     }
-    countWaits(session, held.step.position(), timetable.dueNanos(work.startMicros()));
+    countWaits(session, held.step.position(), work);
     return send(session, held.step.position(), work);
   }
 
-  private void countWaits(HeldSession session, long position, long dueNanos) {
+  private void countWaits(HeldSession session, long position, Step.Work work) {
+    long dueNanos = timetable.dueNanos(work.startMicros());
     long ready = later(session.readyNanos, dueNanos);
     // Flat out, the wait of a step with slack does not slow the run.
     long blamedFrom = timetable.isPaced() || deadlines.isUrgent(position) ? ready : now;
     times.graphMicros += micros(blamedFrom - later(session.turnNanos, dueNanos));
     times.replayerMicros += micros(now - blamedFrom);
     times.readyToSent.recordValue(micros(now - ready));
-    if (timetable.isPaced()) {
+    if (timetable.isPaced() && work.kind() != Request.Kind.AUXILIARY) {
       times.behindSchedule.recordValue(micros(now - dueNanos));
     }
   }
@@ -338,7 +358,6 @@ final class Scheduler {
       Step step = next.next().step;
       Step.Work work = step.work();
       if (work == null
-          || work.snapshotNode()
           || firstUnmet(step, 0) < step.predecessors().length
           || !connection.sendAhead(step.position(), work)) {
         return;

@@ -22,6 +22,7 @@ final class Timetable<T> {
   /** When the present schedule began. Nothing was due before that. */
   private long sinceNanos;
 
+  private boolean started;
   private Env.@Nullable Timer timer;
   private long timerNanos;
 
@@ -38,6 +39,7 @@ final class Timetable<T> {
     long origin = now - scale(latest.captureMicros(), latest.speed());
     if (latest.version() > pace.version()) {
       pace = latest;
+      started |= !latest.held();
       originNanos = origin;
       sinceNanos = now;
     } else if (latest.version() == pace.version() && origin - originNanos < 0) {
@@ -61,6 +63,11 @@ final class Timetable<T> {
 
   long sinceNanos() {
     return sinceNanos;
+  }
+
+  /** Whether the clock has ever run. */
+  boolean hasStarted() {
+    return started;
   }
 
   boolean isHeld() {

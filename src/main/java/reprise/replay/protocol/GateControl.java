@@ -110,7 +110,7 @@ public final class GateControl {
    *
    * @param oldest this gateway's unfinished step with the lowest position
    * @param nextDueMicros the earliest capture time among steps that wait for nothing else
-   * @param starved true if a lane is waiting for its agent
+   * @param starved true if a lane is waiting for its agent, or a paced start for logins
    * @param silentPeers gateways that have not answered this one for some time
    * @param outOfReach what else its sessions cannot reach, in words
    * @param times a {@link GateTimes} of the requests since the last beat

@@ -23,6 +23,17 @@ class SamplingTest {
     assertThat(sampling.latency(100, true)).isEqualTo(100);
   }
 
+  @Test
+  void onlyAFrequentStatementIsKnownToBeQuick() {
+    sampling.latency(100, true);
+    countAlone(256);
+    assertThat(sampling.isQuick()).isFalse();
+    countAlone(1);
+    assertThat(sampling.isQuick()).isTrue();
+    sampling.latency(5000, true);
+    assertThat(sampling.isQuick()).isFalse();
+  }
+
   private long countAlone(int executions) {
     return IntStream.range(0, executions).filter(_ -> sampling.nextGoesAlone()).count();
   }
