@@ -37,8 +37,10 @@ public final class PostgresBackend {
   private static final int CORES_PER_WORKER = 2;
   private static final int MAX_WORKERS = 8;
 
-  /** A request costs the server about four times as much as its replay. */
-  private static final int CORES_PER_REPLAY_LOOP = 5;
+  /** A request costs the server about five times as much as its replay. */
+  private static final int CORES_PER_REPLAY_LOOP = 6;
+
+  private static final int MAX_REPLAY_LOOPS = 16;
 
   private PostgresBackend() {}
 
@@ -87,7 +89,13 @@ public final class PostgresBackend {
         production ? new Enrolment(env, vault, node, incarnation, control, proxy) : proxy;
     return new FrontDoor(env, service, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
-        .thenApply(_ -> new ServerReplay(cluster, url, holders, replayLoops(env, cluster, node)));
+        .thenApply(
+            _ ->
+                new ServerReplay(
+                    cluster,
+                    url,
+                    holders,
+                    Math.min(Math.ceilDiv(env.cores(), CORES_PER_REPLAY_LOOP), MAX_REPLAY_LOOPS)));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {
@@ -103,15 +111,6 @@ public final class PostgresBackend {
     return IntStream.range(0, Math.clamp(cores / CORES_PER_WORKER, 1, MAX_WORKERS))
         .mapToObj(number -> env.fork("sessions-" + number))
         .toList();
-  }
-
-  /** The machine's test gateways share its cores. */
-  private static int replayLoops(Env env, Cluster cluster, Node node) {
-    long gateways =
-        cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST).stream()
-            .filter(other -> other.host().equals(node.host()))
-            .count();
-    return Math.clamp(env.cores() / CORES_PER_REPLAY_LOOP / Math.max(1, gateways), 2, MAX_WORKERS);
   }
 
   /** A test gateway's clients reach the latest restore, where they can change it for a replay. */

@@ -38,6 +38,11 @@ public interface TestDatabase {
   /** Refused unless the rows are the capture's base and the capture can be replayed here. */
   CompletableFuture<Done> checkReady(Manifest capture);
 
+  /** Whether any one gate can hold all sessions of the capture that was last found ready. */
+  default boolean fitsOneGate() {
+    return false;
+  }
+
   /** Whether it answers within a few seconds. One whose gates run inside it need not ask. */
   default CompletableFuture<Boolean> answers() {
     return CompletableFuture.completedFuture(true);

@@ -1,7 +1,5 @@
 package reprise.postgres.replay;
 
-import reprise.runtime.Futures;
-import reprise.model.Request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -15,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Outcome;
+import reprise.model.Request;
 import reprise.plan.format.Step;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.raw.Exchange;

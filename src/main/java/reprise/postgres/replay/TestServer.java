@@ -77,6 +77,7 @@ public final class TestServer implements TestDatabase {
   private final Restored restored;
   private final Templates templates;
   private final List<Node> gateways;
+  private volatile boolean fitsOneGate;
   private final Map<String, Notifications> notificationsByRun = new ConcurrentHashMap<>();
   private final ServerSlicer slicer;
   private Set<String> trusted = Set.of();
@@ -512,6 +513,7 @@ public final class TestServer implements TestDatabase {
   /** Sessions are spread by a hash, so each gateway needs room for more than an even share. */
   private void requireSockets(int sessions) {
     long share = Math.min(sessions, sessions * 5L / (4L * Math.max(1, gateways.size())) + 16);
+    boolean fits = true;
     for (Node gateway : gateways) {
       var client = new RpcClient(env, gateway.control());
       long capacity =
@@ -529,6 +531,13 @@ public final class TestServer implements TestDatabase {
             "the capture has %d sessions at once, and the open-file limit of %s leaves room for %d: raise it"
                 .formatted(sessions, gateway.name(), capacity));
       }
+      fits &= capacity >= sessions;
     }
+    fitsOneGate = fits;
+  }
+
+  @Override
+  public boolean fitsOneGate() {
+    return fitsOneGate;
   }
 }

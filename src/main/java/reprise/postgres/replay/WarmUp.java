@@ -70,7 +70,9 @@ final class WarmUp {
     CompletableFuture<Done> own(String... statements) {
       byte[] plainly = new Directions(Directions.Action.RUN).encode();
       return Futures.forEach(
-          List.of(statements), 1, text -> once(new Call(Statement.plain(text), List.of(), plainly)));
+          List.of(statements),
+          1,
+          text -> once(new Call(Statement.plain(text), List.of(), plainly)));
     }
 
     /** The first answer stands for production's. */

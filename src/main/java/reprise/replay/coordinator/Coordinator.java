@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -107,7 +108,7 @@ final class Coordinator {
             env,
             Job.PATIENCE,
             () -> job.gateways().findAble(job.claim()).thenApply(found -> choose(found, suspects)))
-        .thenCombine(firstReplay.decided(), (gateways, _) -> gateways)
+        .thenCombine(firstReplay.decided(), (gateways, _) -> fewest(gateways))
         .thenCompose(
             gateways -> {
               if (gateways.isEmpty()) {
@@ -160,6 +161,21 @@ final class Coordinator {
                     ? beforeRequests.get().thenCompose(_ -> drive())
                     : completedFuture(notJoined(Failure.describe(error))))
         .thenCompose(Function.identity());
+  }
+
+  /**
+   * Flat out, each message between gateways lengthens the run, and one gateway's loops can use all
+   * of its machine. A paced run has time for messages, and spreads its sessions.
+   */
+  private List<String> fewest(List<String> gateways) {
+    if (job.info().speed() > 0 || job.info().slice() != null || !job.database().fitsOneGate()) {
+      return gateways;
+    }
+    var byHost = new TreeMap<String, String>();
+    job.cluster().gates().stream()
+        .filter(node -> gateways.contains(node.name()))
+        .forEach(node -> byHost.putIfAbsent(node.host(), node.name()));
+    return gateways.stream().filter(byHost::containsValue).toList();
   }
 
   /** A run whose only attempt has run nothing yet can be begun again. */

@@ -10,6 +10,9 @@ final class Pacer {
   /** With {@code --skip-idle}, a pause in the capture of more than twice this is cut to it. */
   private static final long IDLE_MICROS = 200_000;
 
+  /** Every gateway hears of a start within this, so the first request is due no sooner. */
+  private static final long NOTICE_MICROS = 100_000;
+
   private final Env env;
   private final RunInfo info;
   private final LongSupplier versions;
@@ -63,7 +66,7 @@ final class Pacer {
       return;
     }
     if (held) {
-      jumpTo(nextDueMicros);
+      jumpTo(nextDueMicros - (long) (NOTICE_MICROS * info.speed()));
     } else if (info.skipIdle()
         && !running
         && nextDueMicros - captureMicros() > 2 * IDLE_MICROS * info.speed()) {
