@@ -1,5 +1,7 @@
 package reprise.model;
 
+import java.util.List;
+
 /**
  * An access to an interval of a table's key line. {@link KeyLine} places rows on the line, so a row
  * is a point, a key range is an interval and a scan is the whole line.
@@ -37,6 +39,15 @@ public record Touch(Mode mode, String table, long low, long high) {
 
   public static Touch wholeTable(Mode mode, String table) {
     return new Touch(mode, table, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  public static boolean areRows(List<Touch> touches) {
+    for (Touch touch : touches) {
+      if (!touch.isRow()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean isWholeTable() {

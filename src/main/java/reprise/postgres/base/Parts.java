@@ -3,6 +3,7 @@ package reprise.postgres.base;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import reprise.postgres.text.Tokens;
 
 /**
  * What each numbered part of a base holds, and what a restore needs besides.
@@ -25,7 +26,20 @@ public record Parts(
   }
 
   /** A {@link Piece}'s rows, as the compressed text of a COPY in the database's encoding. */
-  public record Load(String target, List<Integer> parts) {}
+  public record Load(String target, List<Integer> parts) {
+    /** Takes a qualified name. False for a table with no columns. */
+    boolean isOf(String table) {
+      Tokens wanted = Tokens.of(table);
+      Tokens own = Tokens.of(target);
+      return own.name(0).equals(wanted.name(0))
+          && own.name(2).equals(wanted.name(2))
+          && own.is(3, "(");
+    }
+
+    List<String> columns() {
+      return Tokens.of(target).inside(3).split(",").stream().map(it -> it.name(0)).toList();
+    }
+  }
 
   /** Before format 4, one dump had the definitions and the rows. */
   static Parts ofOneDump(int count) {

@@ -11,7 +11,6 @@ import reprise.postgres.objects.StoredTimes;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.text.CopiedTimes;
 import reprise.postgres.text.TimeWordParts;
-import reprise.postgres.text.Tokens;
 
 /** Searches a base for words such as {@code now}, and for their parts. */
 public record TimeWords(List<Parts.Load> loads, Archive base) {
@@ -27,23 +26,19 @@ public record TimeWords(List<Parts.Load> loads, Archive base) {
 
   /** It reads all of the table's rows. */
   public Set<StoredTimes.Found> in(String table) {
-    Tokens wanted = Tokens.of(table);
+
     var found = new HashSet<StoredTimes.Found>();
     for (Parts.Load load : loads) {
-      Tokens target = Tokens.of(load.target());
-      if (target.name(0).equals(wanted.name(0))
-          && target.name(2).equals(wanted.name(2))
-          && target.is(3, "(")) {
-        found.addAll(search(load, target.inside(3).split(",")));
+      if (load.isOf(table)) {
+        found.addAll(search(load, load.columns()));
       }
     }
     return found;
   }
 
-  private Set<StoredTimes.Found> search(Parts.Load load, List<Tokens> columns) {
-    List<CopiedTimes> times = columns.stream().map(_ -> new CopiedTimes()).toList();
+  private Set<StoredTimes.Found> search(Parts.Load load, List<String> names) {
+    List<CopiedTimes> times = names.stream().map(_ -> new CopiedTimes()).toList();
     var found = new HashSet<StoredTimes.Found>();
-    List<String> names = columns.stream().map(it -> it.name(0)).toList();
     int column = 0;
     for (int part : load.parts()) {
       byte[] rows = CopyData.unpack(base.parts().apply(part - 1));
@@ -61,7 +56,7 @@ public record TimeWords(List<Parts.Load> loads, Archive base) {
       }
       times.get(column).add(rows, start, rows.length - start);
     }
-    IntStream.range(0, columns.size())
+    IntStream.range(0, names.size())
         .filter(i -> times.get(i).found())
         .forEach(i -> found.add(new StoredTimes.Found(names.get(i), TimeWordParts.WHOLE)));
     return found;

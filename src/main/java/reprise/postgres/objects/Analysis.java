@@ -46,6 +46,7 @@ final class Analysis {
   final ColumnNames columnNames = new ColumnNames();
   final Calls calls = new Calls(this);
   final Sources sources = new Sources(this);
+  final Selections selections = new Selections(this);
   final Queries queries = new Queries(this);
 
   /** The defaults that are being followed, in this analysis and those that led to it. */
@@ -130,6 +131,7 @@ final class Analysis {
     effects.indirect |= !sql.isAny(0, COUNT_OWN_ROWS) || effects.opaque;
     effects.readsClock |= effects.opaque;
     effects.orderOpen &= !effects.opaque;
+    selections.finish();
     repeats.judge();
     effects.badRows.judge(effects.accesses.size());
     choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));

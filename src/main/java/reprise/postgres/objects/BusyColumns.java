@@ -25,13 +25,18 @@ final class BusyColumns {
 
   void mark(Schema schema) {
     Comparator<String> byCount = Comparator.comparing(counts::get);
-    List<Effects.Access> accesses =
+    List<Effects> common =
         counts.keySet().stream()
             .sorted(byCount.reversed().thenComparing(Comparator.naturalOrder()))
             .limit(MAX_ANALYZED)
             .toList()
             .parallelStream()
-            .flatMap(text -> schema.effects(text).accesses.stream())
+            .map(schema::effects)
+            .toList();
+    schema.common = common;
+    List<Effects.Access> accesses =
+        common.stream()
+            .flatMap(it -> it.accesses.stream())
             .filter(it -> schema.hasTable(it.table().name))
             .toList();
     var updated = new HashMap<Table, Long>();

@@ -124,6 +124,7 @@ final class Changes {
   }
 
   private void describeRows(Change change, Effects.Access access, Keys keys) {
+    analysis.selections.ofSource(access, keys, Selection.Reach.MATCHING);
     effects.recomputed.equalities.put(access, keys.equalities());
     if (access.own() && change.where() == null && change.from().isEmpty() && !change.atCursor()) {
       effects.unconditional.add(access);

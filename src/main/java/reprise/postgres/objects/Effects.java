@@ -46,6 +46,11 @@ public final class Effects {
    */
   record Access(
       Table table, Mode mode, Rows rows, long uses, long exposed, long changes, boolean own) {
+    /** Whether it may give rows other keys than those by which it finds them. */
+    boolean movesRows() {
+      return mode == Mode.UPDATE && (changes & Table.EXISTENCE) != 0;
+    }
+
     /** The server checks such a key only in a row that the same transaction has written before. */
     boolean isRecheck() {
       return own && mode == Mode.SHARE;
@@ -61,6 +66,8 @@ public final class Effects {
   record Generated(@Nullable Table table, String column, String sequence) {}
 
   final List<Access> accesses = new ArrayList<>();
+
+  final IdentityHashMap<Access, Selection> selections = new IdentityHashMap<>(2);
 
   /** Those reads that come to the same under any plan, even if two rows have one unique key. */
   final Set<Access> totals = Collections.newSetFromMap(new IdentityHashMap<>(0));
@@ -263,8 +270,28 @@ public final class Effects {
         && !changesRows();
   }
 
+  /** Any update moves its row, which may show in a scan's order or in a system column. */
+  boolean ignoresRowOrder() {
+    return doubts.isEmpty() && (totallyOrdered || (orderOpen && !anyRows));
+  }
+
   boolean changesRows() {
-    return accesses.stream().anyMatch(access -> access.changes != 0);
+    for (Access access : accesses) {
+      if (access.changes != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it changes at least as many rows as it counts, and none if it counts none. */
+  boolean countsItsWrites() {
+    for (Access access : accesses) {
+      if (access.own && access.changes != 0) {
+        return !indirect && access.table.traced != null;
+      }
+    }
+    return false;
   }
 
   /** Whether its text alone leaves open what it writes. */

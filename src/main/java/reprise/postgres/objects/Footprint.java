@@ -76,6 +76,7 @@ public final class Footprint {
   public final Effects effects;
   public final Values values;
 
+  public final Actual actual;
   final Exchange call;
   final boolean argumentsInDoubt;
 
@@ -93,19 +94,21 @@ public final class Footprint {
     values = new Values(schema, effects, call, writer);
     noteArguments();
     argumentsInDoubt = !doubts.isEmpty();
-    var locks = new Locks(this, call.outcome.failed());
+    var locks = new Locks(this, reads, needs, releases, deferred);
+    actual = new Actual(this, writer);
     boolean rewrites = false;
     for (Effects.Access access : effects.accesses) {
       if (!access.isRecheck() || rewrites) {
-        List<Touch> rows = values.rows(access.table(), access.rows());
+        List<Touch> rows = rows(access);
         add(access, rows);
-        locks.add(access, rows);
+        lock(access, rows, locks);
         rewrites |=
             access.own()
                 && access.mode() == Effects.Mode.UPDATE
                 && mayRewrite(access, rows, writer);
       }
     }
+    actual.finish();
     // Of several bad rows, the first decides the error.
     if (call.outcome.failed()
         ? effects.manyRows && (wasRaised() || BAD_ROW.matcher(call.outcome.sqlState()).matches())
@@ -122,28 +125,34 @@ public final class Footprint {
     }
     noteError();
     if (effects.advisoryLocks) {
-      locks.lock(ADVISORY);
+      lock(ADVISORY);
     } else if (effects.advisoryUnlocks) {
       releases.add(ADVISORY);
+      actual.releases.add(ADVISORY);
     }
     if (effects.opaque || effects.readsAnything) {
       uses.add(new Cells(EVERYTHING.asRead(), Table.ALL));
       exposed.add(uses.getLast());
       exposedUnseen.add(uses.getLast());
+      actual.exposed.add(uses.getLast());
+      actual.exposedUnseen.add(uses.getLast());
       if (!effects.opaque || onlyQueried()) {
         reads.add(EVERYTHING.asRead());
+        actual.reads.add(EVERYTHING.asRead());
       } else {
-        locks.lock(EVERYTHING);
+        lock(EVERYTHING);
         changes.add(new Cells(EVERYTHING, Table.ALL));
+        actual.changes.add(changes.getLast());
       }
     }
     if (effects.exclusive) {
-      locks.lock(EVERYTHING);
+      lock(EVERYTHING);
     }
     writer.noteWritten(changes);
     storedTimeWords = changes.isEmpty() || call.outcome.failed() ? Set.of() : timeWords();
     if (effects.defersCode) {
       deferred.addAll(reads);
+      actual.deferred.addAll(reads);
       // No probe sees what a commit draws.
       if (!effects.generated.equals(effects.early().generated)) {
         doubts.add(Doubt.GENERATED);
@@ -497,6 +506,7 @@ public final class Footprint {
     boolean isExposed = access.exposed() != 0 && (!keysHit || sortsBeforeLocking());
     boolean recomputes = recomputes(access);
     boolean isUnseen = isExposed && !showsItsRows(access);
+    actual.add(access, rows, isExposed, isUnseen);
     for (Touch read : rows) {
       // An insert that succeeds shows only its own rows, and depends on others by their keys alone.
       boolean fresh = mode == Effects.Mode.INSERT && !meetsKeys && !effects.loose;
@@ -549,5 +559,36 @@ public final class Footprint {
   public void need(Touch read) {
     reads.add(read);
     needs.add(read);
+    actual.locks.need(read);
+  }
+
+  private List<Touch> rows(Effects.Access access) {
+    List<Touch> rows = values.rows(access.table(), access.rows());
+    Selection selection =
+        Touch.areRows(rows) || access.movesRows() ? null : effects.selections.get(access);
+    List<Touch> named =
+        selection == null ? null : actual.search.byArguments(access.table(), selection);
+    return named == null ? rows : named;
+  }
+
+  private void lock(Touch write) {
+    need(write.asRead());
+    releases.add(write);
+    actual.releases.add(write);
+  }
+
+  private void lock(Effects.Access access, List<Touch> rows, Locks locks) {
+    int first = releases.size();
+    rows.forEach(read -> locks.add(access, read));
+    if (access.mode() != Effects.Mode.INSERT && access.mode() != Effects.Mode.SHARE) {
+      for (Touch lock : releases.subList(first, releases.size())) {
+        if (!lock.isRow()) {
+          searched.add(lock);
+        }
+      }
+    }
+    if ((access.changes() & access.table().contestedMask()) != 0) {
+      locks.takeUniqueValues(access);
+    }
   }
 }

@@ -41,6 +41,12 @@ final class KeyLayout {
     return range(line, values, values);
   }
 
+  /** The same for the {@link ValueNumbers} of some first columns. */
+  Touch prefix(String line, long[] values) {
+    return prefix(
+        line, (_, i) -> i < values.length ? ValueNumbers.known(values[i]) : OptionalLong.empty());
+  }
+
   /** The same for bounds, which hold up to the first column in which they differ. */
   Touch range(
       String line,

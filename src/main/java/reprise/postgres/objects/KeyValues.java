@@ -75,7 +75,13 @@ final class KeyValues {
     if ((type != 0 && !family.has(type)) || (formats.size() > 1 && index >= formats.size())) {
       return OptionalLong.empty();
     }
-    if (family == Family.TEXT || !Statement.isBinary(formats, index)) {
+    return Statement.isBinary(formats, index)
+        ? ofBinary(family, value)
+        : ofText(family, new String(value, ISO_8859_1));
+  }
+
+  static OptionalLong ofBinary(Family family, byte[] value) {
+    if (family == Family.TEXT) {
       return ofText(family, new String(value, ISO_8859_1));
     }
     if (family == Family.UUID) {
@@ -99,11 +105,19 @@ final class KeyValues {
     return switch (family) {
       case INTEGER -> integer(text.strip());
       case TEXT -> {
-        int ascii = (int) text.chars().takeWhile(c -> c < 0x80).count();
+        int ascii = 0;
+        while (ascii < text.length() && text.charAt(ascii) < 0x80) {
+          ascii++;
+        }
         yield OptionalLong.of(Hashes.of(text.substring(0, ascii).stripTrailing()));
       }
       case UUID ->
-          OptionalLong.of(Hashes.of(text.replaceAll("[-{}]", "").toLowerCase(Locale.ROOT)));
+          OptionalLong.of(
+              Hashes.of(
+                  text.replace("-", "")
+                      .replace("{", "")
+                      .replace("}", "")
+                      .toLowerCase(Locale.ROOT)));
     };
   }
 

@@ -59,7 +59,8 @@ record Keys(Source source, Scope scope, Analysis analysis) {
         : value(expr, column);
   }
 
-  private Rows.Value value(Expr expr, Catalog.Column column) {
+  /** An expression that is compared with the column. */
+  Rows.Value value(Expr expr, Catalog.Column column) {
     Set<String> casts = KeyValues.Family.of(column).map(KeyValues.Family::casts).orElse(Set.of());
     return switch (expr) {
       case Expr.Cast cast when cast.isPlain() && casts.contains(cast.type()) ->

@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.ArrayList;
 import java.util.List;
 import reprise.model.Touch;
 import reprise.postgres.objects.Effects.Access;
@@ -17,99 +18,96 @@ import reprise.postgres.objects.Effects.Mode;
  *       and a change of a key
  * </ul>
  */
-record Locks(Footprint footprint, boolean failed) {
-  /** {@code rows} are reads on the table's own line. */
-  void add(Access access, List<Touch> rows) {
-    for (Touch read : rows) {
-      switch (access.mode()) {
-        case READ -> footprint.reads.add(ignoresUpdates(read) ? narrowed(access, read) : read);
-        case SHARE -> share(access, read);
-        case LOCK, INSERT, UPDATE, DELETE -> take(access, read);
-      }
+record Locks(
+    Footprint footprint,
+    List<Touch> reads,
+    List<Touch> needs,
+    List<Touch> releases,
+    List<Touch> deferred) {
+  /** {@code read} is on the table's own line. */
+  void add(Access access, Touch read) {
+    switch (access.mode()) {
+      case READ ->
+          reads.add(ignoresUpdates(read) ? narrowed(access.table(), access.uses(), read) : read);
+      case SHARE -> share(access, read);
+      case LOCK, INSERT, UPDATE, DELETE ->
+          take(access.table(), access.mode(), access.changes(), read);
     }
-    if ((access.changes() & access.table().contestedMask()) != 0) {
-      takeUniqueValues(access);
-    }
+  }
+
+  void need(Touch read) {
+    reads.add(read);
+    needs.add(read);
   }
 
   void lock(Touch write) {
-    footprint.need(write.asRead());
-    footprint.releases.add(write);
+    need(write.asRead());
+    releases.add(write);
   }
 
-  /** Any update moves its row, which may show in a scan's order or in a system column. */
-  private boolean ignoresUpdates(Touch read) {
-    Effects effects = footprint.effects;
-    return effects.doubts.isEmpty()
-        && (read.isRow() || effects.totallyOrdered || (effects.orderOpen && !effects.anyRows));
-  }
-
-  private static Touch narrowed(Access access, Touch read) {
-    Table table = access.table();
-    return table.busyColumns() != 0 && (access.uses() & table.busyColumns()) == 0
+  /** A read of some columns, on the line that the fewest writes take. */
+  static Touch narrowed(Table table, long uses, Touch read) {
+    return table.busyColumns() != 0 && (uses & table.busyColumns()) == 0
         ? on(table.steadyLine, read)
         : read;
   }
 
-  private void share(Access access, Touch read) {
-    Touch needed = narrowed(access, read);
-    footprint.need(needed);
-    if (footprint.effects.defers) {
-      footprint.deferred.add(needed);
-    }
-    footprint.releases.add(
-        new Touch(Touch.Mode.AMEND, access.table().checksLine, read.low(), read.high()));
-  }
-
-  private void take(Access access, Touch read) {
-    Table table = access.table();
-    boolean inserts = access.mode() == Mode.INSERT;
+  void take(Table table, Mode mode, long changes, Touch read) {
+    boolean inserts = mode == Mode.INSERT;
     if (!inserts || !table.surelyHasNoPrimaryKey()) {
-      footprint.need(read);
+      need(read);
     }
-    release(read, inserts);
+    releases.add(Footprint.written(read));
     boolean stopsChecks =
         !inserts
             && table.isLinked()
-            && (access.mode() == Mode.LOCK || (access.changes() & table.identityMask()) != 0);
+            && (mode == Mode.LOCK || (changes & table.identityMask()) != 0);
     if (stopsChecks) {
-      footprint.need(on(table.checksLine, read));
+      need(on(table.checksLine, read));
     }
-    if (table.busyColumns() != 0
-        && (stopsChecks || (access.changes() & ~table.busyColumns()) != 0)) {
-      release(on(table.steadyLine, read), inserts);
-    }
-  }
-
-  private void release(Touch rows, boolean inserts) {
-    footprint.releases.add(Footprint.written(rows));
-    if (!inserts && !rows.isRow()) {
-      footprint.searched.add(footprint.releases.getLast());
+    if (table.busyColumns() != 0 && (stopsChecks || (changes & ~table.busyColumns()) != 0)) {
+      releases.add(Footprint.written(on(table.steadyLine, read)));
     }
   }
 
-  /** Only an insert names all the values that it takes or frees. */
-  private void takeUniqueValues(Access access) {
+  void takeUniqueValues(Access access) {
     Table table = access.table();
-    Touch all = table.uniqueValues();
-    List<Rows> named = footprint.effects.uniqueValues.get(access);
-    if (named == null) {
-      lock(all);
-    } else {
-      for (int i = 0; i < named.size(); i++) {
-        footprint
-            .values
-            .rows(all.table(), table.contestedKeys().get(i), named.get(i))
-            .forEach(values -> lock(Footprint.written(values)));
-      }
+    uniqueValues(access).forEach(values -> lock(Footprint.written(values)));
+    if (table.defersUniqueKeys()) {
+      deferred.add(Touch.wholeTable(Touch.Mode.READ, table.name));
     }
-    if (table.definitions.stream().anyMatch(Catalog.Relation::defers)) {
-      footprint.deferred.add(Touch.wholeTable(Touch.Mode.READ, table.name));
-    }
-    if (failed || footprint.effects.survivesDuplicates(table)) {
+    if (footprint.call.outcome.failed() || footprint.effects.survivesDuplicates(table)) {
       // A duplicate is reported only after any writer of its row has ended.
       lock(Touch.wholeTable(Touch.Mode.AMEND, table.name));
     }
+  }
+
+  /** As reads. Only an insert names all the values that it takes or frees. */
+  List<Touch> uniqueValues(Access access) {
+    Table table = access.table();
+    List<Rows> named = footprint.effects.uniqueValues.get(access);
+    if (named == null) {
+      return List.of(table.uniqueValues().asRead());
+    }
+    var values = new ArrayList<Touch>(named.size());
+    for (int i = 0; i < named.size(); i++) {
+      values.addAll(
+          footprint.values.rows(table.uniqueLine, table.contestedKeys().get(i), named.get(i)));
+    }
+    return values;
+  }
+
+  private boolean ignoresUpdates(Touch read) {
+    return read.isRow() ? footprint.effects.doubts.isEmpty() : footprint.effects.ignoresRowOrder();
+  }
+
+  private void share(Access access, Touch read) {
+    Touch needed = narrowed(access.table(), access.uses(), read);
+    need(needed);
+    if (footprint.effects.defers) {
+      deferred.add(needed);
+    }
+    releases.add(new Touch(Touch.Mode.AMEND, access.table().checksLine, read.low(), read.high()));
   }
 
   private static Touch on(String line, Touch read) {

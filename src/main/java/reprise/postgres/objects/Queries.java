@@ -66,7 +66,8 @@ record Queries(Analysis analysis) {
   /** Notes the access to each table of a level, once all its clauses have been read. */
   private void noteReads(Scope scope, Locking locking, boolean outermost) {
     boolean alone = scope.sources.size() == 1;
-    scope.sources.forEach(source -> noteRead(source, scope, locking, alone, outermost));
+    scope.sources.forEach(
+        source -> noteRead(source, scope, locking.on(source.name), alone, outermost));
   }
 
   void noteRead(Source source, Scope scope, Locking locking, boolean alone, boolean outermost) {
@@ -81,6 +82,9 @@ record Queries(Analysis analysis) {
       long exposed = alone ? keys.exposed(rows, own) : source.used;
       var lock = new Effects.Access(table, Effects.Mode.LOCK, rows, source.used, exposed, 0, own);
       analysis.add(lock);
+      boolean shown = outermost && showsAllItLocks(source, scope);
+      analysis.selections.ofSource(
+          lock, keys, shown ? Selection.Reach.SHOWN : Selection.Reach.MATCHING);
       analysis.effects.recomputed.equalities.put(lock, keys.equalities());
     }
     // FOR KEY SHARE gives its snapshot's version of a row whose key has not changed.
@@ -88,6 +92,7 @@ record Queries(Analysis analysis) {
       var read =
           new Effects.Access(table, Effects.Mode.READ, rows, source.used, source.used, 0, false);
       analysis.add(read);
+      analysis.selections.ofSource(read, keys, Selection.Reach.MATCHING);
       if (alone && table.withCode().isEmpty() && onlyTotals(scope)) {
         analysis.effects.totals.add(read);
       }
@@ -96,6 +101,13 @@ record Queries(Analysis analysis) {
       analysis.effects.doubts.add(Doubt.SKIPS_LOCKED);
       analysis.effects.skipping.add(table);
     }
+  }
+
+  /** A result tells which table a column is of, and not through which source. */
+  private boolean showsAllItLocks(Source source, Scope scope) {
+    return !analysis.effects.command.has("offset")
+        && scope.sources.stream()
+            .allMatch(it -> it == source || (it.table != null && it.table != source.table));
   }
 
   /** A plan relies on a unique key only to join, group or sort. A scan comes to every row. */

@@ -22,7 +22,7 @@ public final class RowObjects {
   private final Schema schema;
   private final RowKeys keys;
   private final Map<String, Table> byQualifiedName = new HashMap<>();
-  private final Writer noWriter;
+  private final Survivors noSurvivors;
 
   public RowObjects(Schema schema, RowKeys keys) {
     this.schema = schema;
@@ -30,7 +30,7 @@ public final class RowObjects {
     schema.tables.values().stream()
         .distinct()
         .forEach(table -> table.parts.forEach(it -> byQualifiedName.put(it.qualified(), table)));
-    noWriter = new Writer(Survivors.none(schema), 0, true, List.of());
+    noSurvivors = Survivors.none(schema);
   }
 
   /** Why these cannot be made again exactly, or empty. */
@@ -65,7 +65,8 @@ public final class RowObjects {
     var effects = new Effects();
     effects.verb = Verb.DATA;
     groups.forEach((group, rows) -> effects.accesses.add(access(group, rows)));
-    return new Footprint(schema, effects, call, noWriter);
+    effects.accesses.forEach(it -> effects.selections.put(it, Selection.WRITTEN));
+    return new Footprint(schema, effects, call, Writer.of(noSurvivors, changes));
   }
 
   /** The tables in which the writer of such changes locked rows, also for its foreign keys. */

@@ -49,6 +49,9 @@ public final class Schema {
           .weigher((String shape, Effects _) -> 4096 + 16 * Math.min(shape.length(), 1 << 22))
           .build();
 
+  /** Those of a capture's most common statements, in that order. */
+  List<Effects> common = List.of();
+
   /** The trees of the catalog's code. */
   private final Map<Object, Code> parsed;
 

@@ -14,10 +14,16 @@ import reprise.postgres.syntax.From;
 /** One item of a FROM clause, or a write's target, and what its statement does with it. */
 final class Source {
   /** A condition that all its rows in the result meet, as in {@code column = value}. */
-  record Constraint(String column, String operator, List<Term> values) {}
+  record Constraint(String column, String operator, List<Term> values) {
+    /** The operator whose one value is an array. */
+    static final String AMONG = "= any";
+  }
 
   /** Stands for it in sets. Sources that share one only make each other's proofs fail. */
   final long bit;
+
+  /** Its own alias, even behind that of a join. */
+  final String name;
 
   final Set<String> aliases = new HashSet<>();
   final List<Constraint> constraints = new ArrayList<>();
@@ -50,6 +56,7 @@ final class Source {
     this.rows = rows;
     this.plain = plain;
     bit = 1L << number;
+    name = alias;
     aliases.add(alias);
   }
 

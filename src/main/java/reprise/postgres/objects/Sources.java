@@ -28,7 +28,8 @@ record Sources(Analysis analysis) {
     Table table = analysis.schema.table(item.name());
     noteKind(item, table);
     Result rows =
-        scope.source(item.alias().columns(), () -> analysis.routines.onAccess(table, locking));
+        scope.source(
+            item.alias().columns(), () -> analysis.routines.onAccess(table, locking.ofAll()));
     long usedByPolicies = analysis.routines.usedByPolicies(table);
     boolean plain = item.alias().columns().isEmpty();
     Source source = add(item.name(), item.alias(), table, rows, plain, scope);
@@ -72,7 +73,7 @@ record Sources(Analysis analysis) {
       case From.Derived(var query, From.Alias alias) ->
           List.of(
               derived(
-                  scope.source(alias.columns(), () -> analysis.run(query, scope, locking)),
+                  scope.source(alias.columns(), () -> analysis.run(query, scope, locking.ofAll())),
                   alias,
                   scope));
       case From.Functions functions -> List.of(functions(functions, scope));
@@ -182,6 +183,8 @@ record Sources(Analysis analysis) {
     } else if (REVERSED.containsKey(symbol) && operands.size() == 2) {
       compare(symbol, operands.getFirst(), operands.subList(1, 2), sources);
       compare(REVERSED.get(symbol), operands.getLast(), operands.subList(0, 1), sources);
+    } else if (symbol.equals(Source.Constraint.AMONG)) {
+      compare(symbol, operands.getFirst(), operands.subList(1, 2), sources);
     } else if (symbol.equals("between and")) {
       compare(">=", operands.getFirst(), operands.subList(1, 2), sources);
       compare("<=", operands.getFirst(), operands.subList(2, 3), sources);

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.text.Tokens;
 
@@ -36,6 +37,8 @@ public final class Table {
   /** What comes before the name of a materialized view in digests. */
   public static final String MATERIALIZED = "materialized view ";
 
+  static final String UNIQUE_VALUES = "#unique values";
+
   /** A foreign key from another table to this one. */
   record Child(Table table, Catalog.ForeignKey key) {}
 
@@ -45,6 +48,10 @@ public final class Table {
   final String steadyLine;
 
   final String checksLine;
+  final String uniqueLine;
+
+  /** Null unless a capture has all its row changes. */
+  @Nullable TracedTable traced;
 
   /** The relations that a catalog showed. */
   final List<Catalog.Relation> parts = new ArrayList<>();
@@ -57,6 +64,9 @@ public final class Table {
   private KeyLayout layout = new KeyLayout(List.of());
   private List<KeyLayout> contestedKeys = List.of();
   private long contestedMask;
+  private boolean nullsCollide;
+  private boolean defersUniqueKeys;
+  private boolean partitioned;
   private long keyMask;
   private long busyColumns;
   private boolean linksToParents;
@@ -79,6 +89,7 @@ public final class Table {
     this.name = name;
     steadyLine = name + "#steady columns";
     checksLine = name + "#key checks";
+    uniqueLine = name + UNIQUE_VALUES;
   }
 
   /** Relations from a catalog must come before those that the capture defined. */
@@ -105,6 +116,10 @@ public final class Table {
     uniqueMask |= mentioned(String.join(" ", relation.uniques()));
     checkMask |= mentioned(relation.checks());
     keyMask |= mask(relation.key());
+    nullsCollide |=
+        relation.uniques().stream().anyMatch(it -> Tokens.of(it).has("not", "distinct"));
+    defersUniqueKeys |= relation.defers();
+    partitioned |= relation.kind().equals("p");
     linksToParents |= !relation.foreignKeys().isEmpty();
   }
 
@@ -168,8 +183,51 @@ public final class Table {
 
   /** The one relation that has this name, if rows can be told apart by its definition. */
   Optional<Catalog.Relation> root() {
-    List<Catalog.Relation> roots = parts.stream().filter(p -> p.ancestors().isEmpty()).toList();
+    List<Catalog.Relation> roots = roots();
     return roots.size() == 1 ? Optional.of(roots.getFirst()) : Optional.empty();
+  }
+
+  List<Catalog.Relation> roots() {
+    return parts.stream().filter(it -> it.ancestors().isEmpty()).toList();
+  }
+
+  /** Its columns, or none unless it has one definition, which the capture has not changed. */
+  List<Catalog.Column> columns() {
+    return isAsInCatalog() ? root().orElseThrow().columns() : List.of();
+  }
+
+  /** Whether it has such columns, and is a table with no heirs or a tree of partitions. */
+  boolean storesItsRows() {
+    return !columns().isEmpty()
+        && (parts.size() == 1 || partitioned)
+        && parts.stream().allMatch(it -> it.kind().matches("[rp]"));
+  }
+
+  /** Whether its rows lie on that line by their keys. */
+  public boolean hasLine(String line) {
+    return line.equals(name) || line.equals(steadyLine);
+  }
+
+  boolean isPartitioned() {
+    return partitioned;
+  }
+
+  List<TracedTable.ValueLine> valueLines() {
+    return traced == null ? List.of() : traced.lines;
+  }
+
+  /** Whether a unique index may take nulls for equal. */
+  boolean nullsCollide() {
+    return nullsCollide;
+  }
+
+  /** Whether a unique index may be checked at a commit. */
+  boolean defersUniqueKeys() {
+    return defersUniqueKeys;
+  }
+
+  long bit(Catalog.Column column) {
+    return bits.getOrDefault(column.name(), ALL);
   }
 
   /** The primary key's columns, or none if its rows are not objects of their own. */
@@ -345,7 +403,7 @@ public final class Table {
 
   /** The lock that stands for all values under its unique indexes, the primary key's aside. */
   Touch uniqueValues() {
-    return Touch.wholeTable(Touch.Mode.AMEND, name + "#unique values");
+    return Touch.wholeTable(Touch.Mode.AMEND, uniqueLine);
   }
 
   long maskWhere(Predicate<Catalog.Column> test) {

@@ -79,6 +79,28 @@ record Triggers(Schema schema, Table table) {
             || code(trigger).flatMap(Triggers::returned).anyMatch(it -> !isRow(it)));
   }
 
+  boolean maySkipRows() {
+    return of(Catalog.Trigger.ROW).stream().anyMatch(this::maySkipRow);
+  }
+
+  /**
+   * Whether a column of NEW and OLD only ever has the values of the rows that a statement changes.
+   *
+   * @param handlesConflicts whether that may leave a new row out
+   */
+  boolean seeOnlyStored(Catalog.Column column, boolean handlesConflicts) {
+    int early = Catalog.Trigger.BEFORE | Catalog.Trigger.ROW | Catalog.Trigger.INSERT;
+    return !maySkipRows()
+        && !(handlesConflicts && !of(early).isEmpty())
+        && of(0).stream().flatMap(this::code).noneMatch(code -> maySet(code, column));
+  }
+
+  private boolean maySet(Code code, Catalog.Column column) {
+    return code.steps().stream()
+        .flatMap(step -> step.targets().stream())
+        .anyMatch(target -> (columnsOf(target) & table.bit(column)) != 0);
+  }
+
   /** NEW, OLD, or the first of them that there is. */
   private static boolean isRow(Expr value) {
     return ROWS.contains(value)

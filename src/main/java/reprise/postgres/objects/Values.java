@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.Codec;
 import reprise.model.Touch;
@@ -435,6 +436,38 @@ public final class Values {
   /** A table's column in all rows of the result, if the sample has them. Otherwise none. */
   List<String> shown(Catalog.Relation table, String name) {
     return column(resultColumn(table, name));
+  }
+
+  /** Reads of the table's rows in its result. Null unless that shows all of their keys. */
+  @Nullable List<Touch> shownRows(Table table) {
+    if (table.key().isEmpty()
+        || call.statement.columnTypes().isEmpty()
+        || call.is(Exchange.Flag.SUSPENDED)) {
+      return null;
+    }
+    var keys = new ArrayList<List<String>>();
+    for (Catalog.Column column : table.key()) {
+      int place =
+          table.roots().stream().mapToInt(it -> resultColumn(it, column.name())).max().orElse(-1);
+      keys.add(column(place));
+    }
+    var rows = new ArrayList<Touch>();
+    for (int i = 0; i < call.outcome.rowCount(); i++) {
+      int row = i;
+      rows.add(
+          table
+              .layout()
+              .prefix(
+                  table.name,
+                  (family, column) ->
+                      keys.get(column).isEmpty()
+                          ? OptionalLong.empty()
+                          : KeyValues.ofText(family, keys.get(column).get(row))));
+      if (!rows.getLast().isRow()) {
+        return null;
+      }
+    }
+    return rows;
   }
 
   boolean showsKeyOf(Table table) {

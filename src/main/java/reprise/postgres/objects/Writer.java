@@ -1,8 +1,10 @@
 package reprise.postgres.objects;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -33,11 +35,114 @@ public final class Writer {
   private boolean lookedUp;
   private RowIndex.@Nullable Commit commit;
 
+  /** Its changes, if it passed no gateway. */
+  private @Nullable List<RowChange> applied;
+
+  private boolean runsOpaqueCode;
+
+  /** Whether a statement's writes may have been rolled back to a savepoint. */
+  private final boolean rollsBack;
+
+  /** Whether each of its row changes is known to be that of one statement. */
+  private boolean attributed;
+
+  /** By table, the columns that it may store in rows that no row change shows. */
+  private @Nullable Map<Table, Long> storedUnseen;
+
   public Writer(Survivors survivors, long xid, boolean committed, List<Effects> statements) {
     this.survivors = survivors;
     this.xid = xid;
     this.committed = committed;
     this.statements = statements;
+    rollsBack =
+        statements.size() > 1 && statements.stream().anyMatch(it -> it.verb == Verb.ROLLBACK_TO);
+  }
+
+  /** One that passed no gateway. */
+  static Writer of(Survivors none, List<RowChange> changes) {
+    var writer = new Writer(none, 0, true, List.of());
+    writer.applied = changes;
+    return writer;
+  }
+
+  /**
+   * Takes the records of its statements. Cursors and deferred triggers write later than the
+   * statements whose effects they are.
+   */
+  public void attribute(List<Exchange> records) {
+    if (xid == 0) {
+      return;
+    }
+    int count = 0;
+    for (int i = 0; i < records.size(); i++) {
+      Exchange call = records.get(i);
+      List<RowChange> own = changes(call).orElse(List.of());
+      if (call.type == Exchange.Type.STATEMENT && mayHaveMade(statements.get(i), own)) {
+        count += own.size();
+      }
+    }
+    attributed = commit != null && count == commit.changes().size();
+  }
+
+  /** Every change that one of its statements made, or null if some may not have lasted. */
+  @Nullable List<RowChange> allChanges(Exchange call, Effects effects) {
+    if (applied != null
+        || call.outcome.failed()
+        || !effects.changesRows()
+        || effects.maySubcommit()
+        || effects.defersCode) {
+      return applied;
+    }
+    long counted = effects.countsItsWrites() ? call.outcome.rowCount() : -1;
+    if (counted == 0) {
+      return List.of();
+    }
+    List<RowChange> own = attributed ? changes(call).orElseThrow() : null;
+    return own == null || own.size() < counted || (own.isEmpty() && rollsBack) ? null : own;
+  }
+
+  /** Whether all that one of its statements wrote was committed. */
+  boolean keepsAllOf(Exchange call, Effects effects) {
+    return committed && !rollsBack && !call.outcome.failed() && !effects.maySubcommit();
+  }
+
+  boolean mayKeepAnyOf(Exchange call, Effects effects) {
+    return (committed && !call.outcome.failed()) || effects.verb.commitsUnseen();
+  }
+
+  boolean mayStoreUnseen(Table table, long columns) {
+    if (storedUnseen == null) {
+      storedUnseen = new HashMap<>(0);
+      for (Effects effects : statements) {
+        runsOpaqueCode |= effects.isObscure();
+        for (Effects.Access access : effects.accesses) {
+          if (access.changes() != 0
+              && (!attributed || rollsBack || effects.maySubcommit)
+              && access.mode() != Effects.Mode.DELETE) {
+            storedUnseen.merge(access.table(), access.changes(), (a, b) -> a | b);
+          }
+        }
+      }
+    }
+    return !(committed && xid == 0)
+        && (runsOpaqueCode || (storedUnseen.getOrDefault(table, 0L) & columns) != 0);
+  }
+
+  private static boolean mayHaveMade(Effects effects, List<RowChange> changes) {
+    if (changes.isEmpty() || effects.command.is(0, "execute")) {
+      return true;
+    }
+    for (RowChange change : changes) {
+      boolean found = false;
+      for (Effects.Access access : effects.accesses) {
+        TracedTable traced = access.table().traced;
+        found |= access.changes() != 0 && (traced == null || traced.names.contains(change.table()));
+      }
+      if (!found) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether it may have written rows under other IDs than its own. */

@@ -52,6 +52,11 @@ final class Writes {
               .map(it -> named(insertion, names(it.columns()), it.columns(), keys, assigned))
               .toList());
     }
+    if (skips || insertion.insert.filtersUpdates()) {
+      analysis.selections.ofConflicts(effects.accesses.getLast());
+    } else {
+      analysis.selections.ofWritten(effects.accesses.getLast());
+    }
     for (Catalog.Column column : table.filled()) {
       boolean omitted = insertion.mayOmit(column.name());
       boolean given = insertion.givesSometimes(column.name());
@@ -69,7 +74,7 @@ final class Writes {
     for (Catalog.ForeignKey reference : table.all(Catalog.Relation::foreignKeys)) {
       Table parent = schema.table(reference.parent());
       List<String> columns = reference.columnsFor(names(parent.key()));
-      share(parent, named(insertion, columns, parent.key(), keys, assigned), false);
+      share(table, reference, named(insertion, columns, parent.key(), keys, assigned), false);
     }
     follow(table, Catalog.Trigger.INSERT);
     return rows;
@@ -93,7 +98,9 @@ final class Writes {
 
   /** The updates of an upsert that adds those rows, and sets some columns to their defaults. */
   void updateOnConflict(Table table, Rows rows, long assigned, List<String> defaulted) {
+    int next = effects.accesses.size();
     update(table, table.uniqueMask() == 0 ? rows : Rows.ANY, Table.ALL, 0, assigned, false);
+    analysis.selections.ofWritten(effects.accesses.get(next));
     fillUnseen(table, defaulted);
   }
 
@@ -114,7 +121,7 @@ final class Writes {
         own && !moves);
     for (Catalog.ForeignKey key : table.all(Catalog.Relation::foreignKeys)) {
       boolean stays = own && !moves && (changes & table.maskOrAll(key.columns())) == 0;
-      share(schema.table(key.parent()), Rows.ANY, stays);
+      share(table, key, Rows.ANY, stays);
     }
     // A row goes to another partition as a delete and an insert.
     boolean migrates = moves && table.hasKind("p");
@@ -263,18 +270,41 @@ final class Writes {
   private void cascade(Table.Child child) {
     Table table = child.table();
     long key = table.maskOrAll(child.key().columns());
+    int next = effects.accesses.size();
     if (!child.key().acts()) {
       add(table, Effects.Mode.SHARE, Rows.ANY, Table.EXISTENCE | key, 0, 0, false);
+      seeksChildren(next, child.key(), Selection.Reach.NONE);
     } else if (cascaded.add(table.name + child.key())) {
       repeats.manyRows(table, false);
       update(table, Rows.ANY, Table.EXISTENCE | key, 0, key, false);
+      seeksChildren(next, child.key(), Selection.Reach.MATCHING);
+      next = effects.accesses.size();
       delete(table, Rows.ANY, Table.EXISTENCE, 0, false);
+      seeksChildren(next, child.key(), Selection.Reach.MATCHING);
       fillUnseen(table, child.key().setsDefault() ? child.key().columns() : List.of());
     }
   }
 
-  private void share(Table table, Rows rows, boolean recheck) {
-    add(table, Effects.Mode.SHARE, rows, Table.EXISTENCE, 0, 0, recheck);
+  /** Says that the access with that index looks for the children of a parent's old rows. */
+  private void seeksChildren(int access, Catalog.ForeignKey key, Selection.Reach reach) {
+    analysis.selections.ofKey(
+        effects.accesses.get(access),
+        key.columns(),
+        schema.table(key.parent()),
+        key.parentColumns(),
+        true,
+        reach);
+  }
+
+  private void share(Table child, Catalog.ForeignKey key, Rows rows, boolean recheck) {
+    add(schema.table(key.parent()), Effects.Mode.SHARE, rows, Table.EXISTENCE, 0, 0, recheck);
+    analysis.selections.ofKey(
+        effects.accesses.getLast(),
+        key.parentColumns(),
+        child,
+        key.columns(),
+        false,
+        Selection.Reach.MATCHING);
   }
 
   private void add(

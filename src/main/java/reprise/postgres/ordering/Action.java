@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
 import reprise.model.Touch;
+import reprise.postgres.objects.Actual;
 import reprise.postgres.objects.Claim;
 import reprise.postgres.objects.Doubt;
 import reprise.postgres.objects.Effects;
@@ -161,8 +162,13 @@ final class Action {
     bindsItsSnapshot = seeksPlace && LockedRows.areChosenAtBind(footprint);
     claims = seeksPlace && skips ? Claim.of(footprint) : List.of();
     loose = claims.isEmpty() ? skips || footprint.isLoose() : effects.isLoose();
-    needs = narrowed(footprint.needs);
-    locks = narrowed(footprint.releases);
+    Actual actual = footprint.actual;
+    needs =
+        narrowed(
+            seeksPlace || actual.sought.isEmpty()
+                ? actual.needs
+                : Touches.union(List.of(actual.needs, actual.sought)));
+    locks = narrowed(actual.releases);
   }
 
   private boolean canRunInSeveralPlaces() {
@@ -231,6 +237,11 @@ final class Action {
   /** What it leaves its transaction holding. */
   List<Touch> locks() {
     return tooLate ? List.of() : locks;
+  }
+
+  /** What it may leave its transaction holding, if it meets other rows than in production. */
+  List<Touch> mayLock() {
+    return tooLate ? List.of() : narrowed(footprint.releases);
   }
 
   /** Whether it is a write that gives the same result at any point before its commit. */
@@ -467,7 +478,7 @@ final class Action {
     boolean secret = footprint.effects.isOpaque() && isSkipped();
     step.arguments = secret ? blankArguments() : call.arguments;
     step.outcome = call.outcome;
-    step.reads = footprint.reads;
+    step.reads = footprint.actual.reads;
   }
 
   private boolean hasAgedTypes() {

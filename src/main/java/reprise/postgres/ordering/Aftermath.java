@@ -89,12 +89,16 @@ final class Aftermath {
     }
     causes |= effects.usesAdvisoryLocks() ? advisoryLocks : 0;
     for (Map.Entry<Long, Taints> cause : taints.entrySet()) {
-      if ((causes & cause.getKey()) == 0 && cause.getValue().reach(action.footprint.uses)) {
+      if ((causes & cause.getKey()) == 0
+          && (cause.getValue().reach(action.footprint.uses)
+              || cause.getValue().reach(action.footprint.actual.beyondKeys))) {
         causes |= cause.getKey();
       }
     }
     followingPlans |= action.metDoubledKey ? own : 0;
-    taint(action.locks(), transaction.causes);
+    if (causes != 0) {
+      taint(action.mayLock(), causes);
+    }
     include(transaction, causes);
     return causes & RACES;
   }

@@ -90,6 +90,7 @@ final class Assembler {
       backdateLoss(transaction, records, statements.getLast().verb());
     }
     var writer = new Writer(survivors, transaction.xid, transaction.committed, statements);
+    writer.attribute(records);
     transaction.nests = writer.nests();
     var assembler = new Assembler(transaction, writer);
     Set<Exchange> fetchedLater = takeMoreRows(records);

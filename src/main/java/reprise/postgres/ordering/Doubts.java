@@ -289,7 +289,7 @@ final class Doubts {
     }
     if (upsets && !footprint.releases.isEmpty()) {
       action.transaction.doubtful = true;
-      for (Touch locked : action.transaction.held()) {
+      for (Touch locked : Touches.union(List.of(action.transaction.held(), action.mayLock()))) {
         taint(locked, Table.ALL, cause, action, byChance);
       }
     }

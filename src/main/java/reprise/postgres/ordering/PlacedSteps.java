@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.objects.Claim;
+import reprise.postgres.objects.Deviations;
 import reprise.postgres.replay.Directions;
 
 /**
@@ -49,7 +50,8 @@ record PlacedSteps(Placement placement) {
     if (placement.raced && action.claims.isEmpty()) {
       // In a wrong place it locks other rows for a moment.
       touches.addAll(action.locks());
-      touches.addAll(action.footprint.searched);
+      touches.addAll(action.footprint.reads);
+      touches.addAll(Deviations.taken(action.footprint));
     }
     last.touch(touches);
     if (hasEarlierSteps()) {
@@ -108,7 +110,7 @@ record PlacedSteps(Placement placement) {
     }
     var step = new Step(last.client, last.transaction, last.time, directions);
     step.action = placement.action;
-    return step.touch(placement.action.footprint.reads);
+    return step.touch(placement.action.footprint.actual.reads);
   }
 
   /**

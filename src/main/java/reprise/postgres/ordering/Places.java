@@ -53,7 +53,7 @@ final class Places {
     source.ending = true;
     while (!unwatched.isEmpty()) {
       Placement next = unwatched.removeFirst();
-      readers.watch(next, next.action.footprint.exposed);
+      readers.watch(next, next.action.footprint.actual.exposed);
     }
     if (readers.isEmpty()) {
       return;

@@ -154,8 +154,8 @@ final class Running {
     List<Cells> needs = action.needs.isEmpty() ? Step.SCHEMA_CELLS : allColumns(action.needs);
     mayWait.watch(action, needs);
     if (action.floats()) {
-      mayRace.watch(action, footprint.exposed);
-      mayRaceUnseen.watch(action, footprint.exposedUnseen);
+      mayRace.watch(action, footprint.actual.exposed);
+      mayRaceUnseen.watch(action, footprint.actual.exposedUnseen);
       mayRecompute.watch(action, footprint.recomputed);
     }
     if (action.mayBeTried()) {

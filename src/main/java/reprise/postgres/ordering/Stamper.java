@@ -35,6 +35,7 @@ final class Stamper {
   private final Horizons horizons;
   private final @Nullable Mender mender;
 
+  private final Stamps stamps = new Stamps();
   private final Running running = new Running();
   private final OpenTransactions open = new OpenTransactions();
   private final Places places;
@@ -197,7 +198,9 @@ final class Stamper {
     places.end(action);
     places.beforeEnd(action.transaction);
     output.add(
-        run(action, false, null).touch(action.footprint.reads).touch(action.footprint.releases));
+        run(action, false, null)
+            .touch(action.footprint.actual.reads)
+            .touch(action.transaction.held()));
     close(action.transaction);
   }
 
@@ -214,7 +217,7 @@ final class Stamper {
       directions.edits = edits;
       output.add(
           new Step(transaction.client, transaction, transaction.closing, directions)
-              .touch(write.footprint.reads));
+              .touch(write.footprint.actual.reads));
     }
     close(transaction);
   }
@@ -245,7 +248,7 @@ final class Stamper {
     }
     List<Touch> held = transaction.held();
     if (transaction.block || transaction.endCounts) {
-      Step step = ending(transaction).touch(held).touch(transaction.deferred);
+      Step step = ending(transaction).touch(held).touch(transaction.checked);
       Output.Place place = output.reserve(transaction.client);
       if (transaction.failedDeferredCheck() && step.check == Request.Check.EXACT) {
         lateCauses.watch(
@@ -324,7 +327,7 @@ final class Stamper {
 
   private static List<Touch> freed(Action action) {
     boolean all = action.failed() || action.verb == Verb.ROLLBACK_TO;
-    return all ? action.transaction.held() : action.footprint.releases;
+    return all ? action.transaction.held() : action.locks();
   }
 
   private void release(
@@ -350,6 +353,7 @@ final class Stamper {
     doubts.relateToRaces(last, action, Directions.Race.NONE);
     doubts.followBeyondRows(action, reasons);
     if (!mend(last, action, reasons) && !action.leavesRowsAlone()) {
+      Stamps.mayKeepAnything(action);
       doubts.spread(action, reasons);
     }
     opening(action, first);
@@ -358,7 +362,7 @@ final class Stamper {
   }
 
   private Step attempt(Action action, Directions.Action how) {
-    return action.step(how).touch(action.footprint.reads).touch(action.footprint.releases);
+    return Stamps.mayMeetAnything(action.step(how), action).touch(action.footprint.releases);
   }
 
   private Step idle(Action action) {
@@ -417,7 +421,8 @@ final class Stamper {
     doubts.followBeyondRows(action, reasons);
     action.transaction.cursors.follow(
         action, !reasons.isEmpty() || step.directions.race != Directions.Race.NONE);
-    if (!mend(step, action, reasons) && !undone) {
+    boolean putRight = mend(step, action, reasons) || undone;
+    if (!putRight) {
       doubts.spread(action, reasons);
     }
     raceRules.direct(step, action, race, placement, reasons);
@@ -440,16 +445,12 @@ final class Stamper {
     if (!reasons.isEmpty() && footprint.mayMeetBadRow() && !Doubts.upsets(action, reasons)) {
       step.directions.flags.add(Directions.Flag.ALONE_IN_DOUBT);
     }
-    boolean ownStamp = action.loose || footprint.effects.isExclusive();
-    boolean covered = action.transaction.oneSnapshot && footprint.needs.isEmpty();
-    if (!action.tooLate && !covered) {
-      step.touch(footprint.reads).touch(ownStamp ? footprint.releases : List.of());
-    }
-    if (!action.tooLate && (!reasons.isEmpty() || action.transaction.races() != 0)) {
-      // It may lock other rows than in production, and must not keep an earlier statement from
-      // them.
-      step.touch(footprint.searched);
-    }
+    boolean races = race != Directions.Race.NONE || (action.contained && placement == null);
+    stamps.run(
+        step,
+        action,
+        races || Stamps.mayDeviate(step, action, reasons),
+        putRight || action.contained);
     return step;
   }
 

@@ -81,6 +81,9 @@ final class Transaction {
   /** What its deferred checks read, and may wait for. */
   List<Touch> deferred = List.of();
 
+  /** As much of that as a replay reads. */
+  List<Touch> checked = List.of();
+
   /** What it changes, if it commits. */
   final List<Footprint.Cells> changes = new ArrayList<>(0);
 
@@ -121,6 +124,7 @@ final class Transaction {
   void complete() {
     var reads = new ArrayList<List<Touch>>();
     var releases = new ArrayList<List<Touch>>();
+    var checks = new ArrayList<List<Touch>>();
     endCounts = end != null;
     // An object's first hash is slow, and would fall to the stamping thread.
     var _ = hashCode();
@@ -132,13 +136,15 @@ final class Transaction {
       defersCode |= action.footprint.effects.defersCode();
       rollsBackTo |= action.verb == Verb.ROLLBACK_TO;
       takesKeys = takesKeys || (oneSnapshot && !UniqueKeys.taken(action.footprint).isEmpty());
-      reads.add(action.footprint.reads);
+      reads.add(action.footprint.actual.reads);
+      checks.add(action.footprint.actual.deferred);
       releases.add(action.locks());
       if (committed && !action.hadNoEffect) {
-        changes.addAll(action.footprint.changes);
+        changes.addAll(action.footprint.actual.changes);
       }
     }
     footprint = oneSnapshot ? Touches.union(reads) : List.of();
+    checked = deferred.isEmpty() ? deferred : Touches.union(checks);
     heldAtEnd = Touches.union(releases);
     runsAtItsCommit =
         end == null
@@ -187,7 +193,7 @@ final class Transaction {
     return Touches.conflict(needs, heldAtEnd) && Touches.conflict(needs, held());
   }
 
-  /** All that it has locked so far. At its end, that is the end's stamp. */
+  /** All that it may have locked so far. */
   List<Touch> held() {
     if (started == actions.size()) {
       return heldAtEnd;

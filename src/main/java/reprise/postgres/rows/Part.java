@@ -11,7 +11,9 @@ import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -27,6 +29,11 @@ final class Part {
 
   /** What a part has of one transaction. Only the last piece has the time of its commit. */
   record Piece(List<RowChange> changes, long committedMicros) {}
+
+  /** Takes a change's line, with the low 32 bits of its transaction's ID. */
+  interface LineVisitor {
+    void visit(int xid, long position, String line);
+  }
 
   private final ByteWriter xids = new ByteWriter();
   private final ByteWriter lines = new ByteWriter();
@@ -99,6 +106,27 @@ final class Part {
       }
     }
     return new Piece(changes, committed);
+  }
+
+  static void forEachChange(byte[] blob, LineVisitor visitor) {
+    var sections = new ByteReader(blob);
+    IntList xids = xids(sections);
+    ByteReader in = Packing.unpack(sections);
+    for (int i = 0; i < xids.size(); i++) {
+      for (int length = in.count(); length > 0; length = in.count()) {
+        long position = in.varint();
+        String line = new String(in.array(), in.skip(length), length, UTF_8);
+        if (!line.startsWith(COMMIT)) {
+          visitor.visit(xids.getInt(i), position, line);
+        }
+      }
+    }
+  }
+
+  static Set<String> tables(byte[] blob) {
+    var tables = new HashSet<String>();
+    forEachChange(blob, (_, _, line) -> tables.add(RowChange.tableOf(line)));
+    return tables;
   }
 
   /** The line ends as in {@code (at 2027-01-06 05:38:04.12+00)}. */

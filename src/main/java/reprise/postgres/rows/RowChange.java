@@ -52,6 +52,15 @@ public record RowChange(
     return new Cursor(start).head(0);
   }
 
+  /** Empty for a line in an unknown form. */
+  static String tableOf(String line) {
+    try {
+      return new Cursor(line).until(": ");
+    } catch (IndexOutOfBoundsException _) {
+      return "";
+    }
+  }
+
   /** Reads a line of the {@code test_decoding} plugin. */
   public static RowChange parse(long position, String line) {
     try {

@@ -44,7 +44,7 @@ public final class RowIndex {
 
   public final RowKeys keys;
 
-  private final RowLog log;
+  public final RowLog log;
   private final Snapshot first;
 
   /** For each ID from the first snapshot's lowest on, its first part plus one, or 0. */

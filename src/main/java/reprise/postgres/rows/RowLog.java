@@ -2,13 +2,19 @@ package reprise.postgres.rows;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.model.ByteReader;
 import reprise.model.Codec;
+import reprise.model.Failure;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.server.OffLoop;
 import reprise.vault.Vault;
@@ -20,6 +26,7 @@ import reprise.vault.Vault;
 public final class RowLog {
   static final String SEAL = "postgres/rows/seal";
   private static final int READS_AT_ONCE = 8;
+  private static final int SAMPLED_PARTS = 64;
   private static final int CHECKS_AT_ONCE = 1024;
 
   /** {@code lost} is empty if the parts hold every commit of the window, or else says why not. */
@@ -122,6 +129,52 @@ public final class RowLog {
               }
             });
     return commits;
+  }
+
+  /**
+   * Visits the changes to some tables that a snapshot does not see, the last first. Stops at one in
+   * an unknown form, and then returns false.
+   */
+  public boolean backward(Snapshot first, Set<String> tables, Consumer<RowChange> visitor) {
+    return IntStream.range(0, parts)
+        .mapToObj(i -> parts - 1 - i)
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, part -> changes(blob(part), first, tables)))
+        .allMatch(
+            changes -> {
+              changes.ifPresent(all -> all.reversed().forEach(visitor));
+              return changes.isPresent();
+            });
+  }
+
+  /** The tables in an even sample of the parts. */
+  public Set<String> oftenChanged() {
+    return IntStream.iterate(0, i -> i < parts, i -> i + Math.ceilDiv(parts, SAMPLED_PARTS))
+        .boxed()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, part -> Part.tables(blob(part))))
+        .flatMap(Set::stream)
+        .collect(Collectors.toSet());
+  }
+
+  /** About how large the changes are as text, if every part is full. */
+  public long mostBytes() {
+    return (long) parts * Part.FULL_BYTES;
+  }
+
+  private static Optional<List<RowChange>> changes(
+      byte[] blob, Snapshot first, Set<String> tables) {
+    var changes = new ArrayList<RowChange>();
+    try {
+      Part.forEachChange(
+          blob,
+          (xid, position, line) -> {
+            if (!first.sees(first.widen(xid)) && tables.contains(RowChange.tableOf(line))) {
+              changes.add(RowChange.parse(position, line));
+            }
+          });
+    } catch (Failure unknownForm) {
+      return Optional.empty();
+    }
+    return Optional.of(changes);
   }
 
   Stream<byte[]> blobs() {

@@ -13,6 +13,7 @@ import reprise.capture.Captures;
 import reprise.model.Codec;
 import reprise.model.Request;
 import reprise.postgres.base.Archive;
+import reprise.postgres.base.BaseRows;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Parts;
 import reprise.postgres.base.TimeWords;
@@ -20,6 +21,7 @@ import reprise.postgres.cuts.CutIndexWriter;
 import reprise.postgres.objects.Schema;
 import reprise.postgres.objects.StoredTimes;
 import reprise.postgres.objects.Survivors;
+import reprise.postgres.objects.Tracing;
 import reprise.postgres.ordering.Intake;
 import reprise.postgres.ordering.Ordering;
 import reprise.postgres.ordering.UnseenLockers;
@@ -79,6 +81,9 @@ final class OrderingPass {
     progress.update("reading the statements", 0, 0, "");
     var schema =
         Schema.during(beginning.moment().catalog(), ending.moment().catalog(), statements());
+    if (rows != null) {
+      Tracing.apply(schema, rows.index().log, first, new BaseRows(loads(), base()));
+    }
     var survivors =
         new Survivors(
             schema,
@@ -98,7 +103,7 @@ final class OrderingPass {
             new StoredTimes(
                 schema,
                 beginning.hasRows()
-                    ? timeWords()::in
+                    ? new TimeWords(loads(), base())::in
                     : TimeWords.anywhereIn(beginning.moment().catalog())),
             ending.surroundings() == null ? List.of() : ending.surroundings().unlogged(),
             batches);
@@ -147,13 +152,14 @@ final class OrderingPass {
         MENDS_CODEC.decode(loop.require(vault, folder, MENDS)));
   }
 
-  private TimeWords timeWords() {
+  private List<Parts.Load> loads() {
     Parts parts = beginning.parts();
-    return new TimeWords(
-        parts == null ? List.of() : parts.loads(),
-        new Archive(
-            opening.baseParts() - 1,
-            part -> loop.require(vault, folder, Captures.baseKey(part + 1))));
+    return parts == null ? List.of() : parts.loads();
+  }
+
+  private Archive base() {
+    return new Archive(
+        opening.baseParts() - 1, part -> loop.require(vault, folder, Captures.baseKey(part + 1)));
   }
 
   private UnseenLockers unseenLockers() {

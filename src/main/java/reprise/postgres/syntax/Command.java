@@ -2,6 +2,7 @@ package reprise.postgres.syntax;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.text.Tokens;
 
@@ -27,12 +28,26 @@ public sealed interface Command {
   }
 
   /** What a query's FOR UPDATE and FOR SHARE clauses do. {@code keyOnly} is FOR KEY SHARE. */
-  record Locking(boolean locks, boolean keyOnly, boolean skipsLocked) {
-    public static final Locking NONE = new Locking(false, false, false);
+  record Locking(boolean locks, boolean keyOnly, boolean skipsLocked, List<String> of) {
+    public static final Locking NONE = new Locking(false, false, false, List.of());
 
     public Locking and(Locking other) {
+      boolean ofAll = (locks && of.isEmpty()) || (other.locks && other.of.isEmpty());
       return new Locking(
-          locks || other.locks, keyOnly || other.keyOnly, skipsLocked || other.skipsLocked);
+          locks || other.locks,
+          keyOnly || other.keyOnly,
+          skipsLocked || other.skipsLocked,
+          ofAll ? List.of() : Stream.concat(of.stream(), other.of.stream()).toList());
+    }
+
+    /** Without OF, whose names mean nothing in a view or a subquery. */
+    public Locking ofAll() {
+      return new Locking(locks, keyOnly, skipsLocked, List.of());
+    }
+
+    /** As it applies to the item of FROM with that name. */
+    public Locking on(String name) {
+      return of.isEmpty() || of.contains(name) ? this : NONE;
     }
   }
 
@@ -83,6 +98,7 @@ public sealed interface Command {
    * @param marksDefaults whether it is a COPY with the DEFAULT option
    * @param rows null for COPY
    * @param conditions those of ON CONFLICT, or of COPY's WHERE
+   * @param filtersUpdates whether its DO UPDATE has a WHERE
    */
   record Insert(
       With with,
@@ -94,6 +110,7 @@ public sealed interface Command {
       OnConflict onConflict,
       List<Assignment> assignments,
       List<Expr> conditions,
+      boolean filtersUpdates,
       Returning returning)
       implements Command {}
 

@@ -55,7 +55,13 @@ final class QueryTrees {
         order.addAll(expressions.order(clause.orderby_clause()));
       } else if (clause.FOR() != null) {
         boolean keyOnly = clause.KEY() != null && clause.SHARE() != null;
-        locking = locking.and(new Locking(true, keyOnly, clause.LOCKED() != null));
+        locking =
+            locking.and(
+                new Locking(
+                    true,
+                    keyOnly,
+                    clause.LOCKED() != null,
+                    Nodes.names(clause.schema_qualified_name())));
       } else {
         List<Expr> counts = expressions.within(clause);
         boolean fetchesOne = counts.isEmpty() && clause.FETCH() != null;

@@ -144,6 +144,7 @@ final class Statements {
                     Command.OnConflict.FAIL,
                     List.of(),
                     conditions,
+                    false,
                     Command.Returning.NONE));
   }
 

@@ -63,6 +63,7 @@ record WriteTrees(QueryTrees queries) {
             : action.NOTHING() != null ? OnConflict.SKIP : OnConflict.UPDATE,
         assignments(action == null ? List.of() : action.update_set()),
         conditions,
+        action != null && action.vex() != null,
         returning(node));
   }
 

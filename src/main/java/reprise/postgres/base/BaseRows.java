@@ -1,0 +1,93 @@
+package reprise.postgres.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.objects.Tracing;
+import reprise.postgres.raw.CopyData;
+
+/** Reads some columns of the rows in a base whose encoding is UTF-8. */
+public record BaseRows(List<Parts.Load> loads, Archive base) implements Tracing.Base {
+  private static final int READS_AT_ONCE = 4;
+
+  @Override
+  public boolean read(
+      String table, List<String> columns, long mostBytes, Consumer<@Nullable String[]> rows) {
+    List<Parts.Load> own = loads.stream().filter(it -> it.isOf(table)).toList();
+    long parts = own.stream().mapToLong(it -> it.parts().size()).sum();
+    if (own.isEmpty()
+        || parts * Dump.PART_BYTES > mostBytes
+        || !own.stream().allMatch(it -> it.columns().containsAll(columns))) {
+      return false;
+    }
+    for (Parts.Load load : own) {
+      var reader =
+          new Reader(
+              load.columns().stream().mapToInt(columns::indexOf).toArray(), columns.size(), rows);
+      load.parts().stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  READS_AT_ONCE, part -> CopyData.unpack(base.parts().apply(part - 1))))
+          .forEachOrdered(reader::take);
+    }
+    return true;
+  }
+
+  /** Reads the text of a COPY, which may be cut anywhere. */
+  private static final class Reader {
+    /** For each column, its place among those that are wanted, or -1. */
+    private final int[] places;
+
+    private final @Nullable String[] row;
+    private final Consumer<@Nullable String[]> rows;
+    private byte[] cell = new byte[64];
+    private int length;
+    private int column;
+    private boolean escaped;
+    private boolean isNull;
+
+    Reader(int[] places, int wanted, Consumer<@Nullable String[]> rows) {
+      this.places = places;
+      this.rows = rows;
+      row = new String[wanted];
+    }
+
+    void take(byte[] text) {
+      for (byte next : text) {
+        if (next == '\t' || next == '\n') {
+          endCell(next == '\n');
+        } else if (places[column] >= 0) {
+          add(next);
+        }
+      }
+    }
+
+    private void add(byte next) {
+      if (next == '\\' && !escaped) {
+        escaped = true;
+        return;
+      }
+      int control = escaped ? "btnvfr".indexOf(next) : -1;
+      isNull |= escaped && next == 'N';
+      escaped = false;
+      cell = length < cell.length ? cell : Arrays.copyOf(cell, 2 * length);
+      cell[length++] = control < 0 ? next : (byte) ('\b' + control);
+    }
+
+    private void endCell(boolean endsRow) {
+      if (places[column] >= 0) {
+        row[places[column]] = isNull ? null : new String(cell, 0, length, UTF_8);
+        length = 0;
+        isNull = false;
+      }
+      column = endsRow ? 0 : column + 1;
+      if (endsRow) {
+        rows.accept(row);
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package reprise.postgres.objects;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How an access chooses its rows, in terms that an execution's arguments and the capture's rows can
+ * give values.
+ *
+ * @param columns those that its conditions confine to some values
+ * @param candidates confine the primary key so that together they hold every row that it may lock,
+ *     at any time. None if that is not known.
+ */
+record Selection(
+    Reach reach,
+    Map<Catalog.Column, Choice> columns,
+    List<Map<Catalog.Column, Choice>> candidates) {
+  static final Selection WRITTEN = new Selection(Reach.WRITTEN, Map.of(), List.of());
+
+  /** Which rows it comes to, if it succeeds. */
+  enum Reach {
+    /** Any that meet its conditions. */
+    MATCHING,
+    /** The same, and it locks only those that the statement's result shows. */
+    SHOWN,
+    /** It looks for rows that meet its conditions, and finds none. */
+    NONE,
+    /** Only those that it writes, as an insert does. */
+    WRITTEN,
+    /** Those too that have an insert's unique values, and that it leaves as they are. */
+    CONFLICTING
+  }
+
+  /** Some values. */
+  sealed interface Choice {}
+
+  record Listed(List<Rows.Value> values) implements Choice {}
+
+  record Elements(Rows.Value array) implements Choice {}
+
+  /** A column's values in the old or the new rows that the statement wrote. */
+  record Changed(Table table, Catalog.Column column, boolean old) implements Choice {}
+
+  /** {@code keys} are the values of the look-up's columns. */
+  record LookedUp(Lookup lookup, List<Choice> keys) implements Choice {}
+
+  /** Asks what values a column ever has in the rows with given values of others. */
+  record Lookup(Table table, List<Catalog.Column> by, Catalog.Column wanted) {}
+}
