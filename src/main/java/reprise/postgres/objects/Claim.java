@@ -31,6 +31,9 @@ public final class Claim {
   /** Whether {@link #rows} are proved to be all that it locked there. */
   public final boolean whole;
 
+  /** Whether it depends on no other rows than those that it may lock. */
+  public final boolean readsNothingElse;
+
   /** Reads of those that are known. */
   public final List<Touch> rows;
 
@@ -50,6 +53,10 @@ public final class Claim {
             Touch.wholeTable(Touch.Mode.READ, table),
             Touch.wholeTable(Touch.Mode.READ, source.checksLine));
     List<List<String>> found = isPlain(footprint.effects) ? keysOf(footprint) : null;
+    readsNothingElse =
+        footprint.effects.accesses.stream()
+            .allMatch(
+                it -> it.exposed() == 0 || (it.table() == source && it.mode() != Effects.Mode.READ));
     keys = found == null ? List.of() : found;
     whole = found != null && usesAllItLocks(footprint.effects.command);
     rows =
@@ -128,6 +135,21 @@ public final class Claim {
       }
     }
     return false;
+  }
+
+  public boolean mayGetRowsFrom(Effects other) {
+    return other.opaque || other.stores(source);
+  }
+
+  /** Reads of the table's rows that another statement, which has these locks, surely deleted. */
+  public List<Touch> deletedBy(Footprint other, List<Touch> locks) {
+    if (other.effects.accesses.stream()
+        .noneMatch(it -> it.table() == source && it.own() && it.mode() == Effects.Mode.DELETE)) {
+      return List.of();
+    }
+    List<Touch> locked =
+        locks.stream().filter(it -> it.table().equals(table)).map(Touch::asRead).toList();
+    return locked.size() == other.call.outcome.rowCount() ? locked : List.of();
   }
 
   private boolean isOfItsLocks(Touch touch) {

@@ -89,10 +89,8 @@ record PlacedSteps(Placement placement) {
     return placement.spots.subList(0, placement.spots.size() - (endsAtLastSpot() ? 1 : 0));
   }
 
-  /** A query that skips locked rows may have skipped some that are free at its end. */
   private boolean tries(Placement.Spot spot) {
-    return !spot.locked
-        && !(placement.action.bindsItsSnapshot && placement.action.claims.isEmpty());
+    return !spot.locked && placement.needsTries;
   }
 
   private boolean binds(Placement.Spot spot) {

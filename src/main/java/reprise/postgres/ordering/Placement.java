@@ -14,10 +14,9 @@ import reprise.postgres.raw.Snapshot;
  */
 final class Placement {
   /** Counts the places that turn out to be of no use too. */
-  private static final int MAX_SPOTS = 16;
+  private static final int MAX_TRIES = 16;
 
-  /** The snapshot of a statement that queues for a row lies near its start. */
-  private static final int MAX_SPOTS_OF_A_WAITER = 3;
+  private static final int MAX_BINDS = 64;
 
   /** One such place. */
   static final class Spot {
@@ -53,6 +52,9 @@ final class Placement {
 
   /** Whether it may have seen what no single place shows. */
   boolean mayFitNowhere;
+
+  /** Whether it has a spot that only a run there can stand for, and no Bind. */
+  boolean needsTries;
 
   /** From where the rows that it claims were free. */
   Output.Place claimable;
@@ -115,8 +117,8 @@ final class Placement {
   void waited() {
     for (Spot spot : spots) {
       spot.locked = true;
-      mayFitNowhere |= !action.bindsItsSnapshot || !action.claims.isEmpty();
     }
+    mayFitNowhere |= needsTries;
   }
 
   /** Even a Bind takes table locks, which must not keep a schema change waiting. */
@@ -150,8 +152,7 @@ final class Placement {
   }
 
   private void add(Output output, boolean ofSnapshot) {
-    boolean queues = !spots.isEmpty() && spots.getLast().locked && action.claims.isEmpty();
-    if (spots.size() < (queues && action.bindsItsSnapshot ? MAX_SPOTS_OF_A_WAITER : MAX_SPOTS)) {
+    if (spots.size() < (action.bindsItsSnapshot ? MAX_BINDS : MAX_TRIES)) {
       spots.add(new Spot(output.reserve(action.transaction.client), ofSnapshot));
     } else {
       mayFitNowhere = true;

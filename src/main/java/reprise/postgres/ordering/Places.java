@@ -60,7 +60,9 @@ final class Places {
     }
     Set<Placement> changed = readers.find(source.changes);
     var reached = new LinkedHashSet<>(changed);
-    reached.addAll(queues.mayHaveSkipped(source));
+    Set<Placement> skipping = queues.mayHaveSkipped(source);
+    reached.addAll(skipping);
+    reached.removeAll(queues.indifferentTo(source));
     var inOrder = new ArrayList<>(reached);
     inOrder.sort(Comparator.comparing(it -> it.start));
     for (Placement placement : inOrder) {
@@ -75,6 +77,7 @@ final class Places {
       if (placement.spots.size() > spots) {
         waiters.watch(
             placement, action.needs.isEmpty() ? Step.SCHEMA_CELLS : allColumns(action.needs));
+        placement.needsTries |= !action.bindsItsSnapshot || skipping.contains(placement);
         queues.runsHere(placement);
       }
     }

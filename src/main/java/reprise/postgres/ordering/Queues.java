@@ -13,6 +13,7 @@ import reprise.model.Touch;
 import reprise.postgres.objects.Claim;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
+import java.util.function.Predicate;
 import reprise.postgres.text.Verb;
 
 /**
@@ -86,7 +87,7 @@ final class Queues {
       for (Placement rival : queue.takers) {
         rival.hasRivals = true;
         taker.hasRivals = true;
-        rival.mayFitNowhere |= !claim.whole || (!claim.rows.isEmpty() && !rival.spots.isEmpty());
+        rival.mayFitNowhere |= !claim.whole || (!claim.rows.isEmpty() && rival.needsTries);
         taker.mayFitNowhere |= !claimOf(rival, queue).whole;
       }
       queue.takers.add(taker);
@@ -101,22 +102,22 @@ final class Queues {
     }
   }
 
-  /** Notes that a statement has got a place. */
+  /** Notes that a statement has got a spot. */
   void runsHere(Placement taker) {
-    for (Claim claim : taker.action.claims) {
+    for (Claim claim : taker.needsTries ? taker.action.claims : List.<Claim>of()) {
       queueOf(claim).takers.forEach(rival -> rival.locksAhead |= rival != taker);
     }
   }
 
   /** The running statements for which a row may be free once this transaction has ended. */
-  List<Placement> mayHaveSkipped(Transaction holder) {
-    var found = new ArrayList<Placement>(0);
-    for (Queue queue : byTable.values()) {
-      if (holder.holds(queue.any.obstacles)
-          && holder.actions.stream().anyMatch(it -> obstructs(it, queue.any, Set.of()))) {
-        found.addAll(queue.takers);
-      }
-    }
+  Set<Placement> mayHaveSkipped(Transaction holder) {
+    return takers(claim -> obstructs(holder, claim));
+  }
+
+  /** Those to which it is the same whether this transaction's rows are locked, or gone. */
+  Set<Placement> indifferentTo(Transaction holder) {
+    Set<Placement> found = takers(claim -> deletesAllItHolds(holder, claim));
+    found.removeIf(it -> !it.action.claims.getFirst().readsNothingElse);
     return found;
   }
 
@@ -128,7 +129,7 @@ final class Queues {
             taker.mayFitNowhere |= !source.ending;
             if ((!commits || taker.action.mayHaveAwaited(source))
                 && Touches.conflict(claimOf(taker, queue).rows, locks)) {
-              claimLater(queue, taker);
+              claimLater(queue, taker, source);
             }
           }
         }
@@ -233,13 +234,43 @@ final class Queues {
   }
 
   /** Its rivals so far were placed in the belief that it held its rows. */
-  private void claimLater(Queue queue, Placement taker) {
+  private void claimLater(Queue queue, Placement taker, Transaction source) {
     if (taker.claimable != taker.start) {
       taker.claimable.fill(null);
     }
     taker.claimable = output.reserve(taker.action.transaction.client);
-    taker.dependants.forEach(it -> it.mayFitNowhere = true);
-    queue.takers.forEach(it -> it.mayFitNowhere |= !it.spots.isEmpty());
+    boolean wasInserted = claimOf(taker, queue).rows.size() == 1 && !obstructs(source, queue.any);
+    taker.dependants.forEach(it -> it.mayFitNowhere |= !wasInserted);
+    queue.takers.forEach(it -> it.mayFitNowhere |= it.needsTries);
+  }
+
+  private Set<Placement> takers(Predicate<Claim> ofTable) {
+    var found = new LinkedHashSet<Placement>(0);
+    for (Queue queue : byTable.values()) {
+      if (ofTable.test(queue.any)) {
+        found.addAll(queue.takers);
+      }
+    }
+    return found;
+  }
+
+  private static boolean obstructs(Transaction holder, Claim claim) {
+    return holder.holds(claim.obstacles)
+        && holder.actions.stream().anyMatch(it -> obstructs(it, claim, Set.of()));
+  }
+
+  private static boolean deletesAllItHolds(Transaction holder, Claim claim) {
+    if (!holder.committed || !holder.holds(claim.obstacles)) {
+      return false;
+    }
+    var deleted = new HashSet<Touch>();
+    for (Action action : holder.actions) {
+      if (undoes(action) || claim.mayGetRowsFrom(action.footprint.effects)) {
+        return false;
+      }
+      deleted.addAll(claim.deletedBy(action.footprint, action.locks()));
+    }
+    return holder.actions.stream().noneMatch(it -> obstructs(it, claim, deleted));
   }
 
   private static void release(Placement taker) {

@@ -426,6 +426,7 @@ final class Stamper {
       doubts.spread(action, reasons);
     }
     raceRules.direct(step, action, race, placement, reasons);
+    step.bindSecondQueries(action);
     if (step.directions.action == Directions.Action.RUN
         && footprint.mayMeetBadRow()
         && action.mayBeTried()

@@ -12,6 +12,7 @@ import reprise.model.Touch;
 import reprise.postgres.objects.Footprint;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.objects.LockedRows;
 import reprise.postgres.replay.Directions;
 
 /** A request of the capture, before it has its place in the order. */
@@ -21,6 +22,9 @@ final class Step {
 
   static final List<Footprint.Cells> SCHEMA_CELLS = Watchlist.allColumns(SCHEMA);
   static final Statement NO_STATEMENT = Statement.plain("");
+
+  /** Binding second queries costs two round trips, and their planning. */
+  private static final long WORTH_BINDING_MICROS = 10_000;
 
   final Client client;
   final @Nullable Transaction transaction;
@@ -97,11 +101,28 @@ final class Step {
     return !stamp.isEmpty() && restsOnItsSnapshot() ? request.splitIfSlow() : request;
   }
 
+  /** Has a slow query's second queries bound with it, so that no commit need wait for its end. */
+  void bindSecondQueries(Action query) {
+    Exchange call = query.call;
+    if (call.outcome.micros() >= WORTH_BINDING_MICROS
+        && (directions.is(Directions.Flag.REPEATABLE)
+            || call.rowOrder.length > 0
+            || (check == Request.Check.ROW_COUNT && call.chosenRows.length > 0))
+        && !(query.transaction.oneSnapshot || query.failed() || query.isSkipped())
+        && LockedRows.raisedNothing(call)
+        && query.footprint.isDecidedAtBind()) {
+      query.transaction.block = true;
+      directions.flags.add(Directions.Flag.BINDS_SECOND_QUERIES);
+    }
+  }
+
   /** A second query, which may be needed to judge ties, must see the rows that the first saw. */
   private boolean restsOnItsSnapshot() {
     return action != null
-        && directions.action == Directions.Action.RUN
+        && (directions.action == Directions.Action.RUN
+            || directions.action == Directions.Action.LAST_TRY)
         && (directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)
+            || directions.is(Directions.Flag.BINDS_SECOND_QUERIES)
             || !directions.is(Directions.Flag.REPEATABLE))
         && action.footprint.isDecidedAtBind();
   }

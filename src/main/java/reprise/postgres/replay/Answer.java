@@ -11,6 +11,7 @@ import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
+import reprise.model.Statement;
 import reprise.postgres.server.SteadyColumns;
 
 /** Gathers a step's outcome. The first error counts, also one from the replay's own statements. */
@@ -37,8 +38,13 @@ final class Answer implements Pipe.Listener {
   /** Whether such a try had production's rows in another order. */
   boolean misordered;
 
-  /** A portal that is only to be bound, or only to be run if it is {@link #bound}. Or empty. */
+  /** A {@link Portal} that is only to be bound, or else only to be run. Or empty. */
   String portal = "";
+
+  boolean onlyBinds;
+
+  /** Those of its {@link SecondQueries} that were bound with it. */
+  List<Statement> secondQueries = List.of();
 
   /** What that portal's Bind took. */
   long earlierMicros;

@@ -110,11 +110,10 @@ final class Connection implements Wire.Handler {
       Call call,
       Directions directions,
       Answer answer) {
-    boolean bound = !answer.portal.isEmpty() && answer.bound;
-    if (!bound) {
+    if (answer.onlyBinds || answer.portal.isEmpty()) {
       bind(sql, types, declared, call, directions, answer);
     }
-    if (bound || answer.portal.isEmpty()) {
+    if (!answer.onlyBinds) {
       pipe.send(
           new Frontend.Execute(answer.portal, directions.rowLimit),
           directions.portals.isEmpty() ? answer : portals.renaming(directions.portals, answer));

@@ -103,7 +103,9 @@ public final class Directions {
     /** If not, the statement is then bound, so that its last step can run under this snapshot. */
     BINDS,
     /** It may run only under such snapshots. */
-    RUNS_AS_BOUND
+    RUNS_AS_BOUND,
+    /** It is a slow query, whose {@link SecondQueries} are bound before it runs. */
+    BINDS_SECOND_QUERIES
   }
 
   /** What a step has to do with writes that raced with commits in production. */
@@ -298,6 +300,11 @@ public final class Directions {
 
   boolean hasColumns() {
     return columnNames != ResultColumns.UNKNOWN;
+  }
+
+  /** Leaves out what only the first of a step's several sendings may do. */
+  void noteSent() {
+    flags.removeAll(Set.of(Flag.BEGIN_READ_COMMITTED, Flag.GUARD, Flag.NEWLY_PREPARED));
   }
 
   /** Leaves the statement out, and keeps what comes before and after it. */

@@ -321,12 +321,12 @@ final class Judge {
   /** For production's rows in another order. */
   private CompletableFuture<Outcome> judgeOrder(Outcome outcome) {
     Tokens sql = Tokens.of(work.call().statement().text());
-    Optional<String> query = OrderBy.tieQuery(sql, answer.description.columns);
-    if (query.isEmpty() || directions.rowOrder.length == 0 || !mayAskAgain(directions)) {
+    Optional<Statement> query = second().ofTies();
+    if (query.isEmpty() || !mayAskAgain(directions)) {
       return completedFuture(outcome.undecided());
     }
     var ties = new Ties(directions.rowOrder, answer.digest.rowOrder(), outcome);
-    return ask(query.get(), List.of(), ties)
+    return second().ask(query.get(), ties)
         .thenApply(
             _ -> {
               Outcome verdict = ties.verdict();
@@ -349,17 +349,15 @@ final class Judge {
   /** For as many other rows under a LIMIT that may leave a choice. */
   private CompletableFuture<Outcome> judgeChoice(Outcome outcome) {
     Statement statement = work.call().statement();
-    Optional<String> query =
-        Limit.candidateQuery(Tokens.of(statement.text()), directions.rowLimit, Candidates.MOST);
+    Optional<Statement> query = second().ofCandidates();
     Shape shape = attempt.shapeOf(statement);
     if (query.isEmpty()
         || shape.overflows >= Candidates.MOST_OVERFLOWS
-        || directions.chosenRows.length == 0
         || !mayAskAgain(directions)) {
       return completedFuture(outcome.undecided());
     }
     var candidates = new Candidates(directions.chosenRows, outcome.rowCount());
-    return ask(query.get(), statement.resultFormats(), candidates)
+    return second().ask(query.get(), candidates)
         .thenApply(
             _ -> {
               shape.overflows += candidates.overflowed() ? 1 : 0;
@@ -369,13 +367,12 @@ final class Judge {
 
   /** For as many rows with other values, which rounding may explain. */
   private CompletableFuture<Outcome> judgeSums(Outcome outcome) {
-    if (directions.summedColumns.isEmpty()) {
+    Optional<Statement> query = second().ofSums();
+    if (query.isEmpty()) {
       return completedFuture(outcome);
     }
-    Statement statement = work.call().statement();
-    var bounds = new SumBounds(statement, directions);
-    String query = Sums.boundsQuery(Tokens.of(statement.text()), directions.summedColumns);
-    return ask(query, bounds.formats(), bounds)
+    var bounds = new SumBounds(work.call().statement(), directions);
+    return second().ask(query.get(), bounds)
         .thenApply(
             _ -> {
               if (bounds.lackOneOfProductions()) {
@@ -385,17 +382,7 @@ final class Judge {
             });
   }
 
-  /** The step is not over yet, so a second query sees the rows that the first saw. */
-  private CompletableFuture<Long> ask(String query, List<Integer> formats, Pipe.Listener rows) {
-    Statement second = work.call().statement().withText(query, formats);
-    var call = new Call(second, work.call().arguments(), work.call().context());
-    directions.rowLimit = 0;
-    var sender = new Sender(attempt, link, directions);
-    if (link.isIdle()) {
-      sender.run(call, new Answer(rows));
-    } else {
-      sender.runAndUndo(call, new Answer(rows));
-    }
-    return link.finish(Pipe.UNHEARD).answered;
+  private SecondQueries second() {
+    return new SecondQueries(new Sender(attempt, link, directions), work.call(), answer);
   }
 }

@@ -3,7 +3,6 @@ package reprise.postgres.replay;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
@@ -15,17 +14,6 @@ import reprise.postgres.replay.Directions.Flag;
  * did. Its last step answers with that run, or else with the last.
  */
 final class PlaceSearch {
-  private static final List<Flag> ONLY_ONCE =
-      List.of(Flag.BEGIN_READ_COMMITTED, Flag.GUARD, Flag.NEWLY_PREPARED);
-
-  /** Sends the current step's statement. */
-  interface Runner {
-    CompletableFuture<Outcome> run(Directions directions, Answer answer);
-  }
-
-  /** A Bind, which keeps its snapshot. */
-  private record Portal(String name, Description description, long micros) {}
-
   private final Connection link;
   private final ArrayDeque<Portal> portals = new ArrayDeque<>();
   private @Nullable Outcome found;
@@ -38,12 +26,12 @@ final class PlaceSearch {
   }
 
   /** It may change the directions. */
-  CompletableFuture<Outcome> run(Directions directions, Runner runner) {
+  CompletableFuture<Outcome> run(Directions directions, Portal.Runner runner) {
     if (!directions.is(Flag.PROVISIONAL)) {
       return runLast(directions, runner)
           .thenApply(
               outcome -> {
-                portals.forEach(it -> link.closePortal(it.name));
+                portals.forEach(it -> link.closePortal(it.name()));
                 return outcome;
               });
     }
@@ -58,7 +46,7 @@ final class PlaceSearch {
                 : completedFuture(Exchange.NOTHING));
   }
 
-  private CompletableFuture<Outcome> runLast(Directions directions, Runner runner) {
+  private CompletableFuture<Outcome> runLast(Directions directions, Portal.Runner runner) {
     if (found != null) {
       return completedFuture(found);
     }
@@ -71,22 +59,19 @@ final class PlaceSearch {
   }
 
   private CompletableFuture<?> attempt(
-      Directions directions, Runner runner, @Nullable Portal portal, boolean provisional) {
+      Directions directions, Portal.Runner runner, @Nullable Portal portal, boolean provisional) {
     var answer = new Answer(directions);
     answer.provisional = provisional;
     if (portal != null) {
-      answer.portal = portal.name;
-      answer.description = portal.description;
-      answer.bound = true;
-      answer.earlierMicros = portal.micros;
+      portal.give(answer);
     }
     return runner
-        .run(directions, answer)
+        .run(answer)
         .thenAccept(
             outcome -> {
-              ONLY_ONCE.forEach(directions.flags::remove);
+              directions.noteSent();
               if (portal != null) {
-                link.closePortal(portal.name);
+                link.closePortal(portal.name());
               }
               // A lock was in its way, and production's may have waited for that.
               unsure |= outcome.isUndecided() || answer.misordered;
@@ -94,19 +79,13 @@ final class PlaceSearch {
             });
   }
 
-  private CompletableFuture<Outcome> bind(Directions directions, Runner runner) {
-    directions.action = Directions.Action.LAST_TRY;
-    directions.flags.remove(Flag.CHOOSES_ROWS);
-    var answer = new Answer(directions);
-    answer.provisional = true;
-    answer.portal = "reprise_place_" + portals.size();
-    return runner
-        .run(directions, answer)
+  private CompletableFuture<Outcome> bind(Directions directions, Portal.Runner runner) {
+    return Portal.bind("reprise_place_" + portals.size(), directions, runner)
         .thenApply(
-            outcome -> {
-              unsure |= outcome.isUndecided();
-              if (!outcome.failed()) {
-                portals.add(new Portal(answer.portal, answer.description, outcome.micros()));
+            portal -> {
+              unsure |= portal.outcome().isUndecided();
+              if (!portal.outcome().failed()) {
+                portals.add(portal);
               }
               return Exchange.NOTHING;
             });

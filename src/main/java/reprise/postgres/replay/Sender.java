@@ -61,7 +61,11 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
       return link.finish(answer::noteError);
     }
     open(answer);
-    act(work, shape, answer, matched);
+    if (answer.onlyBinds) {
+      runUnlessItFails(work.call(), answer);
+    } else {
+      act(work, shape, answer, matched);
+    }
     if (!directions.rollBackTo.isEmpty()) {
       link.send("ROLLBACK TO " + Database.quote(directions.rollBackTo), List.of(), UNHEARD);
     }
@@ -220,7 +224,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   }
 
   private boolean staysUnlessItFails(Shape shape, Answer answer) {
-    return (shape.verb == Verb.QUERY || !answer.portal.isEmpty())
+    return shape.verb == Verb.QUERY
         && answer.mending == null
         && !directions.is(Directions.Flag.CHOOSES_ROWS);
   }
@@ -229,7 +233,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
    * Ends any other last try. It stays only if it locked and changed the rows that production's did.
    */
   CompletableFuture<Outcome> endTry(Step.Work work, Shape shape, Answer answer, Outcome outcome) {
-    if (!mayStay(work) || staysUnlessItFails(shape, answer)) {
+    if (answer.onlyBinds || !mayStay(work) || staysUnlessItFails(shape, answer)) {
       return CompletableFuture.completedFuture(outcome);
     }
     answer.misordered =
@@ -262,7 +266,9 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     if (mending != null) {
       mending.conclude(keep);
     }
-    return link.finishOwn(UNHEARD, false).answered;
+    CompletableFuture<Long> ended = link.finishOwn(UNHEARD, false).answered;
+    // It has its locks already, so nothing need wait for the savepoint's release.
+    return keep && mending == null ? CompletableFuture.completedFuture(0L) : ended;
   }
 
   void runAndUndo(Call call, Answer answer) {
@@ -273,7 +279,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
   }
 
   /** An error skips to the Sync. Without one, the savepoint that is rolled back is an empty one. */
-  private void runUnlessItFails(Call call, Answer answer) {
+  void runUnlessItFails(Call call, Answer answer) {
     beginTry(answer);
     run(call, answer);
     keepTry();
