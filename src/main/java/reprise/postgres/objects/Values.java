@@ -433,7 +433,7 @@ public final class Values {
     return table.root().or(() -> shown.stream().findFirst());
   }
 
-  /** A table's column in all rows of the result, if the sample has them. Otherwise none. */
+  /** A table's column in all rows of the result, if its record has them. Otherwise none. */
   List<String> shown(Catalog.Relation table, String name) {
     return column(resultColumn(table, name));
   }
@@ -507,10 +507,11 @@ public final class Values {
     return all ? values : List.of();
   }
 
-  /** A column of the result, if the sample has all of it. */
+  /** A column of the result, if its record has all of it. */
   private List<String> column(int index) {
     var values = new ArrayList<String>();
-    for (var rows = new ByteReader(call.outcome.sample()); index >= 0 && rows.hasMore(); ) {
+    byte[] known = call.keyCells.length > 0 ? call.keyCells : call.outcome.sample();
+    for (var rows = new ByteReader(known); index >= 0 && rows.hasMore(); ) {
       byte[] cell = Fields.values(rows).get(index);
       Optional<String> text = cell == null ? Optional.empty() : InputText.of(call, index, cell);
       if (text.isEmpty()) {

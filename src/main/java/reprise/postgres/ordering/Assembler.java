@@ -151,6 +151,7 @@ final class Assembler {
     first.rowOrder = later.rowOrder;
     first.chosenRows = later.chosenRows;
     first.columnSums = later.columnSums;
+    first.keyCells = later.keyCells;
     first.portals = later.portals;
     first.orderHash = later.orderHash;
     first.notices = Raised.both(first.notices, later.notices);

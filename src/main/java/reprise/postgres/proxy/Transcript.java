@@ -152,6 +152,7 @@ final class Transcript {
       }
       exchange.portals = portals == null ? List.of() : portals.all();
       exchange.columnSums = digest.columnSums();
+      exchange.keyCells = digest.keyCells();
       exchange.orderHash = orderBy().isAbsent() ? digest.orderHash() : 0;
     }
     if (shape.verb() == Verb.DATA) {
@@ -185,6 +186,8 @@ final class Transcript {
       digest = new ResultDigest(orderBy().shown(), orderBy().hides() || shape.verb() == Verb.QUERY);
       if (shape.verb() == Verb.QUERY) {
         digest.sumColumns();
+      } else if (shape.verb() == Verb.DATA && shape.hasLimit()) {
+        digest.keepKeys(prepared.resultOrNone().types());
       }
       if (prepared.resultOrNone().types().contains(PortalNames.REFCURSOR)) {
         portals = new PortalNames();

@@ -54,7 +54,8 @@ public final class Exchange {
           .with(Codec.BYTES, e -> e.columnSums, (e, v) -> e.columnSums = v)
           .with(Codecs.listOf(Codec.STRING), e -> e.commitWarnings, (e, v) -> e.commitWarnings = v)
           .with(Codecs.listOf(Codecs.HASH), e -> e.keptParameters, (e, v) -> e.keptParameters = v)
-          .with(Codecs.listOf(Codec.STRING), e -> e.portals, (e, v) -> e.portals = v);
+          .with(Codecs.listOf(Codec.STRING), e -> e.portals, (e, v) -> e.portals = v)
+          .with(Codec.BYTES, e -> e.keyCells, (e, v) -> e.keyCells = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -205,6 +206,9 @@ public final class Exchange {
 
   /** Digests of each column of a query, if its outcome's sample lacks some rows. */
   public byte[] columnSums = RowOrder.NONE;
+
+  /** The integers and UUIDs in the result of a locking query with a LIMIT, in the same case. */
+  public byte[] keyCells = RowOrder.NONE;
 
   /** A hash of the order of its rows, if it has no ORDER BY. */
   public long orderHash;

@@ -24,6 +24,7 @@ public final class ResultDigest {
   /** Begun once the rows outgrow the sample. */
   private @Nullable ColumnSums sums;
 
+  private @Nullable KeyCells keys;
   private long rowBytes;
   private boolean binaryCopy;
   private long header;
@@ -41,6 +42,16 @@ public final class ResultDigest {
     sumsColumns = true;
   }
 
+  /** Has it keep {@link #keyCells}, given its columns' types. Call it before the first row. */
+  public void keepKeys(List<Integer> types) {
+    keys = new KeyCells(types);
+  }
+
+  /** The {@link KeyCells} so far. */
+  public byte[] keyCells() {
+    return keys == null ? RowOrder.NONE : keys.toArray();
+  }
+
   /** The outcome that an ErrorResponse stands for. */
   public static Outcome failure(Frame error, long micros) {
     var report = (Backend.Report) Backend.parse(error);
@@ -50,6 +61,9 @@ public final class ResultDigest {
 
   /** Takes a row, a line of COPY TO or the command's tag, and ignores other messages. */
   public void add(Frame frame) {
+    if (keys != null) {
+      keys.add(frame);
+    }
     ColumnSums wanted = sumsColumns && frame.type() == 'D' ? sumsFor(frame) : null;
     if (frame.missingBytes() > 0) {
       int skipped = binaryCopy && rowCount == 0 ? BINARY_HEADER_BYTES : 0;
