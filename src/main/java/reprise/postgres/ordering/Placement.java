@@ -56,6 +56,9 @@ final class Placement {
   /** Whether it has a spot that only a run there can stand for, and no Bind. */
   boolean needsTries;
 
+  /** Whether such a run may find other locks than the statement did under that snapshot. */
+  boolean locksChanged;
+
   /** From where the rows that it claims were free. */
   Output.Place claimable;
 
@@ -118,7 +121,7 @@ final class Placement {
     for (Spot spot : spots) {
       spot.locked = true;
     }
-    mayFitNowhere |= needsTries;
+    locksChanged = true;
   }
 
   /** Even a Bind takes table locks, which must not keep a schema change waiting. */

@@ -109,6 +109,7 @@ final class Places {
       readers.remove(placement);
       waiters.remove(placement);
     }
+    placement.mayFitNowhere |= placement.needsTries && placement.locksChanged;
     return placement.raced || placement.sealed || !action.claims.isEmpty() ? placement : null;
   }
 

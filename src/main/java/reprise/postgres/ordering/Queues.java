@@ -87,7 +87,8 @@ final class Queues {
       for (Placement rival : queue.takers) {
         rival.hasRivals = true;
         taker.hasRivals = true;
-        rival.mayFitNowhere |= !claim.whole || (!claim.rows.isEmpty() && rival.needsTries);
+        rival.mayFitNowhere |= !claim.whole;
+        rival.locksChanged |= !claim.rows.isEmpty() && !rival.spots.isEmpty();
         taker.mayFitNowhere |= !claimOf(rival, queue).whole;
       }
       queue.takers.add(taker);
@@ -104,7 +105,7 @@ final class Queues {
 
   /** Notes that a statement has got a spot. */
   void runsHere(Placement taker) {
-    for (Claim claim : taker.needsTries ? taker.action.claims : List.<Claim>of()) {
+    for (Claim claim : taker.action.claims) {
       queueOf(claim).takers.forEach(rival -> rival.locksAhead |= rival != taker);
     }
   }
@@ -241,7 +242,7 @@ final class Queues {
     taker.claimable = output.reserve(taker.action.transaction.client);
     boolean wasInserted = claimOf(taker, queue).rows.size() == 1 && !obstructs(source, queue.any);
     taker.dependants.forEach(it -> it.mayFitNowhere |= !wasInserted);
-    queue.takers.forEach(it -> it.mayFitNowhere |= it.needsTries);
+    queue.takers.forEach(it -> it.locksChanged |= !it.spots.isEmpty());
   }
 
   private Set<Placement> takers(Predicate<Claim> ofTable) {
