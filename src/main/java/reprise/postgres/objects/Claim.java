@@ -56,7 +56,8 @@ public final class Claim {
     readsNothingElse =
         footprint.effects.accesses.stream()
             .allMatch(
-                it -> it.exposed() == 0 || (it.table() == source && it.mode() != Effects.Mode.READ));
+                it ->
+                    it.exposed() == 0 || (it.table() == source && it.mode() != Effects.Mode.READ));
     keys = found == null ? List.of() : found;
     whole = found != null && usesAllItLocks(footprint.effects.command);
     rows =

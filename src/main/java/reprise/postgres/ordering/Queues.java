@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import reprise.model.Touch;
 import reprise.postgres.objects.Claim;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
-import java.util.function.Predicate;
 import reprise.postgres.text.Verb;
 
 /**

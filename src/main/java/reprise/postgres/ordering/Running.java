@@ -158,7 +158,7 @@ final class Running {
       mayRaceUnseen.watch(action, footprint.actual.exposedUnseen);
       mayRecompute.watch(action, footprint.recomputed);
     }
-    if (action.mayBeTried()) {
+    if (action.mayBeTried() && !action.seeksPlace) {
       withTries.watch(action, needs);
       withTriesForItsRows.watch(
           action, allColumns(footprint.needs.stream().filter(it -> !it.isWholeTable()).toList()));
@@ -166,7 +166,8 @@ final class Running {
   }
 
   private boolean takeTry(Action action, boolean forItsRows) {
-    boolean worthTrying = action.mayBeTried() && action.wasDisturbed() && !action.lostOneRow();
+    boolean worthTrying =
+        action.mayBeTried() && !action.seeksPlace && action.wasDisturbed() && !action.lostOneRow();
     boolean taken = worthTrying && action.hasTry(forItsRows);
     if (taken) {
       action.useTry(forItsRows);

@@ -10,9 +10,9 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.LockedRows;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.objects.LockedRows;
 import reprise.postgres.replay.Directions;
 
 /** A request of the capture, before it has its place in the order. */

@@ -6,12 +6,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
+import reprise.model.Statement;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.postgres.server.Pipe;
 import reprise.postgres.server.ResultDigest;
-import reprise.model.Statement;
 import reprise.postgres.server.SteadyColumns;
 
 /** Gathers a step's outcome. The first error counts, also one from the replay's own statements. */

@@ -3,12 +3,10 @@ package reprise.postgres.replay;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import reprise.model.Call;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
@@ -16,11 +14,8 @@ import reprise.model.Statement;
 import reprise.plan.format.Step;
 import reprise.postgres.objects.Difference;
 import reprise.postgres.objects.Doubt;
-import reprise.postgres.server.Pipe;
 import reprise.postgres.server.Raised;
-import reprise.postgres.text.Limit;
 import reprise.postgres.text.OrderBy;
-import reprise.postgres.text.Sums;
 import reprise.postgres.text.Tokens;
 
 /**
@@ -326,7 +321,8 @@ final class Judge {
       return completedFuture(outcome.undecided());
     }
     var ties = new Ties(directions.rowOrder, answer.digest.rowOrder(), outcome);
-    return second().ask(query.get(), ties)
+    return second()
+        .ask(query.get(), ties)
         .thenApply(
             _ -> {
               Outcome verdict = ties.verdict();
@@ -357,7 +353,8 @@ final class Judge {
       return completedFuture(outcome.undecided());
     }
     var candidates = new Candidates(directions.chosenRows, outcome.rowCount());
-    return second().ask(query.get(), candidates)
+    return second()
+        .ask(query.get(), candidates)
         .thenApply(
             _ -> {
               shape.overflows += candidates.overflowed() ? 1 : 0;
@@ -372,7 +369,8 @@ final class Judge {
       return completedFuture(outcome);
     }
     var bounds = new SumBounds(work.call().statement(), directions);
-    return second().ask(query.get(), bounds)
+    return second()
+        .ask(query.get(), bounds)
         .thenApply(
             _ -> {
               if (bounds.lackOneOfProductions()) {

@@ -99,7 +99,8 @@ final class ReplaySession implements ReplayBackend.Session {
       return current.run(directions, its -> send(link, position, work, directions, shape, its));
     }
     if (onSnapshot != null && directions.is(Directions.Flag.BINDS_SECOND_QUERIES)) {
-      return new SecondQueries(new Sender(attempt, link, directions), work.call(), new Answer(directions))
+      return new SecondQueries(
+              new Sender(attempt, link, directions), work.call(), new Answer(directions))
           .bindAndRun(its -> send(link, position, work, directions, shape, its), onSnapshot);
     }
     boolean alone = keptBack || shape.sampling.nextGoesAlone();
