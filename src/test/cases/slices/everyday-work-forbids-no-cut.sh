@@ -1,4 +1,4 @@
-# Early in a capture come a TRUNCATE, a migration under an advisory lock, and a partition that a function makes. Later come another migration, and a trigger with dynamic SQL.
+# Early in a capture come a TRUNCATE and a migration under an advisory lock. Later come another, a partition that a function makes, and a trigger with dynamic SQL.
 # Throughout, a trigger sends notifications, and the session has a prepared statement.
 # Right: every cut stays, and the slices share one server. A changed setting gives `regressions`, which the report's command shows again.
 . "$CASES_LIB"
@@ -34,12 +34,12 @@ SELECT pg_try_advisory_lock(7);
 BEGIN; ALTER TABLE parcel ADD more int DEFAULT 3, ADD seen timestamptz DEFAULT now(); UPDATE parcel SET more = 4;
 CREATE TABLE crate (id serial PRIMARY KEY, n int); INSERT INTO versions VALUES ('1'); COMMIT;
 SELECT pg_advisory_unlock(7);
-REFRESH MATERIALIZED VIEW tally; SELECT add_day(1);
+REFRESH MATERIALIZED VIEW tally;
 SQL
-  repeat 80 'INSERT INTO parcel VALUES (@, @); INSERT INTO staging VALUES (@); INSERT INTO crate VALUES (@, @); INSERT INTO scan VALUES (1, @);
+  repeat 80 'INSERT INTO parcel VALUES (@, @); INSERT INTO staging VALUES (@); INSERT INTO crate VALUES (@, @);
     SELECT * FROM parcel WHERE id = 0; EXECUTE one(@); TABLE tally; SELECT count(*) FROM staging; SELECT count(*) FROM parcel_audit'
-  echo 'SELECT n = NULL FROM parcel WHERE id = 80; ALTER TABLE crate DROP n; DROP TABLE staging;'
-  repeat 80 'UPDATE parcel SET n = n + 1 WHERE id = @; DELETE FROM crate WHERE id = @ RETURNING *'
+  echo 'SELECT n = NULL FROM parcel WHERE id = 80; ALTER TABLE crate DROP n; DROP TABLE staging; SELECT add_day(1);'
+  repeat 80 'UPDATE parcel SET n = n + 1 WHERE id = @; INSERT INTO scan VALUES (1, @); DELETE FROM crate WHERE id = @ RETURNING *'
   repeat 1200 'SELECT more FROM parcel WHERE id = @'
   echo 'SELECT pg_sleep(1.5);'
 )
