@@ -22,8 +22,8 @@ import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Futures;
 
 /**
- * The sessions that load batches of net changes. A table stays with one, which so sees its earlier
- * batches even if they are never committed.
+ * The sessions that load batches of net changes. They share a large table, unless all is to be
+ * rolled back: then only its own session sees its earlier batches.
  */
 final class Loaders implements AutoCloseable {
   /** Fewer take less time than a login. */
@@ -43,11 +43,14 @@ final class Loaders implements AutoCloseable {
     @Nullable Database session;
     CompletableFuture<?> work = Futures.done();
 
-    void start(TableLoad table, NetChanges changes) {
+    CompletableFuture<?> start(TableLoad table, NetChanges changes, CompletableFuture<?> after) {
       rows += changes.size();
       work =
-          work.thenRunAsync(
-              () -> load(table, changes), Thread.ofPlatform().daemon().name("loader")::start);
+          work.runAfterBothAsync(
+              after,
+              () -> load(table, changes),
+              Thread.ofPlatform().daemon().name("loader")::start);
+      return work;
     }
 
     private void load(TableLoad table, NetChanges changes) {
@@ -91,13 +94,30 @@ final class Loaders implements AutoCloseable {
   /** Waits for the batch before, and begins this one. */
   void start(Map<TableLoad, NetChanges> batch) {
     await();
+    loaders.forEach(loader -> loader.rows = 0);
+    int rowsEach =
+        Math.max(
+            ROWS_WORTH_A_SESSION,
+            batch.values().stream().mapToInt(NetChanges::size).sum() / (2 * most));
     batch.entrySet().stream()
         .sorted(Comparator.comparingInt(it -> -it.getValue().size()))
-        .forEachOrdered(
-            it ->
-                loaderOf
-                    .computeIfAbsent(it.getKey(), _ -> leastBusy())
-                    .start(it.getKey(), it.getValue()));
+        .forEachOrdered(it -> start(it.getKey(), it.getValue(), rowsEach));
+  }
+
+  private void start(TableLoad table, NetChanges changes, int rowsEach) {
+    if (!keep) {
+      var _ =
+          loaderOf.computeIfAbsent(table, _ -> leastBusy()).start(table, changes, Futures.done());
+      return;
+    }
+    CompletableFuture<?> old =
+        CompletableFuture.allOf(
+            changes.toOldRows(rowsEach, table.hasIndependentRows).stream()
+                .map(part -> leastBusy().start(table, part, Futures.done()))
+                .toArray(CompletableFuture<?>[]::new));
+    for (NetChanges part : changes.newRows(rowsEach)) {
+      var _ = leastBusy().start(table, part, old);
+    }
   }
 
   /** What all the batches add to each table's digest. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ final class NetChanges {
   /** How many of those it replaces or deletes by their keys. */
   long replaced;
 
+  private boolean rekeys;
   private final List<Row> rows = new ArrayList<>();
   private final Map<String, Row> byKey = new HashMap<>();
 
@@ -61,11 +63,45 @@ final class NetChanges {
       replaced += edit.oldKey() == null ? 0 : 1;
       rows.add(row);
     }
+    rekeys |= row.origin != null && edit.cells() != null && !row.origin.equals(edit.newKey());
     row.cells = merge(row.cells, edit.cells());
     if (edit.newKey() != null) {
       row.twin = byKey.put(edit.newKey(), row);
     }
     return growth;
+  }
+
+  /**
+   * What it does to the rows from before, in parts that can be written at the same time.
+   *
+   * @param independent whether only their keys can make two of the table's rows conflict
+   */
+  List<NetChanges> toOldRows(int rowsEach, boolean independent) {
+    if (empties) {
+      var emptying = new NetChanges();
+      emptying.empties = true;
+      return List.of(emptying);
+    }
+    return parts(row -> row.origin != null, independent && !rekeys ? rowsEach : rows.size());
+  }
+
+  /** The same for the new rows, which must be written after those. */
+  List<NetChanges> newRows(int rowsEach) {
+    return parts(row -> row.origin == null, rowsEach);
+  }
+
+  private List<NetChanges> parts(Predicate<Row> wanted, int rowsEach) {
+    return rows.stream()
+        .filter(wanted)
+        .gather(Gatherers.windowFixed(rowsEach))
+        .map(
+            some -> {
+              var part = new NetChanges();
+              part.rows.addAll(some);
+              part.replaced = some.getFirst().origin == null ? 0 : some.size();
+              return part;
+            })
+        .toList();
   }
 
   int size() {

@@ -26,7 +26,8 @@ import reprise.postgres.server.Database;
 final class TableLoad {
   private static final String TABLE =
       """
-      SELECT t.oid, t.oid::regclass, c.oid::regclass, EXISTS (SELECT FROM pg_constraint WHERE confrelid = t.oid)::int
+      SELECT t.oid, t.oid::regclass, c.oid::regclass, EXISTS (SELECT FROM pg_constraint WHERE confrelid = t.oid)::int,
+        (SELECT count(*) FROM pg_index WHERE indrelid = t.oid AND (indisunique OR indisexclusion))
       FROM pg_class t JOIN pg_class c ON c.oid = coalesce(pg_partition_root(t.oid), t.oid)
       WHERE t.oid = to_regclass(?) AND t.relkind = 'r'
       """;
@@ -87,6 +88,9 @@ final class TableLoad {
   /** That of the digest that its rows count in. */
   final String digestName;
 
+  /** Whether only their keys can make two rows conflict. */
+  final boolean hasIndependentRows;
+
   private final String table;
   private final String stage;
   private final boolean referenced;
@@ -114,6 +118,7 @@ final class TableLoad {
     digestName = found.get(2);
     referenced = found.get(3).equals("1");
     unique = keys.isUnique(name);
+    hasIndependentRows = unique && found.get(4).equals("1");
     for (List<String> row : database.rows(COLUMNS, digestName)) {
       columns.add(
           new Column(columns.size(), row.get(0), row.get(1), row.get(2), row.get(3).isEmpty()));

@@ -72,6 +72,9 @@ class RollForwardIT {
       INSERT INTO hollow DEFAULT VALUES
       TRUNCATE split; INSERT INTO split SELECT i, 'c' FROM generate_series(1, 3000) i
       UPDATE split SET id = id + 5000 WHERE id < 9
+      UPDATE split SET note = 'd'; DELETE FROM split WHERE id > 2900; INSERT INTO split VALUES (2999, 'again')
+      UPDATE item SET code = '-' || code WHERE code ^@ 'n'; UPDATE item SET code = 'n' || 5001 - substr(code, 3)::int WHERE code ^@ '-'
+      UPDATE split SET id = -id; UPDATE split SET id = 3100 + id
       """;
 
   private static PostgresServer server;
