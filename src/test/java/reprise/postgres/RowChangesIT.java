@@ -267,7 +267,7 @@ class RowChangesIT {
       Object job =
           Rig.run(
                   connection,
-                  "UPDATE jobs SET taken = clock_timestamp() WHERE id = (%s) RETURNING id"
+                  "UPDATE jobs SET taken = coalesce(clock_timestamp()) WHERE id = (%s) RETURNING id"
                       .formatted(number % 2 == 0 ? next : Rig.run(connection, next).getFirst()))
               .getFirst();
       Rig.run(connection, "INSERT INTO bills SELECT id, price(kg) FROM jobs WHERE id = ?", job);

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -64,7 +65,10 @@ final class Analysis {
   private @Nullable Code parsed;
 
   /** Those of its calls whose values count as known, by identity. */
-  final Set<Expr> knownCalls = Collections.newSetFromMap(new IdentityHashMap<>(0));
+  private final Set<Expr> knownCalls = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  /** The table whose triggers may have some of those. */
+  private @Nullable Table knownOn;
 
   private Trace trace = new Trace();
   private boolean unreadQueries;
@@ -143,10 +147,16 @@ final class Analysis {
     return effects;
   }
 
+  boolean knows(Expr.Call call, Scope scope) {
+    return knownCalls.contains(call)
+        && (!scope.context.nested() || scope.context.triggeredBy() == knownOn);
+  }
+
   /** Another of the same statement. */
   private Analysis knowing(List<Expr> known) {
     var again = new Analysis(schema);
     again.parsed = parsed;
+    again.knownOn = Objects.requireNonNull(effects.ownWrite).table;
     again.knownCalls.addAll(known);
     again.followsDefinitions = followsDefinitions;
     again.writes.followsAfterTriggers = writes.followsAfterTriggers;

@@ -12,7 +12,7 @@ record Calls(Analysis analysis) {
 
   Term of(Expr.Call call, Scope scope) {
     String name = call.name();
-    if (analysis.knownCalls.contains(call)) {
+    if (analysis.knows(call, scope)) {
       return Term.fixed(call, name + analysis.nextNumber(), Builtins.resultType(name, List.of()));
     }
     List<Expr> followed = new HarmlessChance(analysis.schema).arguments(call);

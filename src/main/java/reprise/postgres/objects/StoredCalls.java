@@ -6,10 +6,12 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.rows.RowChange;
@@ -18,12 +20,18 @@ import reprise.postgres.syntax.Expr;
 import reprise.postgres.text.FreshCalls;
 
 /**
- * A write whose {@link FreshCalls} each give a column its whole value, as in {@code SET at =
- * clock_timestamp()}. If its row changes show what they gave, a replay hands that out, and they put
- * nothing in doubt. See journal/cheap-steps.md.
+ * A write whose {@link FreshCalls} and {@link TriggerClocks} each give a column its whole value, as
+ * in {@code SET at = clock_timestamp()}. If its row changes show what they gave, a replay hands
+ * that out, and they put nothing in doubt. See journal/cheap-steps.md.
  */
 public final class StoredCalls {
   private static final String NO_RELATION = "-";
+  private static final String CALLS = "calls";
+  private static final String CLOCK = "clock";
+
+  /** Lets the clock of the database's code run again. */
+  public static final Values.Given RUNNING_CLOCK = new Values.Given(NO_RELATION, CLOCK, List.of());
+
   private static final long TIMESTAMP = 1114;
   private static final Set<Long> FOR_CLOCKS = Set.of(TIMESTAMP, 1184L);
   private static final Set<Long> FOR_UUIDS = Set.of(2950L, 25L, 1043L);
@@ -39,13 +47,15 @@ public final class StoredCalls {
 
   private final OwnWrite write;
   private final List<Site> sites;
+  private final List<Site> inTriggers;
 
   /** The statement's, where the calls' values are known. */
   private final Effects known;
 
-  private StoredCalls(OwnWrite write, List<Site> sites, Effects known) {
+  private StoredCalls(OwnWrite write, List<Site> sites, List<Site> inTriggers, Effects known) {
     this.write = write;
     this.sites = sites;
+    this.inTriggers = inTriggers;
     this.known = known;
   }
 
@@ -53,58 +63,106 @@ public final class StoredCalls {
   static @Nullable StoredCalls of(
       Schema schema, Command command, Effects effects, Function<List<Expr>, Effects> without) {
     OwnWrite write = effects.ownWrite;
-    int calls = write == null ? 0 : FreshCalls.in(effects.command).length;
-    if (write == null || calls == 0) {
+    if (write == null || !effects.doubts.contains(Doubt.VOLATILE)) {
       return null;
     }
-    var finder = new Finder(schema, write.table, new ArrayList<>());
+    var own = new Finder(schema, write.table, new ArrayList<>());
+    var triggers = new Finder(schema, write.table, new ArrayList<>());
     if (command instanceof Command.Insert insert) {
-      finder.addRows(insert);
-      finder.addAssignments(insert.assignments(), effects.listedRows == 1);
+      own.addRows(insert);
+      own.addAssignments(insert.assignments(), effects.listedRows == 1);
+      if (insert.onConflict() == Command.OnConflict.FAIL) {
+        triggers.addTriggers(Catalog.Trigger.INSERT);
+      }
     } else if (command instanceof Command.Change update) {
-      finder.addAssignments(update.assignments(), effects.oneRow);
+      own.addAssignments(update.assignments(), effects.oneRow);
+      triggers.addTriggers(Catalog.Trigger.UPDATE);
     }
-    return finder.sites.size() == calls
-        ? new StoredCalls(
-            write, finder.sites, without.apply(finder.sites.stream().map(Site::call).toList()))
+    List<Expr> calls =
+        Stream.concat(own.sites.stream(), triggers.sites.stream()).map(Site::call).toList();
+    if (calls.isEmpty() || own.sites.size() != FreshCalls.in(effects.command).length) {
+      return null;
+    }
+    Effects known = without.apply(calls);
+    // A replay stops the clock of all code, so no other may read it.
+    return triggers.sites.isEmpty() || !known.doubts.contains(Doubt.VOLATILE)
+        ? new StoredCalls(write, own.sites, triggers.sites, known)
         : null;
   }
 
   /** That of an execution of any statement. It has the values of such calls, if they are known. */
   public static Footprint footprint(Schema schema, Effects effects, Exchange call, Writer writer) {
     StoredCalls calls = effects.storedCalls;
-    List<String> values = calls == null ? List.of() : calls.values(call, writer);
-    if (calls == null || values.isEmpty()) {
+    List<Values.Given> given = calls == null ? null : calls.given(call, writer);
+    if (calls == null || given == null) {
       return new Footprint(schema, effects, call, writer);
     }
     var footprint = new Footprint(schema, calls.known, call, writer);
-    footprint.values.given.add(new Values.Given(NO_RELATION, "calls", values));
+    footprint.values.given.addAll(given);
     return footprint;
   }
 
   /** Whether a step with these values needs {@link FreshCalls#withStandIns}. */
   public static boolean areAmong(List<Values.Given> given) {
-    return !given.isEmpty() && given.getLast().relation().equals(NO_RELATION);
+    return has(given, CALLS);
   }
 
-  /** One for each call, or none. */
-  private List<String> values(Exchange call, Writer writer) {
+  /** Whether a step with these values must be followed by {@link #RUNNING_CLOCK}. */
+  public static boolean stopsClock(List<Values.Given> given) {
+    return has(given, CLOCK);
+  }
+
+  private static boolean has(List<Values.Given> given, String name) {
+    for (Values.Given it : given) {
+      if (it.relation().equals(NO_RELATION) && it.column().equals(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Null if any call's value is not known. */
+  private @Nullable List<Values.Given> given(Exchange call, Writer writer) {
     List<RowChange> changes = write.changes(call, writer).orElse(null);
     if (changes == null) {
-      return List.of();
+      return null;
     }
     var values = new ArrayList<String>(sites.size());
     for (Site site : sites) {
-      String value = value(site, changes);
-      if (value != null && !value.equals(OwnWrite.UNUSED) && site.type == TIMESTAMP) {
-        value = instant(value, call.now, writer.commitMicros());
-      }
+      String value = asInput(value(site, changes), site, call, writer);
       if (value == null) {
-        return List.of();
+        return null;
       }
       values.add(value);
     }
-    return values;
+    // If a trigger passed its step over, its row has some other time, which nothing then asks for.
+    var clocks = new HashSet<String>();
+    for (Site site : inTriggers) {
+      for (RowChange change : changes) {
+        String cell = change.after().get(site.column);
+        if (cell != null) {
+          String value = asInput(cell, site, call, writer);
+          if (value == null || (clocks.add(value) && clocks.size() > 1)) {
+            return null;
+          }
+        }
+      }
+    }
+    var given = new ArrayList<Values.Given>(2);
+    if (!values.isEmpty()) {
+      given.add(new Values.Given(NO_RELATION, CALLS, values));
+    }
+    if (!clocks.isEmpty()) {
+      given.add(new Values.Given(NO_RELATION, CLOCK, List.copyOf(clocks)));
+    }
+    return given;
+  }
+
+  private static @Nullable String asInput(
+      @Nullable String cell, Site site, Exchange call, Writer writer) {
+    return cell == null || cell.equals(OwnWrite.UNUSED) || site.type != TIMESTAMP
+        ? cell
+        : instant(cell, call.now, writer.commitMicros());
   }
 
   /** Null unless the call gave all its rows the same, so that their order does not matter. */
@@ -177,6 +235,11 @@ public final class StoredCalls {
           add(it.value(), it.columns().getFirst(), IN_SET, once);
         }
       }
+    }
+
+    void addTriggers(int event) {
+      TriggerClocks.of(schema, table, event)
+          .forEach((column, it) -> add(it, column, IN_SET, false));
     }
 
     private void addRow(List<Expr> values, List<String> columns, int row) {

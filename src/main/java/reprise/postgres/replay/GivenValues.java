@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
+import reprise.postgres.objects.StoredCalls;
 import reprise.postgres.objects.Values.Given;
 import reprise.postgres.server.Pipe;
 
@@ -41,13 +42,24 @@ final class GivenValues {
 
   /** {@code setter} is the name of {@code set_config}, or of what stands for it. */
   static void send(Connection link, Directions directions, String setter, Pipe.Listener listener) {
-    List<Given> given = directions.given;
-    boolean setsClock = directions.now != 0;
+    send(link, directions.now, directions.given, setter, listener);
+  }
+
+  /** Follows the statement, and takes back what must not outlast it. */
+  static void takeBack(Connection link, Directions directions, String setter) {
+    if (StoredCalls.stopsClock(directions.given)) {
+      send(link, 0, List.of(StoredCalls.RUNNING_CLOCK), setter, Pipe.UNHEARD);
+    }
+  }
+
+  private static void send(
+      Connection link, long now, List<Given> given, String setter, Pipe.Listener listener) {
+    boolean setsClock = now != 0;
     for (int from = 0; setsClock || from < given.size(); from += MOST_AT_ONCE) {
       List<Given> part = given.subList(from, Math.min(given.size(), from + MOST_AT_ONCE));
       var arguments = new ArrayList<String>(1 + 3 * part.size());
       if (setsClock) {
-        arguments.add(Instant.EPOCH.plus(directions.now, ChronoUnit.MICROS).toString());
+        arguments.add(Instant.EPOCH.plus(now, ChronoUnit.MICROS).toString());
       }
       for (Given it : part) {
         arguments.add(SessionSetup.bytea(it.relation()));

@@ -281,6 +281,7 @@ final class ReplaySession implements ReplayBackend.Session {
                 || directions.race != Directions.Race.NONE)
             && directions.writtenTables.isEmpty();
     return (inDoubt ? attempt.ticket.untested().despiteDoubt(text) : Optional.<String>empty())
+        .or(() -> attempt.ticket.untested().despiteStoppedClock(directions, text))
         .map(why -> attempt.remark(why).thenApply(_ -> judged))
         .orElseGet(() -> CompletableFuture.completedFuture(judged));
   }

@@ -333,6 +333,7 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
     if (shape.verb == Verb.COPY) {
       link.sendCopy(CopyData.decode(directions.copyData), attempt::copyPiece);
     }
+    GivenValues.takeBack(link, directions, attempt.ticket.databaseName().setter());
     if (shape.setsByName) {
       takeBackTimeouts(call);
     }

@@ -67,7 +67,9 @@ final class StandIns {
     return definitions.only("routine").all().stream()
         .map(Definitions.Definition::id)
         .filter(
-            id -> id.matches("(.*\\.)?((now|transaction_timestamp)\\(\\)|nextval\\(regclass\\))"))
+            id ->
+                id.matches(
+                    "(.*\\.)?((now|(transaction|statement|clock)_timestamp)\\(\\)|nextval\\(regclass\\))"))
         .toList();
   }
 

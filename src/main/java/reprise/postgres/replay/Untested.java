@@ -6,6 +6,7 @@ import java.util.Set;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.postgres.objects.ChangedCode;
+import reprise.postgres.objects.StoredCalls;
 import reprise.postgres.text.SetCommand;
 import reprise.postgres.text.Tokens;
 
@@ -60,6 +61,19 @@ record Untested(
   Optional<String> despiteDoubt(String statement) {
     return ChangedCode.usedBy(statement, computing)
         .map("a result that is in doubt differs, and its statement uses the changed %s"::formatted);
+  }
+
+  /**
+   * A trigger gets its row's time even where production's left that alone, which hides a change.
+   */
+  Optional<String> despiteStoppedClock(Directions directions, String statement) {
+    return StoredCalls.stopsClock(directions.given)
+        ? reach
+            .from(statement)
+            .map(
+                "a trigger got production's time for its row, in a write that may use %s"
+                    ::formatted)
+        : Optional.empty();
   }
 
   /** Why it proves nothing that a statement has succeeded as it did in production. */

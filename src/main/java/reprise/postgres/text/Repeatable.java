@@ -90,6 +90,7 @@ public final class Repeatable {
                     KEYWORD_TYPES.get(token.name()),
                     sql.slice(i + 1, last + 1).canonical());
       } else if (readsClock(sql, i)
+          || (isCode && FreshCalls.CLOCKS.contains(sql.name(i)) && sql.is(i + 1, "(", ")"))
           || (sql.is(i, "nextval", "(") && !sql.namesRelation(i))
           || database.mayChangeUserByName(sql, i)
           || (database.known() && QueryRunners.hasStandInAt(sql, i))

@@ -91,6 +91,20 @@ BEGIN
   RETURN given;
 END $$;
 
+-- The running clocks of the database's code. They stand still for a statement whose trigger stores one.
+DO $$
+DECLARE
+  name text;
+BEGIN
+  FOREACH name IN ARRAY ARRAY['clock_timestamp', 'statement_timestamp'] LOOP
+    EXECUTE format($define$
+      CREATE OR REPLACE FUNCTION reprise.%1$s() RETURNS timestamptz LANGUAGE sql %2$s PARALLEL SAFE AS $body$
+        SELECT coalesce(nullif(pg_catalog.current_setting(%3$L, true), '')::pg_catalog.timestamptz, pg_catalog.%1$s())
+      $body$
+      $define$, name, CASE name WHEN 'statement_timestamp' THEN 'STABLE' END, reprise.slot('-', 'clock'));
+  END LOOP;
+END $$;
+
 -- Replaces a value that was just drawn, also for currval and lastval. Anyone may call it, but only one who may
 -- draw from the sequence has that value. A SET clause would double its cost, so every name is qualified.
 CREATE OR REPLACE FUNCTION reprise.redraw(seq regclass, fresh bigint) RETURNS bigint

@@ -12,7 +12,7 @@ CREATE TABLE queued (queue int, id uuid, cents int, PRIMARY KEY (queue, id)) PAR
 CREATE TABLE queued_1 PARTITION OF queued FOR VALUES IN (1);
 CREATE TABLE stamped (id serial PRIMARY KEY, cents int, at timestamptz); INSERT INTO stamped DEFAULT VALUES;
 CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-  IF NEW IS DISTINCT FROM OLD THEN NEW.at := clock_timestamp(); END IF; RETURN NEW; END $$;
+  IF NEW IS DISTINCT FROM OLD THEN NEW.at := coalesce(clock_timestamp()); END IF; RETURN NEW; END $$;
 CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON stamped FOR EACH ROW EXECUTE FUNCTION stamp();
 CREATE FUNCTION trim_cents() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
   IF NEW IS DISTINCT FROM OLD THEN NEW.cents := abs(NEW.cents); END IF; RETURN NEW; END $$;
