@@ -6,8 +6,8 @@ import reprise.postgres.raw.Snapshot;
 final class CommitRate {
   private static final long PERIOD_MICROS = 100_000;
 
-  /** With one end in this time, a fifth of the plans of brief queries meet one. */
-  private static final long HIGH_MICROS = 400;
+  /** With one end in this time, a second Bind costs less than the misses of a plan do. */
+  private static final long HIGH_MICROS = 1000;
 
   private long finished;
   private long periodBegan;
