@@ -173,11 +173,21 @@ final class Probes {
     ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
   }
 
-  /** Asks for {@link Hazards#PLANNED}. */
+  /** Asks for {@link Hazards#PLANNED}, and passes it on once no reply is due. */
   void planned(Consumer<Frame> failed, LongConsumer found) {
     ask(ProbeQuery.PLANNED, List.of(), failed, _ -> {});
-    ask(ProbeQuery.ANSWER, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
-    pipe.send(new Frontend.Close(true, ANSWER), listener(failed, _ -> {}));
+    var answer = new ArrayList<byte @Nullable []>();
+    ask(ProbeQuery.ANSWER, List.of(), failed, answer::addAll);
+    pipe.send(
+        new Frontend.Close(true, ANSWER),
+        Pipe.muted(
+            reply -> {
+              if (reply.type() == 'E') {
+                failed.accept(reply);
+              } else {
+                found.accept(number(answer.getFirst(), 0));
+              }
+            }));
   }
 
   /** Asks for {@link Hazards#COMMITTING}. */
