@@ -38,7 +38,7 @@ public final class OwnersRights {
   }
 
   /** Runs a command as that role. */
-  static void execute(Database database, String role, String command) {
+  public static void execute(Database database, String role, String command) {
     if (database.text("SELECT " + LESSER.formatted("?::name"), role).equals("f")) {
       database.execute(command);
       return;

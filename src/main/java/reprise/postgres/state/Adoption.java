@@ -186,12 +186,8 @@ public final class Adoption {
 
   private BaseState verifyAndTopUp(Database clone, NewDatabase target, Set<String> trusted) {
     progress.accept("verifying the clone");
-    Dump.hiddenRows(clone, "the test URL")
-        .ifPresent(
-            why -> {
-              throw Failure.refused(why);
-            });
     var check = new CloneCheck(clone, point);
+    check.requireReadable();
     String system = clone.text("SELECT system_identifier || '/' FROM pg_control_system()");
     check.requireUntouched(!capture.opening().database().startsWith(system));
     int count = new ClonePosition(clone, history, point).find();

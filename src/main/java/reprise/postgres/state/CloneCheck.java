@@ -1,5 +1,7 @@
 package reprise.postgres.state;
 
+import reprise.postgres.base.Dump;
+import reprise.postgres.base.PlannedCode;
 import java.util.List;
 import java.util.TreeMap;
 import reprise.model.Failure;
@@ -12,6 +14,12 @@ import reprise.postgres.server.Database;
 
 /** Refuses a database that is no clone of production from a capture's time. It only reads. */
 record CloneCheck(Database database, RecoveryPoint point) {
+  private static final String OTHER_SESSIONS =
+      """
+      SELECT usename FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend'
+        AND NOT starts_with(application_name, 'reprise') AND pid <> pg_backend_pid()
+      """;
+
   /** A recovery begins these counts anew. An extension's own jobs may have run since. */
   private static final String WRITTEN =
       """
@@ -37,6 +45,23 @@ record CloneCheck(Database database, RecoveryPoint point) {
     if (!point.signature().isIn(server)) {
       throw point.refuse(
           server.url() + " is no physical clone of production, or its recovery ended too early");
+    }
+  }
+
+  /** Refused unless all its rows can be read safely, and nobody else is at work on them. */
+  void requireReadable() {
+    Dump.hiddenRows(database, "the test URL")
+        .ifPresent(
+            why -> {
+              throw Failure.refused(why);
+            });
+    PlannedCode.tablesOf(database).values().forEach(code -> {
+      throw Failure.refused("reading the clone would run another user's code with the rights of the test URL: " + code);
+    });
+    List<String> others = database.column(OTHER_SESSIONS);
+    if (!others.isEmpty()) {
+      throw Failure.refused(
+          "%s has a session of %s: end it, and keep others off the clone".formatted(database.url(), others.getFirst()));
     }
   }
 

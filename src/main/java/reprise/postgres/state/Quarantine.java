@@ -1,5 +1,7 @@
 package reprise.postgres.state;
 
+import java.util.function.Consumer;
+import reprise.postgres.base.OwnersRights;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +33,14 @@ record Quarantine(Database server) {
   /** The tables in which pg_cron, pgAgent, TimescaleDB and pg_timetable list their jobs. */
   private static final String JOBS =
       """
-      SELECT format('UPDATE %s SET %I = false WHERE %2$I', c.oid::regclass, switch)
+      SELECT format('UPDATE %s SET %I = false WHERE %2$I', c.oid::regclass, switch), pg_get_userbyid(relowner)
       FROM (VALUES ('cron', 'job', 'active'), ('pgagent', 'pga_job', 'jobenabled'),
           ('_timescaledb_config', 'bgw_job', 'scheduled'), ('timetable', 'chain', 'live')) AS lists (space, list, switch)
         JOIN pg_namespace n ON nspname = space JOIN pg_class c ON relnamespace = n.oid AND relname = list
         JOIN pg_attribute ON attrelid = c.oid AND attname = switch
-      WHERE space <> 'cron' OR current_setting('cron.launch_active_jobs', true) IS DISTINCT FROM 'off'
+      WHERE space <> 'cron' OR pg_has_role(relowner, 'USAGE')
+        OR EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_cron scheduler')
+          AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'cron.launch_active_jobs' AND setting = 'off')
       """;
 
   private static final String ARCHIVING =
@@ -67,7 +71,8 @@ record Quarantine(Database server) {
         if (database != null) {
           database.execute("SET default_transaction_read_only = off");
           run(database, database.column(SUBSCRIPTIONS));
-          run(database, database.column(JOBS));
+          // Any user could have made such a table, and given it a trigger.
+database.pairs(JOBS).forEach((command, owner) -> run(command, it -> OwnersRights.execute(database, owner, it)));
         }
       }
     }
@@ -113,15 +118,17 @@ record Quarantine(Database server) {
   }
 
   private static void run(Database database, List<String> commands) {
-    for (String command : commands) {
-      try {
-        database.execute(command);
-        LOG.warn("to make the clone harmless: {}", command);
-      } catch (Failure denied) {
-        throw Failure.refused(
-            "the clone is not harmless until a user with the right runs %s. %s"
-                .formatted(command, Failure.describe(denied)));
-      }
+    commands.forEach(command -> run(command, database::execute));
+  }
+
+  private static void run(String command, Consumer<String> session) {
+    try {
+      session.accept(command);
+      LOG.warn("to make the clone harmless: {}", command);
+    } catch (Failure denied) {
+      throw Failure.refused(
+          "the clone is not harmless, since the test URL's user may not run %s. See docs/postgres-clones.md. %s"
+              .formatted(command, Failure.describe(denied)));
     }
   }
 }
