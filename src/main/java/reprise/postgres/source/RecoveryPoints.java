@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import reprise.postgres.base.PlannedCode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -41,6 +42,8 @@ final class RecoveryPoints {
 
   /** Comes after the row changes have begun, and before the first snapshot. */
   static RecoveryPoint set(OffLoop loop, Database production, Duration patience) {
+    // No clone of it could be adopted.
+    PlannedCode.tablesOf(production).values().forEach(code -> { throw TableScans.unsafe("a table", code); });
     List<String> keyless = production.column(CHANGED_WITHOUT_KEY);
     if (!keyless.isEmpty()) {
       LoggerFactory.getLogger(RecoveryPoints.class)

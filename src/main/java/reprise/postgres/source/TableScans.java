@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import java.util.concurrent.Executor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -105,7 +106,7 @@ final class TableScans {
     }
     List<Digests.Source> sources =
         reader.read(Digests::sources).stream().filter(it -> tables.contains(it.oid())).toList();
-    digest(reader, sources, dispensable);
+    digest(reader, sources, dispensable, Runnable::run);
     for (Digests.Source source : sources) {
       try {
         saveRows(reader, source, wanted, dispensable);
@@ -128,7 +129,7 @@ final class TableScans {
     digest(
         reader,
         inventory.sources.stream().filter(it -> !digests.containsKey(it)).toList(),
-        dispensable);
+        dispensable, Throttle.of(reader.present())::run);
     reader
         .crew()
         .forEach(
@@ -150,7 +151,7 @@ final class TableScans {
   }
 
   private void digest(
-      SnapshotReader reader, List<Digests.Source> sources, Predicate<Digests.Source> dispensable) {
+      SnapshotReader reader, List<Digests.Source> sources, Predicate<Digests.Source> dispensable, Executor pace) {
     List<Digests.Source> readable = readable(reader, sources);
     List<Piece> due = reader.read(database -> Piece.of(database, readable));
     sources.forEach(source -> digests.put(source, Digests.UNKNOWN));
@@ -159,7 +160,7 @@ final class TableScans {
         .crew()
         .forEach(
             due,
-            (hand, piece) ->
+            (hand, piece) -> pace.execute(() ->
                 unlessOvertaken(
                     hand,
                     piece.source(),
@@ -173,7 +174,7 @@ final class TableScans {
                                 return digester.apply(it, piece);
                               });
                       digests.merge(piece.source(), digest, Digests::sum);
-                    }));
+                    })));
     pieces.addAll(due);
   }
 
@@ -182,14 +183,18 @@ final class TableScans {
     Map<Long, String> unsafe = reader.read(PlannedCode::tablesOf);
     for (Digests.Source source : sources) {
       if (writers.atStart() && unsafe.containsKey(source.oid())) {
-        throw Failure.refused(
-            ("the capture was not started, since reading %s would run another user's code with the"
-                    + " rights of production's URL: %s. Write the constant's value there instead,"
-                    + " or make that URL's user the function's owner")
-                .formatted(source.name(), unsafe.get(source.oid())));
+        throw unsafe(source.name(), Objects.requireNonNull(unsafe.get(source.oid())));
       }
     }
     return sources.stream().filter(it -> !unsafe.containsKey(it.oid())).toList();
+  }
+
+  static Failure unsafe(String table, String code) {
+        return Failure.refused(
+            ("the capture was not started, since reading %s would run another user's code with the"
+                    + " rights of production's URL: %s. Write the constant's value there instead,"
+                    + " or make that URL's user the function's owner")
+                .formatted(table, code));
   }
 
   private boolean lacksRows(Digests.Source source, Map<String, Survivors.Wanted> wanted) {
