@@ -4,6 +4,7 @@
 archiving_servers() {
   before_start() {
     pg mkdir "$W/archive"
+    [ -z "${EPOCH:-}" ] || pg "$OLD/pg_resetwal" -e "$EPOCH" "$W/production" >/dev/null
     printf '%s\n' 'wal_level = logical' 'max_slot_wal_keep_size = 1GB' 'archive_mode = on' 'max_prepared_transactions = 2' \
       "archive_command = 'cp %p $W/archive/%f.part && mv $W/archive/%f.part $W/archive/%f'" "${SETTINGS:-}" >>"$W/production/postgresql.conf"
   }

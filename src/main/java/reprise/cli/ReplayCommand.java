@@ -144,17 +144,30 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now) {
+    return in.replays
+        .firstCut(in.capture, !options.noRestore)
+        .thenCompose(first -> begin(in, run, now, first));
+  }
+
+  private CompletableFuture<Reply> begin(Session in, String run, Instant now, long first) {
+    if (first > 1 && options.slices != null) {
+      throw Failure.refused(
+          "the adopted clone is from inside the capture, so it gives only one stretch: leave out"
+              + " --slices");
+    }
     in.replays.relyOnReservationOf(run);
     in.fleet.relyOnReservationOf(run);
     Supplier<CompletableFuture<RunInfo>> plan =
-        () -> plan(in).thenCompose(built -> narrowed(options.newRun(run, name, now, built), in));
+        () ->
+            plan(in)
+                .thenCompose(built -> narrowed(options.newRun(run, name, now, built), in, first));
     return (options.slices != null
             ? in.fleet.start(
                 in.capture,
                 run,
                 options.slices,
                 () -> plan.get().whenComplete((_, _) -> windDownOnInterrupt(in, true)))
-            : planAndRestore(in, plan)
+            : (first > 1 ? plan.get() : planAndRestore(in, plan))
                 .thenCompose(info -> in.reservation.requireHeld().thenApply(_ -> info))
                 .whenComplete((_, _) -> windDownOnInterrupt(in, false))
                 .thenCompose(info -> in.replays.start(in.capture, info, options.stopAfter())))
@@ -216,9 +229,10 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   /** A slice judges the transactions that begin in it, so it starts where the request's does. */
-  private CompletableFuture<RunInfo> narrowed(RunInfo whole, Session in) {
+  private CompletableFuture<RunInfo> narrowed(RunInfo whole, Session in, long first) {
     if (options.from == null) {
-      return completedFuture(whole);
+      return completedFuture(
+          first == 1 ? whole : whole.withSlice(new Slice(first, whole.plan().requests())));
     }
     var traces = new ArrayList<Trace>();
     long last = Math.min(options.until, whole.plan().requests());

@@ -24,6 +24,15 @@ public interface Slicer {
    */
   CompletableFuture<List<Cut>> cuts(Manifest capture, List<Long> positions, Progress progress);
 
+  /**
+   * The first request that can be replayed on the database's base.
+   *
+   * @param restoring false for the test database as it is now
+   */
+  default CompletableFuture<Long> firstCut(Manifest capture, boolean restoring) {
+    return CompletableFuture.completedFuture(1L);
+  }
+
   /** How many slices the database's server has room for at once, each on a seat of its own. */
   default CompletableFuture<Integer> mostAtOnce(Manifest capture) {
     return CompletableFuture.completedFuture(1);

@@ -3,6 +3,8 @@ package reprise.postgres.base;
 import java.util.Map;
 import reprise.model.Codec;
 import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.vault.Vault;
 
 /**
  * What a stop notes of a capture with no copy of the rows. That is after the last snapshot, and
@@ -29,6 +31,10 @@ public record RecoveryLimit(Signature signature, Map<String, String> rowForms) {
       FROM pg_class c WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm') GROUP BY 1
       HAVING bool_and(relpersistence = 'p' AND relam IN (0, 2))
       """;
+
+  public static RecoveryLimit read(OffLoop loop, Vault vault, String folder) {
+    return CODEC.decode(loop.require(vault, folder, KEY));
+  }
 
   public static RecoveryLimit write(Database production) {
     return new RecoveryLimit(Signature.write(production), rowFormsOf(production));

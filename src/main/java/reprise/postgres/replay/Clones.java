@@ -15,7 +15,6 @@ import reprise.postgres.state.Adoption;
 import reprise.postgres.state.BaseState;
 import reprise.postgres.state.Bases;
 import reprise.postgres.state.Templates;
-import reprise.replay.RowChanges;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
@@ -45,12 +44,11 @@ public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster
               server, ServerUrl.of(cluster, Node.Side.PRODUCTION), capture.opening().database());
           var templates = new Templates(cluster);
           var adoption =
-              new Adoption(
+              Adoption.begin(
                   loop,
                   vault,
                   server,
                   capture,
-                  wished -> allowedCut(capture, wished),
                   stage -> loop.env().execute(() -> progress.update(stage, 0, 0, "")));
           String name = Objects.requireNonNullElse(database, adoption.usualName());
           BaseState state = adoption.run(templates, name, trusted, !inPlace);
@@ -73,12 +71,5 @@ public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster
     }
     restored.markComplete(server, name, capture.name());
     return name;
-  }
-
-  /** A stretch needs at least the capture's last request. */
-  private long allowedCut(Manifest capture, long wished) {
-    long end = loop.call(() -> new RowChanges(loop.env(), vault).evenCuts(capture, 1)).getLast();
-    return loop.call(() -> test.slicer().allowedCuts(capture, List.of(Math.min(wished, end - 1))))
-        .getFirst();
   }
 }

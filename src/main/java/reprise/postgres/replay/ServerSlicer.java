@@ -25,6 +25,7 @@ import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Beginning;
+import reprise.postgres.base.Digests;
 import reprise.postgres.base.End;
 import reprise.postgres.base.Needs;
 import reprise.postgres.cuts.Crossing;
@@ -34,6 +35,7 @@ import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
 import reprise.postgres.state.BaseState;
+import reprise.postgres.state.Templates;
 import reprise.replay.Cut;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
@@ -179,6 +181,27 @@ final class ServerSlicer implements Slicer.Resuming {
                         }));
   }
 
+  /** Without an adopted clone, the restore says what to do. */
+  @Override
+  public CompletableFuture<Long> firstCut(Manifest capture, boolean restoring) {
+    if (!capture.opening().digests().tables().containsValue(Digests.UNKNOWN)) {
+      return CompletableFuture.completedFuture(1L);
+    }
+    return server.onServer(
+        database ->
+            (restoring
+                    ? new Templates(cluster).adopted(database, capture)
+                    : new Restored(cluster).newest(database))
+                .flatMap(
+                    name -> {
+                      try (var base = new Database(database.url().withDatabase(name))) {
+                        return BaseState.read(base, capture);
+                      }
+                    })
+                .map(BaseState::position)
+                .orElse(1L));
+  }
+
   @Override
   public CompletableFuture<Done> vacate() {
     return server.dropRestores();
@@ -237,7 +260,14 @@ final class ServerSlicer implements Slicer.Resuming {
   }
 
   /** For a database in which no write can go unnoticed any more. */
-  void requireStart(Database database, Layout layout, Cut start) {
+  void requireStart(Database database, Manifest capture, Layout layout, Cut start) {
+    if (unused == null
+        && start.position() > 1
+        && base(database, capture).position() == start.position()) {
+      // A clone from inside the window needs no restore for its own cut.
+      unused =
+          new Ready(start, new Approach(open(capture), base(database, capture)), new HashMap<>());
+    }
     Ready ready = unused;
     String wrong =
         "the test database does not hold production's rows before request " + start.position();

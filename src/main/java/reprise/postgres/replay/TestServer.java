@@ -273,7 +273,7 @@ public final class TestServer implements TestDatabase {
     if (start == null) {
       requireBase(database, BaseState.of(database, capture, beginning), layout);
     } else {
-      slicer.requireStart(database, layout, start);
+      slicer.requireStart(database, capture, layout, start);
     }
     new Positions(database, run).checkStart(asRestored);
     Disturbances.begin(database);
@@ -374,7 +374,8 @@ public final class TestServer implements TestDatabase {
 
   private List<String> unlike(
       Manifest capture, Beginning beginning, Layout layout, AsRestored asRestored) {
-    var unlike = new ArrayList<>(beginning.shell().omissions());
+    var unlike =
+        new ArrayList<String>(beginning.hasRows() ? beginning.shell().omissions() : List.of());
     unlike.addAll(asRestored.leftOut());
 
     layout.reorderedHeirs().forEach(table -> unlike.add("the order of the columns of " + table));

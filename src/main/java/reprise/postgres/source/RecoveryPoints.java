@@ -1,6 +1,5 @@
 package reprise.postgres.source;
 
-import reprise.postgres.base.PlannedCode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -10,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Moment;
 import reprise.postgres.base.Outline;
+import reprise.postgres.base.PlannedCode;
 import reprise.postgres.base.RecoveryLimit;
 import reprise.postgres.base.RecoveryPoint;
 import reprise.postgres.base.Signature;
@@ -43,7 +43,12 @@ final class RecoveryPoints {
   /** Comes after the row changes have begun, and before the first snapshot. */
   static RecoveryPoint set(OffLoop loop, Database production, Duration patience) {
     // No clone of it could be adopted.
-    PlannedCode.tablesOf(production).values().forEach(code -> { throw TableScans.unsafe("a table", code); });
+    PlannedCode.tablesOf(production)
+        .values()
+        .forEach(
+            code -> {
+              throw TableScans.unsafe("a table", code);
+            });
     List<String> keyless = production.column(CHANGED_WITHOUT_KEY);
     if (!keyless.isEmpty()) {
       LoggerFactory.getLogger(RecoveryPoints.class)

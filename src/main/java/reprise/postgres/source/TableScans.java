@@ -1,6 +1,5 @@
 package reprise.postgres.source;
 
-import java.util.concurrent.Executor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import reprise.model.Failure;
@@ -129,7 +129,8 @@ final class TableScans {
     digest(
         reader,
         inventory.sources.stream().filter(it -> !digests.containsKey(it)).toList(),
-        dispensable, Throttle.of(reader.present())::run);
+        dispensable,
+        Throttle.of(reader.present())::run);
     reader
         .crew()
         .forEach(
@@ -151,7 +152,10 @@ final class TableScans {
   }
 
   private void digest(
-      SnapshotReader reader, List<Digests.Source> sources, Predicate<Digests.Source> dispensable, Executor pace) {
+      SnapshotReader reader,
+      List<Digests.Source> sources,
+      Predicate<Digests.Source> dispensable,
+      Executor pace) {
     List<Digests.Source> readable = readable(reader, sources);
     List<Piece> due = reader.read(database -> Piece.of(database, readable));
     sources.forEach(source -> digests.put(source, Digests.UNKNOWN));
@@ -160,21 +164,23 @@ final class TableScans {
         .crew()
         .forEach(
             due,
-            (hand, piece) -> pace.execute(() ->
-                unlessOvertaken(
-                    hand,
-                    piece.source(),
-                    dispensable,
-                    () -> {
-                      Digest digest =
-                          hand.readTables(
-                              piece.relations(),
-                              it -> {
-                                it.open(piece.from());
-                                return digester.apply(it, piece);
-                              });
-                      digests.merge(piece.source(), digest, Digests::sum);
-                    })));
+            (hand, piece) ->
+                pace.execute(
+                    () ->
+                        unlessOvertaken(
+                            hand,
+                            piece.source(),
+                            dispensable,
+                            () -> {
+                              Digest digest =
+                                  hand.readTables(
+                                      piece.relations(),
+                                      it -> {
+                                        it.open(piece.from());
+                                        return digester.apply(it, piece);
+                                      });
+                              digests.merge(piece.source(), digest, Digests::sum);
+                            })));
     pieces.addAll(due);
   }
 
@@ -190,11 +196,11 @@ final class TableScans {
   }
 
   static Failure unsafe(String table, String code) {
-        return Failure.refused(
-            ("the capture was not started, since reading %s would run another user's code with the"
-                    + " rights of production's URL: %s. Write the constant's value there instead,"
-                    + " or make that URL's user the function's owner")
-                .formatted(table, code));
+    return Failure.refused(
+        ("the capture was not started, since reading %s would run another user's code with the"
+                + " rights of production's URL: %s. Write the constant's value there instead,"
+                + " or make that URL's user the function's owner")
+            .formatted(table, code));
   }
 
   private boolean lacksRows(Digests.Source source, Map<String, Survivors.Wanted> wanted) {

@@ -1,10 +1,11 @@
 package reprise.postgres.source;
 
-import reprise.postgres.server.Database;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import reprise.postgres.server.Database;
+
 /**
  * Slows a scan of production while its clients queue up. At a given rate, the number of busy
  * sessions grows with their latency. So after each piece a reader waits for that number to come
@@ -20,7 +21,9 @@ final class Throttle {
   private static final Duration CALM_FOR_A_READER = Duration.ofSeconds(3);
   private static final Duration LONGEST_REST = Duration.ofSeconds(15);
 
-  /** A reader rests at most this many times as long as it has worked, so that a scan always ends. */
+  /**
+   * A reader rests at most this many times as long as it has worked, so that a scan always ends.
+   */
   private static final int MOST_REST = 15;
 
   /** Any user may see these columns. */
@@ -48,8 +51,8 @@ final class Throttle {
     this.sleep = sleep;
     began = clock.getAsLong();
     while (looks < FIRST_LOOKS) {
- look();
-}
+      look();
+    }
   }
 
   static Throttle of(Database present) {

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
@@ -18,7 +17,6 @@ import reprise.model.TableDigests;
 import reprise.postgres.base.Archive;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.Digests;
-import reprise.postgres.base.Dump;
 import reprise.postgres.base.End;
 import reprise.postgres.base.Needs;
 import reprise.postgres.base.NewDatabase;
@@ -29,7 +27,7 @@ import reprise.postgres.base.Remotes;
 import reprise.postgres.base.Restore;
 import reprise.postgres.base.Scan;
 import reprise.postgres.base.Unlogged;
-import reprise.postgres.cuts.CutIndex;
+import reprise.postgres.cuts.Cuts;
 import reprise.postgres.rows.RowLog;
 import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.Crew;
@@ -56,35 +54,41 @@ public final class Adoption {
   private final TopUp topUp;
 
   /**
-   * @param allowedCut gives the last allowed cut up to a request
+   * Proves that the server is a clone from the capture's time, and at once makes it harmless.
+   *
    * @param progress takes the name of each stage
    */
-  public Adoption(
+  public static Adoption begin(
+      OffLoop loop, Vault vault, Database server, Manifest capture, Consumer<String> progress) {
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    RecoveryPoint point = beginning.recovery();
+    if (point == null) {
+      throw Failure.refused(
+          capture.name()
+              + " was started without --no-copy, and so has its own rows: just replay it");
+    }
+    CloneCheck.requireOrigin(server, point, RecoveryLimit.read(loop, vault, capture.folder()));
+    progress.accept("making the clone harmless");
+    new Quarantine(server).impose();
+    return new Adoption(loop, vault, server, capture, beginning, progress);
+  }
+
+  private Adoption(
       OffLoop loop,
       Vault vault,
       Database server,
       Manifest capture,
-      LongUnaryOperator allowedCut,
+      Beginning beginning,
       Consumer<String> progress) {
     this.loop = loop;
     this.vault = vault;
     this.server = server;
     this.capture = capture;
+    this.beginning = beginning;
     this.progress = progress;
     String folder = capture.folder();
-    beginning = Beginning.read(loop, vault, folder);
-    point =
-        Optional.ofNullable(beginning.recovery())
-            .orElseThrow(
-                () ->
-                    Failure.refused(
-                        capture.name()
-                            + " was started without --no-copy, and so has its own rows: just replay"
-                            + " it"));
-    limit = RecoveryLimit.CODEC.decode(loop.require(vault, folder, RecoveryLimit.KEY));
-    CloneCheck.requireOrigin(server, point, limit);
-    progress.accept("making the clone harmless");
-    new Quarantine(server).impose();
+    point = Objects.requireNonNull(beginning.recovery());
+    limit = RecoveryLimit.read(loop, vault, folder);
     progress.accept("reading the row changes");
     history =
         new History(
@@ -102,8 +106,7 @@ public final class Adoption {
             point,
             beginning.moment().snapshot(),
             End.read(loop, vault, folder).moment().snapshot(),
-            () -> CutIndex.open(loop, vault, folder).orElseThrow(),
-            allowedCut);
+            () -> new Cuts(loop, vault, capture));
   }
 
   /** The name of production's database. */

@@ -1,13 +1,13 @@
 package reprise.postgres.state;
 
-import reprise.postgres.base.Dump;
-import reprise.postgres.base.PlannedCode;
 import java.util.List;
 import java.util.TreeMap;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.base.Digests;
+import reprise.postgres.base.Dump;
 import reprise.postgres.base.Outline;
+import reprise.postgres.base.PlannedCode;
 import reprise.postgres.base.RecoveryLimit;
 import reprise.postgres.base.RecoveryPoint;
 import reprise.postgres.server.Database;
@@ -55,13 +55,20 @@ record CloneCheck(Database database, RecoveryPoint point) {
             why -> {
               throw Failure.refused(why);
             });
-    PlannedCode.tablesOf(database).values().forEach(code -> {
-      throw Failure.refused("reading the clone would run another user's code with the rights of the test URL: " + code);
-    });
+    PlannedCode.tablesOf(database)
+        .values()
+        .forEach(
+            code -> {
+              throw Failure.refused(
+                  "reading the clone would run another user's code with the rights of the test URL:"
+                      + " "
+                      + code);
+            });
     List<String> others = database.column(OTHER_SESSIONS);
     if (!others.isEmpty()) {
       throw Failure.refused(
-          "%s has a session of %s: end it, and keep others off the clone".formatted(database.url(), others.getFirst()));
+          "%s has a session of %s: end it, and keep others off the clone"
+              .formatted(database.url(), others.getFirst()));
     }
   }
 

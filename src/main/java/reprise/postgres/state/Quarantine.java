@@ -1,11 +1,11 @@
 package reprise.postgres.state;
 
-import java.util.function.Consumer;
-import reprise.postgres.base.OwnersRights;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
+import reprise.postgres.base.OwnersRights;
 import reprise.postgres.server.Database;
 
 /**
@@ -72,7 +72,11 @@ record Quarantine(Database server) {
           database.execute("SET default_transaction_read_only = off");
           run(database, database.column(SUBSCRIPTIONS));
           // Any user could have made such a table, and given it a trigger.
-database.pairs(JOBS).forEach((command, owner) -> run(command, it -> OwnersRights.execute(database, owner, it)));
+          database
+              .pairs(JOBS)
+              .forEach(
+                  (command, owner) ->
+                      run(command, it -> OwnersRights.execute(database, owner, it)));
         }
       }
     }

@@ -3,29 +3,20 @@ package reprise.postgres.state;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import reprise.model.Failure;
 import reprise.postgres.base.RecoveryPoint;
-import reprise.postgres.cuts.CutIndex;
+import reprise.postgres.cuts.Cuts;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.rows.RowChange;
 
 /**
  * Chooses the commits that bring a clone to a cut. A clone has the WAL's first commits, and those
  * need not be any cut, since commits become visible in another order.
- *
- * @param allowedCut gives the last allowed cut up to a request
  */
 record TopUp(
-    History history,
-    RecoveryPoint point,
-    Snapshot first,
-    Snapshot last,
-    Supplier<CutIndex> cuts,
-    LongUnaryOperator allowedCut) {
-  private static final long HIGHEST_POSITION = 1L << 36;
+    History history, RecoveryPoint point, Snapshot first, Snapshot last, Supplier<Cuts> cuts) {
 
   /** The first allowed cut, or nearly so, that has the history's first {@code count} commits. */
   long positionAfter(int count) {
@@ -36,10 +27,11 @@ record TopUp(
     if (inWindow.isEmpty()) {
       return 1;
     }
-    long least = cutAfter(inWindow);
-    for (long ahead = 0; ahead < HIGHEST_POSITION; ahead = 2 * ahead + 1) {
-      long cut = allowedCut.applyAsLong(least + ahead);
-      if (cut >= least) {
+    Cuts all = cuts.get();
+    long least = cutAfter(all, inWindow);
+    for (long ahead = 0; ahead < 2 * all.end; ahead = 2 * ahead + 1) {
+      long cut = all.allowed(Math.min(least + ahead, all.end - 1));
+      if (cut >= least && all.redefinitions(1, cut).isEmpty()) {
         return cut;
       }
     }
@@ -70,17 +62,17 @@ record TopUp(
 
   private LongPredicate before(long position) {
     var earlier =
-        LongOpenHashSet.toSet(position == 1 ? LongStream.empty() : cuts.get().commits(1, position));
+        LongOpenHashSet.toSet(
+            position == 1 ? LongStream.empty() : cuts.get().index.commits(1, position));
     return xid -> first.sees(xid) || earlier.contains(xid);
   }
 
   /** It doubles its steps while some are left beyond them, and then halves them. */
-  private long cutAfter(LongOpenHashSet commits) {
-    CutIndex index = cuts.get();
+  private static long cutAfter(Cuts all, LongOpenHashSet commits) {
     long cut = 1;
     long left = commits.size();
-    for (long step = 1 << 16; step > 0 && cut < HIGHEST_POSITION; ) {
-      long passed = index.commits(cut, cut + step).filter(commits::contains).count();
+    for (long step = 1 << 16; step > 0 && cut < all.end; ) {
+      long passed = all.index.commits(cut, cut + step).filter(commits::contains).count();
       if (passed < left) {
         cut += step;
         left -= passed;

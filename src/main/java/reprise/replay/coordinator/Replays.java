@@ -19,6 +19,7 @@ import reprise.model.Failure;
 import reprise.plan.read.PlanRepair;
 import reprise.replay.Cut;
 import reprise.replay.RowChanges;
+import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.run.OpenDoubts;
 import reprise.run.Reservation;
@@ -139,6 +140,11 @@ public final class Replays {
                     Job.PATIENCE,
                     () -> database.restoreIf(starter::requireReserved, capture, later)))
         .thenRun(starter::skipNextRestore);
+  }
+
+  /** See {@link Slicer#firstCut}. */
+  public CompletableFuture<Long> firstCut(Manifest capture, boolean restoring) {
+    return database.slicer().firstCut(capture, restoring);
   }
 
   /** Where a stretch can begin that is to have the transaction with this first request. */

@@ -12,7 +12,8 @@ class ThrottleTest {
 
   /** How long 100 pieces of 100 ms take, given the busy sessions at each millisecond. */
   private long millisWith(LongUnaryOperator busy) {
-    var throttle = new Throttle(() -> busy.applyAsLong(now / MILLI), () -> now, nanos -> now += nanos);
+    var throttle =
+        new Throttle(() -> busy.applyAsLong(now / MILLI), () -> now, nanos -> now += nanos);
     for (int piece = 0; piece < 100; piece++) {
       throttle.run(() -> now += 100 * MILLI);
     }
