@@ -14,7 +14,8 @@ import reprise.model.Codec;
  * each. A field's place decides its bit, so new fields go last.
  */
 public final class OptionalFields<R> {
-  private record Field<R, T>(Codec<T> codec, Function<R, T> getter, BiConsumer<R, T> setter) {
+  private record Field<R, T>(
+      Codec<T> codec, Function<R, T> getter, BiConsumer<R, T> setter, T blank) {
     void write(R record, ByteWriter out) {
       out.value(getter.apply(record), codec);
     }
@@ -33,15 +34,15 @@ public final class OptionalFields<R> {
 
   public <T> OptionalFields<R> with(
       Codec<T> codec, Function<R, T> getter, BiConsumer<R, T> setter) {
-    fields.add(new Field<>(codec, getter, setter));
+    fields.add(new Field<>(codec, getter, setter, getter.apply(blank)));
     return this;
   }
 
   public void write(R record, ByteWriter out) {
     long present = 0;
     for (int i = 0; i < fields.size(); i++) {
-      Function<R, ?> getter = fields.get(i).getter;
-      if (!Objects.deepEquals(getter.apply(record), getter.apply(blank))) {
+      Field<R, ?> field = fields.get(i);
+      if (!Objects.deepEquals(field.getter.apply(record), field.blank)) {
         present |= 1L << i;
       }
     }
