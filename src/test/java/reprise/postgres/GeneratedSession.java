@@ -1,5 +1,7 @@
 package reprise.postgres;
 
+import java.util.Arrays;
+import java.time.LocalDate;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -12,7 +14,7 @@ import reprise.host.PostgresServer;
 
 /** One client of a {@link GeneratedWorkload}. */
 final class GeneratedSession implements AutoCloseable {
-  private static final Pattern ARGUMENT = Pattern.compile("\\?[knsv]");
+  private static final Pattern ARGUMENT = Pattern.compile("\\?[adknsv]");
 
   /** PostgreSQL 15 itself raises XX000 now and then when many sessions lock one row. */
   private static final Pattern EXPECTED = Pattern.compile("40...|23...|21000|55P03|XX000");
@@ -118,13 +120,16 @@ final class GeneratedSession implements AutoCloseable {
     return switch (kind.group()) {
       case "?k" -> key;
       case "?n" -> random.nextInt(4) == 0 ? null : key;
-      case "?s" -> "s" + key % 4;
+      case "?a" -> random.ints(random.nextInt(4), 1, workload.keys() + 1).toArray();
+ case "?d" -> LocalDate.of(2020, 1, key);
+case "?s" -> "s" + key % 4;
       default -> random.nextInt(100);
     };
   }
 
   private static String literal(Object value) {
-    return value instanceof String text ? "'" + text + "'" : String.valueOf(value);
+    if (value instanceof int[] keys) { return Arrays.toString(keys).replace("[", "'{").replace("]", "}'"); }
+ return value instanceof String || value instanceof LocalDate ? "'" + value + "'" : String.valueOf(value);
   }
 
   private void send(String sql, Object... arguments) throws SQLException {

@@ -44,7 +44,10 @@ record GeneratedWorkload(
       CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON d FOR EACH ROW EXECUTE FUNCTION planted();
       """;
 
-  private static final int STEPS = 2400;
+  /** From this seed on there are more shapes, and seven in eight have row changes. */
+ private static final long FIRST_APPLICATION = 1000;
+
+private static final int STEPS = 2400;
   private static final int STEPS_PER_EPISODE = 60;
   private static final List<List<String>> ISOLATIONS =
       List.of(
@@ -54,10 +57,11 @@ record GeneratedWorkload(
           List.of("REPEATABLE READ", "SERIALIZABLE"),
           List.of("READ UNCOMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"));
 
-  /** Any four seeds in a row have both schedules, with and without row changes. */
+  /** Any four early seeds in a row have both schedules, with and without row changes. */
   static GeneratedWorkload of(long seed) {
     var random = new SplittableRandom(seed);
-    var grammar = new Grammar(Database.script(GeneratedWorkload.class, "workload-grammar.txt"));
+    boolean application = seed >= FIRST_APPLICATION;
+ var grammar = new Grammar(rules("workload-grammar.txt") + (application ? rules("workload-applications.txt") : ""));
     List<String> inPlay = List.of(grammar.expand("<in-play>", random).split(" ", 0));
     grammar.redefine("table", inPlay);
     List<String> children =
@@ -89,8 +93,9 @@ record GeneratedWorkload(
         random.nextInt(3, 12),
         random.nextInt(4, 11),
         inTurns,
-        (seed & 2) == 0);
-  }
+        application ? (seed & 14) != 14 : (seed & 2) == 0); }
+
+ private static String rules(String file) { return Database.script(GeneratedWorkload.class, file); }
 
   /** Sends it through the gateways. */
   void run(Rig rig) throws Exception {

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * Makes random text from rules. A rule is {@code name: one | other}, or has an indented line for
  * each alternative. {@code ()} is the empty one. {@code <name>} stands for any alternative, and
  * {@code <NAME>} for the same one throughout a text. Names may be made of others, as in {@code
- * <key-<TABLE>>}.
+ * <key-<TABLE>>}. A second rule of one name adds to the first.
  */
 final class Grammar {
   private static final Pattern NAME = Pattern.compile("<([\\w-]+)>");
@@ -22,14 +22,14 @@ final class Grammar {
   private final Map<String, List<String>> rules = new HashMap<>();
 
   Grammar(String text) {
-    var latest = new ArrayList<String>();
+    List<String> latest = new ArrayList<>();
     for (String line : text.lines().filter(it -> !it.isBlank() && !it.startsWith("#")).toList()) {
       if (line.startsWith(" ")) {
         latest.add(line.strip());
       } else {
         List<String> parts = List.of(line.split(":( |$)| \\| ", 0));
-        latest = new ArrayList<>(parts.subList(1, parts.size()));
-        rules.put(parts.getFirst(), latest);
+        latest = rules.computeIfAbsent(parts.getFirst(), _ -> new ArrayList<>());
+ latest.addAll(parts.subList(1, parts.size()));
       }
     }
   }

@@ -40,13 +40,15 @@ public final class Actual {
   final Footprint footprint;
   private final Effects effects;
   private final Writer writer;
-  private final List<ActualWrites> writes = new ArrayList<>(0);
+  private final List<String> searchPath;
+private final List<ActualWrites> writes = new ArrayList<>(0);
 
   Actual(Footprint footprint, Writer writer) {
     this.footprint = footprint;
     this.writer = writer;
     effects = footprint.effects;
-    locks = new Locks(footprint, reads, needs, releases, deferred);
+    searchPath = writer.searchPath == null ? List.of() : writer.searchPath.follow(effects, footprint.call);
+locks = new Locks(footprint, reads, needs, releases, deferred);
     written = new RowsWritten(effects, footprint.call, writer);
     search = new Search(footprint.call, written);
   }
@@ -55,6 +57,37 @@ public final class Actual {
    * {@code bound} are the rows that its text allows. The flags say which lists its reads are in.
    */
   void add(Access access, List<Touch> bound, boolean isExposed, boolean isUnseen) {
+    if (access.table().namesakes == null) {
+      follow(access, bound, isExposed, isUnseen);
+    } else {
+      inSchema(schemaOf(access, access.table().namesakes), () -> follow(access, bound, isExposed, isUnseen));
+    }
+  }
+
+  /** Adds touches of one of some {@link Namesakes}, or with null of any. */
+  void inSchema(@Nullable String schema, Runnable add) {
+    List<List<Touch>> touches = List.of(reads, needs, sought, releases, deferred);
+    List<List<Cells>> cells = List.of(exposed, exposedUnseen, changes);
+    int[] touchesBefore = touches.stream().mapToInt(List::size).toArray();
+    int[] cellsBefore = cells.stream().mapToInt(List::size).toArray();
+    add.run();
+    for (int i = 0; i < touches.size(); i++) {
+      Namesakes.place(touches.get(i), touchesBefore[i], schema);
+    }
+    for (int i = 0; i < cells.size(); i++) {
+      Namesakes.placeCells(cells.get(i), cellsBefore[i], schema);
+    }
+  }
+
+  private @Nullable String schemaOf(Access access, Namesakes tables) {
+    String named = effects.schemas.get(access);
+    String schema = named == null ? null : tables.among(named.isEmpty() ? searchPath : List.of(named));
+    return schema == null && access.own() && access.changes() != 0 && footprint.call.outcome.rowCount() > 0
+        ? written.onlySchema(access.table(), tables)
+        : schema;
+  }
+
+  private void follow(Access access, List<Touch> bound, boolean isExposed, boolean isUnseen) {
     Selection selection = footprint.call.outcome.failed() ? null : effects.selections.get(access);
     boolean named = Touch.areRows(bound);
     List<Touch> rows = selection == null || named ? bound : byKey(access, selection, bound);
@@ -99,6 +132,7 @@ public final class Actual {
   /** Follows the last access. */
   void finish() {
     writes.forEach(ActualWrites::finish);
+ if (writer.sightings != null) { writer.sightings.note(effects, footprint.call, writer); }
     if (!releases.isEmpty()) {
       List.of(reads, needs, releases).forEach(Actual::dropDuplicates);
     }

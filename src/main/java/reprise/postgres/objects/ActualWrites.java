@@ -13,7 +13,7 @@ import reprise.postgres.rows.RowChange;
 
 /** The part of an {@link Actual} that comes from its writes to one table. */
 final class ActualWrites {
-  private static final boolean[] OLD_AND_NEW = {true, false};
+  
 
   final Table table;
   private final Actual actual;
@@ -64,23 +64,37 @@ final class ActualWrites {
   }
 
   void finish() {
-    if (changes == null) {
-      if (writer.mayKeepAnyOf(footprint.call, footprint.effects)) {
-        for (ValueLine line : table.valueLines()) {
-          amend(line, Touch.wholeTable(Touch.Mode.READ, line.name()), changed());
-        }
-      }
-      return;
+    Namesakes namesakes = table.namesakes;
+    if (namesakes == null) {
+      takeUnknown();
+    } else {
+      actual.inSchema(null, this::takeUnknown);
     }
-    for (RowChange change : changes) {
-      long columns = actual.written.columns(table, change);
-      for (boolean old : OLD_AND_NEW) {
-        take(change, old, columns);
+    for (RowChange change : changes == null ? List.<RowChange>of() : changes) {
+      if (namesakes == null) {
+        take(change);
+      } else {
+        actual.inSchema(namesakes.schemaOf(change.table()), () -> take(change));
+      }
+    }
+  }
+
+  /** Takes what no row change shows. */
+  private void takeUnknown() {
+    if (changes == null && writer.mayKeepAnyOf(footprint.call, footprint.effects)) {
+      for (ValueLine line : table.valueLines()) {
+        amend(line, Touch.wholeTable(Touch.Mode.READ, line.name()), changed());
       }
     }
     if (passed != null) {
       passed.forEach(row -> actual.locks.take(table, Mode.UPDATE, changed(), row));
     }
+  }
+
+  private void take(RowChange change) {
+    long columns = actual.written.columns(table, change);
+    take(change, true, columns);
+    take(change, false, columns);
   }
 
   private void take(RowChange change, boolean old, long columns) {
@@ -110,11 +124,11 @@ final class ActualWrites {
     for (KeyLayout key : table.contestedKeys()) {
       Touch value =
           actual.written.place(table, change, old, table.uniqueLine, key, table.nullsCollide());
-      if (value != null && !old) {
+      if (value != null && (!old || table.defersUniqueKeys())) {
         actual.locks.need(value);
       }
       if (value != null && (old || table.defersUniqueKeys())) {
-        actual.locks.lock(Footprint.written(value));
+        actual.releases.add(Footprint.written(value));
       }
     }
     if (table.defersUniqueKeys()) {

@@ -78,10 +78,11 @@ final class Changes {
     analysis.terms.all(insert.conditions(), scope);
     Result returned = returning(insert.returning(), target, order);
 
-    Rows rows = writes.insert(insertion, new Keys(target, scope, analysis), target.used, own);
+    var keys = new Keys(target, scope, analysis);
+ Rows rows = writes.insert(insertion, keys, target.used, own);
     if (insert.onConflict() == OnConflict.UPDATE) {
       analysis.noteUpdate(commutes(target, insert.returning()));
-      writes.updateOnConflict(table, rows, changed(table), columns(Changes::isDefault));
+      writes.updateOnConflict(table, keys, rows, changed(table), columns(Changes::isDefault));
     }
     if (scope.readByCalls.stream().anyMatch(it -> it.table() == table)) {
       analysis.repeats.orderedValue();

@@ -15,7 +15,7 @@ public final class Deviations {
   public static List<Touch> taken(Footprint footprint) {
     var taken = new ArrayList<>(footprint.searched);
     for (Touch lock : footprint.releases) {
-      if (lock.table().endsWith(Table.UNIQUE_VALUES)) {
+      if (lock.table().contains(Table.UNIQUE_VALUES)) {
         taken.add(lock);
       }
     }
@@ -29,6 +29,7 @@ public final class Deviations {
       for (TracedTable.ValueLine line : access.table().valueLines()) {
         if ((access.changes() & line.mask()) != 0) {
           values.add(Touch.wholeTable(Touch.Mode.AMEND, line.name()));
+ Namesakes.placeInAny(access.table(), values, values.size() - 1);
         }
       }
     }
@@ -51,6 +52,9 @@ public final class Deviations {
   public static List<Touch> allOf(Table table) {
     var lines = new ArrayList<>(List.of(table.name, table.steadyLine, table.uniqueLine));
     table.valueLines().forEach(it -> lines.add(it.name()));
-    return lines.stream().map(it -> Touch.wholeTable(Touch.Mode.AMEND, it)).toList();
+    var all = new ArrayList<Touch>();
+ lines.forEach(it -> all.add(Touch.wholeTable(Touch.Mode.AMEND, it)));
+ Namesakes.placeInAny(table, all, 0);
+ return all;
   }
 }

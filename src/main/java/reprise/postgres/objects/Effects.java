@@ -69,7 +69,12 @@ public final class Effects {
 
   final IdentityHashMap<Access, Selection> selections = new IdentityHashMap<>(2);
 
-  /** Those reads that come to the same under any plan, even if two rows have one unique key. */
+  /** For tables with {@link Namesakes}: the schema, or empty for the session's search path. */
+  final IdentityHashMap<Access, String> schemas = new IdentityHashMap<>(0);
+
+  final List<Sightings.Shown> shown = new ArrayList<>(0);
+
+/** Those reads that come to the same under any plan, even if two rows have one unique key. */
   final Set<Access> totals = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   /** Those writes that reach every row of their tables. */

@@ -579,7 +579,8 @@ public final class Footprint {
 
   private void lock(Effects.Access access, List<Touch> rows, Locks locks) {
     int first = releases.size();
-    rows.forEach(read -> locks.add(access, read));
+    int firstSearched = searched.size();
+ rows.forEach(read -> locks.add(access, read));
     if (access.mode() != Effects.Mode.INSERT && access.mode() != Effects.Mode.SHARE) {
       for (Touch lock : releases.subList(first, releases.size())) {
         if (!lock.isRow()) {
@@ -588,7 +589,8 @@ public final class Footprint {
       }
     }
     if ((access.changes() & access.table().contestedMask()) != 0) {
-      locks.takeUniqueValues(access);
-    }
+      locks.takeUniqueValues(access); }
+    Namesakes.placeInAny(access.table(), releases, first);
+    Namesakes.placeInAny(access.table(), searched, firstSearched);
   }
 }

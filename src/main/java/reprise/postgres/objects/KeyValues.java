@@ -1,5 +1,9 @@
 package reprise.postgres.objects;
 
+import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
+import java.time.DateTimeException;
+import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,14 +27,16 @@ final class KeyValues {
   /** The families of types whose values can be compared without the server. */
   enum Family {
     INTEGER,
-    TEXT,
-    UUID;
+    TEXT, UUID, DATE;
 
-    boolean has(long type) {
+    private static final List<Family> ALL = List.of(values());
+
+boolean has(long type) {
       return switch (this) {
         case INTEGER -> type == 20 || type == 21 || type == 23;
         case TEXT -> type == 25 || type == 1042 || type == 1043;
-        case UUID -> type == 2950;
+        case DATE -> type == 1082;
+case UUID -> type == 2950;
       };
     }
 
@@ -40,12 +46,13 @@ final class KeyValues {
           switch (this) {
             case INTEGER -> "int int2 int4 int8 integer smallint bigint";
             case TEXT -> "text varchar";
-            case UUID -> "uuid";
+            case DATE -> "date";
+case UUID -> "uuid";
           });
     }
 
     static Optional<Family> of(Catalog.Column column) {
-      for (Family family : values()) {
+      for (Family family : ALL) {
         if (column.deterministic() && family.has(column.type())) {
           return Optional.of(family);
         }
@@ -53,6 +60,12 @@ final class KeyValues {
       return Optional.empty();
     }
   }
+
+  /** This form means the same under any DateStyle. A driver may add a zone, which a date ignores. */
+  private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d( [+-][0-9:]+)?");
+
+  /** A date's binary form counts from there. */
+  private static final long FIRST_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
 
   private KeyValues() {}
 
@@ -84,7 +97,8 @@ final class KeyValues {
     if (family == Family.TEXT) {
       return ofText(family, new String(value, ISO_8859_1));
     }
-    if (family == Family.UUID) {
+    if (family == Family.DATE) { return value.length == Integer.BYTES ? OptionalLong.of(ByteBuffer.wrap(value).getInt() + FIRST_DAY) : OptionalLong.empty(); }
+if (family == Family.UUID) {
       return ofText(family, HexFormat.of().formatHex(value));
     }
     return value.length == 0 || value.length > Long.BYTES
@@ -103,7 +117,8 @@ final class KeyValues {
   /** Text beyond ASCII depends on the client's encoding, so its first other character ends it. */
   static OptionalLong ofText(Family family, String text) {
     return switch (family) {
-      case INTEGER -> integer(text.strip());
+      case DATE -> date(text);
+case INTEGER -> integer(text.strip());
       case TEXT -> {
         int ascii = 0;
         while (ascii < text.length() && text.charAt(ascii) < 0x80) {
@@ -119,6 +134,14 @@ final class KeyValues {
                       .replace("}", "")
                       .toLowerCase(Locale.ROOT)));
     };
+  }
+
+  private static OptionalLong date(String text) {
+    try {
+      return ISO_DATE.matcher(text).matches() ? OptionalLong.of(LocalDate.parse(text.substring(0, 10)).toEpochDay()) : OptionalLong.empty();
+    } catch (DateTimeException noSuchDay) {
+      return OptionalLong.empty();
+    }
   }
 
   private static OptionalLong integer(String text) {

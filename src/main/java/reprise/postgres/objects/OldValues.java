@@ -46,7 +46,7 @@ final class OldValues {
     this.columns = columns;
   }
 
-  /** One of the {@link ValueNumbers}. */
+  /** One of the {@link ValueNumbers}. It is absent if only the base has it, and cannot be read. */
   long before(RowChange change, Column column) {
     long row = row(change.table(), name -> cell(name, change.before(), change.after()));
     if (row == 0 || !columns.contains(column) || !tracing.readChanges() || lostTrack) {
@@ -54,7 +54,7 @@ final class OldValues {
     }
     long cell = Hashes.of(row, column.number());
     if (earliest.get(row, 0) == change.position()) {
-      return base.succeeded() ? inBase.get(cell, UNKNOWN) : UNKNOWN;
+      return base.succeeded() ? inBase.get(cell, ABSENT) : ABSENT;
     }
     long other = found.get(Hashes.of(cell, change.position()), ABSENT);
     return other == ABSENT ? ValueNumbers.ofCell(column, change.after()) : other;

@@ -221,7 +221,8 @@ record Queries(Analysis analysis) {
           showsInOneOrder(Proofs.afterGrouping(scope, List.of()), scope);
     }
     if (counted) {
-      analysis.approximate.noteShown(shown.terms, sorted);
+      if (shown.complete) { analysis.selections.noteShown(shown.terms); }
+analysis.approximate.noteShown(shown.terms, sorted);
     }
     SequencedMap<String, ValueType> columns = shown.columns();
     List<String> key = scope.sets == null ? key(select, shown, columns, distinctOn, scope) : null;

@@ -15,12 +15,14 @@ final class RowsWritten {
   private static final int MAX_ROWS = 1000;
 
   private final Effects effects;
-  private final Writer writer;
+  private final Exchange call;
+private final Writer writer;
   private final @Nullable List<RowChange> changes;
 
   RowsWritten(Effects effects, Exchange call, Writer writer) {
     this.effects = effects;
-    this.writer = writer;
+    this.call = call;
+this.writer = writer;
     changes = writer.allChanges(call, effects);
   }
 
@@ -46,6 +48,12 @@ final class RowsWritten {
       }
     }
     return own.size() > MAX_ROWS ? null : own;
+  }
+
+  /** Null unless all its changes to such tables are known, and are in one schema. */
+  @Nullable String onlySchema(Table table, Namesakes tables) {
+    List<RowChange> own = in(table);
+    return own != null && own.stream().map(RowChange::table).distinct().count() == 1 ? tables.schemaOf(own.getFirst().table()) : null;
   }
 
   /** The columns that a change may have given other values. */
@@ -105,10 +113,30 @@ final class RowsWritten {
   }
 
   private long value(Table table, RowChange change, Column column, boolean old) {
-    return old
-        ? Objects.requireNonNull(table.traced)
-            .before(change, column, (columns(table, change) & table.bit(column)) != 0)
-        : ValueNumbers.ofCell(column, change.after());
+    if (!old) {
+      return ValueNumbers.ofCell(column, change.after());
+    }
+    boolean assigned = (columns(table, change) & table.bit(column)) != 0;
+    long value = assigned ? selected(table, column) : ValueNumbers.UNKNOWN;
+    if (value == ValueNumbers.UNKNOWN) {
+      value = Objects.requireNonNull(table.traced).before(change, column, assigned);
+    }
+    if (value != ValueNumbers.ABSENT) {
+      return value;
+    }
+    return writer.sightings == null ? ValueNumbers.UNKNOWN : writer.sightings.before(table, change, column);
+  }
+
+  /** The value by which its only write to the table chose its rows. */
+  private long selected(Table table, Column column) {
+    long value = ValueNumbers.ABSENT;
+    for (Effects.Access access : effects.accesses) {
+      if (access.table() == table && access.changes() != 0) {
+        Selection selection = effects.selections.get(access);
+        value = value != ValueNumbers.ABSENT || selection == null ? ValueNumbers.UNKNOWN : selection.onlyValue(column, call);
+      }
+    }
+    return value == ValueNumbers.ABSENT ? ValueNumbers.UNKNOWN : value;
   }
 
   private static boolean changesKey(Table table, RowChange change) {

@@ -23,7 +23,10 @@ final class Search {
   private static final int MAX_READS = 1000;
   private static final long[] UNKNOWN = {ValueNumbers.UNKNOWN};
 
-  private final Exchange call;
+  /** For a column that cannot be placed, whose values all count as equal. */
+ private static final Choice ANY = new Selection.Listed(List.of());
+
+private final Exchange call;
   private final RowsWritten written;
   private @Nullable IdentityHashMap<Choice, long[]> known;
 
@@ -45,14 +48,13 @@ final class Search {
   /** Of the rows whose primary keys begin with such values. */
   @Nullable List<Touch> byKey(Table table, Map<Column, Choice> columns) {
     List<long[]> keys = combine(table.key(), columns);
-    return !keys.isEmpty() && keys.getFirst().length == 0
-        ? null
-        : reads(table.name, table.layout(), keys);
+    List<Touch> rows = reads(table.name, table.layout(), keys);
+ return !rows.isEmpty() && rows.getFirst().isWholeTable() ? null : rows;
   }
 
   /** Of the rows whose whole keys the arguments give. For no key, any one row will do. */
   @Nullable List<Touch> byArguments(Table table, Selection selection) {
-    for (Column column : table.key()) {
+    for (Column column : table.placedKey()) {
       Choice choice = selection.columns().get(column);
       if (!(choice instanceof Selection.Listed || choice instanceof Selection.Elements)) {
         return null;
@@ -103,8 +105,12 @@ final class Search {
   /** All combinations of the values of as many leading columns as are known. */
   private List<long[]> combine(List<Column> columns, Map<Column, Choice> choices) {
     var leading = new ArrayList<Choice>(columns.size());
-    for (int i = 0; i < columns.size() && choices.containsKey(columns.get(i)); i++) {
-      leading.add(choices.get(columns.get(i)));
+    for (Column column : columns) {
+      Choice choice = KeyValues.canPlace(column) ? choices.get(column) : ANY;
+      if (choice == null) {
+        break;
+      }
+      leading.add(choice);
     }
     return combine(columns, leading);
   }
@@ -130,7 +136,8 @@ final class Search {
 
   /** Sorted, and without nulls, which equal nothing. */
   private long[] values(Choice choice, Column column) {
-    known = known == null ? new IdentityHashMap<>(2) : known;
+    if (!KeyValues.canPlace(column)) { return new long[1]; }
+ known = known == null ? new IdentityHashMap<>(2) : known;
     long[] values = known.get(choice);
     if (values == null) {
       var all = new LongArrayList(2);

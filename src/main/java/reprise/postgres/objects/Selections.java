@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,7 +22,8 @@ final class Selections {
   private static final int MAX_JOINS = 3;
 
   private final Analysis analysis;
-  private final List<Runnable> pending = new ArrayList<>();
+  private final Map<Source, Map<Column, Integer>> shown = new HashMap<>();
+private final List<Runnable> pending = new ArrayList<>();
 
   Selections(Analysis analysis) {
     this.analysis = analysis;
@@ -29,6 +31,11 @@ final class Selections {
 
   /** For the access to a query's source, or to the target of an update or a delete. */
   void ofSource(Access access, Keys keys, Reach reach) {
+    noteSchema(access, keys);
+    Map<Column, Integer> places = shown.getOrDefault(keys.source(), Map.of());
+    if (Sightings.canTellRowsOf(access.table()) && !places.isEmpty()) {
+      analysis.effects.shown.add(new Sightings.Shown(access, places));
+    }
     later(
         access,
         () -> {
@@ -80,6 +87,27 @@ final class Selections {
     }
   }
 
+  /** Code may run under another search path than its caller. */
+  void noteSchema(Access access, Keys keys) {
+    String schema = keys.source().qualifier;
+    if (access.table().namesakes != null && !(schema.isEmpty() && keys.scope().context.nested())) {
+      analysis.effects.schemas.put(access, schema);
+    }
+  }
+
+  /** Takes the columns of the statement's result, if each of its rows is one of each source's. */
+  void noteShown(List<Term> terms) {
+    for (int i = 0; i < terms.size(); i++) {
+      if (terms.get(i).field() instanceof Term.Field(Source source, String name) && terms.get(i).sources() == source.bit) {
+        for (Column column : source.columns()) {
+          if (column.name().equals(name)) {
+            shown.computeIfAbsent(source, _ -> new HashMap<>()).put(column, i);
+          }
+        }
+      }
+    }
+  }
+
   void finish() {
     pending.forEach(Runnable::run);
   }
@@ -96,11 +124,11 @@ final class Selections {
   private static List<Map<Column, Choice>> candidates(Table table, Map<Column, Choice> columns) {
     if (table.key().isEmpty()
         || table.key().containsAll(columns.keySet())
-        || columns.keySet().containsAll(table.key())) {
+        || columns.keySet().containsAll(table.placedKey())) {
       return List.of();
     }
     var key = new LinkedHashMap<Column, Choice>();
-    table.key().forEach(it -> key.put(it, columns.getOrDefault(it, lookUp(table, columns, it))));
+    table.placedKey().forEach(it -> key.put(it, columns.getOrDefault(it, lookUp(table, columns, it))));
     return List.of(key);
   }
 

@@ -45,7 +45,10 @@ final class Source {
   /** The schema that its table was named with, if it has no alias. Otherwise empty. */
   String schema = "";
 
-  private final int number;
+  /** The same, even if it has an alias. */
+ String qualifier = "";
+
+private final int number;
 
   /** Whether its names for the table's columns are the catalog's. */
   private boolean plain;
@@ -117,8 +120,7 @@ final class Source {
 
   /** The table's columns, if the statement's names for them surely are the catalog's. */
   List<Catalog.Column> columns() {
-    return table != null && plain && table.isAsInCatalog()
-        ? table.root().orElseThrow().columns()
+    return table != null && plain ? table.columns()
         : List.of();
   }
 

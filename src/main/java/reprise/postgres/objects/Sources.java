@@ -34,7 +34,8 @@ record Sources(Analysis analysis) {
     boolean plain = item.alias().columns().isEmpty();
     Source source = add(item.name(), item.alias(), table, rows, plain, scope);
     source.schema = item.alias().name().isEmpty() ? item.schema() : "";
-    source.used |= usedByPolicies;
+    source.qualifier = item.schema();
+source.used |= usedByPolicies;
     source.tested |= usedByPolicies;
     return source;
   }

@@ -53,6 +53,9 @@ public final class Table {
   /** Null unless a capture has all its row changes. */
   @Nullable TracedTable traced;
 
+ /** Null unless it stands for several tables with the same keys. */
+ @Nullable Namesakes namesakes;
+
   /** The relations that a catalog showed. */
   final List<Catalog.Relation> parts = new ArrayList<>();
 
@@ -61,7 +64,9 @@ public final class Table {
 
   final List<Child> children = new ArrayList<>();
   private final Map<String, Long> bits = new HashMap<>();
-  private KeyLayout layout = new KeyLayout(List.of());
+  private List<Catalog.Column> catalogColumns = List.of();
+private List<Catalog.Column> placedKey = List.of();
+private KeyLayout layout = new KeyLayout(List.of());
   private List<KeyLayout> contestedKeys = List.of();
   private long contestedMask;
   private boolean nullsCollide;
@@ -118,14 +123,18 @@ public final class Table {
     keyMask |= mask(relation.key());
     nullsCollide |=
         relation.uniques().stream().anyMatch(it -> Tokens.of(it).has("not", "distinct"));
-    defersUniqueKeys |= relation.defers();
+    defersUniqueKeys |= relation.oid() == Catalog.Relation.DEFINED_IN_WINDOW ? relation.defers() : relation.uniques().stream().anyMatch(it -> it.endsWith(" DEFERRABLE"));
     partitioned |= relation.kind().equals("p");
     linksToParents |= !relation.foreignKeys().isEmpty();
   }
 
   /** Works out its keys and columns, once all its relations have been added. */
   void complete(Predicate<Long> isComposite) {
-    Optional<Catalog.Relation> root = root().filter(_ -> !reshaped);
+    namesakes = !reshaped && !rekeyed && Namesakes.areAlike(parts) ? new Namesakes(parts) : null;
+    Optional<Catalog.Relation> root = (namesakes == null ? root() : Optional.of(parts.getFirst())).filter(_ -> !reshaped);
+    if (definitions.size() == parts.size()) {
+      catalogColumns = namesakes == null ? root.map(Catalog.Relation::columns).orElse(List.of()) : Namesakes.commonColumns(parts);
+    }
     List<Catalog.Column> key =
         root.stream()
             .flatMap(it -> it.key().stream().flatMap(name -> column(it, name).stream()))
@@ -133,11 +142,12 @@ public final class Table {
     boolean placed =
         !key.isEmpty()
             && !rekeyed
-            && KeyValues.canPlace(key.getFirst())
+            && key.stream().anyMatch(KeyValues::canPlace)
             && key.stream().allMatch(column -> hasStandIn(column.name()));
     layout = new KeyLayout(placed ? key : List.of());
+ placedKey = key().stream().filter(KeyValues::canPlace).toList();
     // A unique index does not cover a table's heirs.
-    root = root.filter(it -> parts.size() == 1 || it.kind().equals("p"));
+    root = root.filter(it -> parts.size() == 1 || namesakes != null || it.kind().equals("p"));
     uniqueKeys = root.map(Table::uniqueKeysOf).orElse(List.of());
     findContested(root);
     var columns = new LinkedHashMap<String, ValueType>();
@@ -191,21 +201,21 @@ public final class Table {
     return parts.stream().filter(it -> it.ancestors().isEmpty()).toList();
   }
 
-  /** Its columns, or none unless it has one definition, which the capture has not changed. */
+  /** Those of its one definition or of all its namesakes. None if the capture changed any. */
   List<Catalog.Column> columns() {
-    return isAsInCatalog() ? root().orElseThrow().columns() : List.of();
+    return catalogColumns;
   }
 
   /** Whether it has such columns, and is a table with no heirs or a tree of partitions. */
   boolean storesItsRows() {
     return !columns().isEmpty()
-        && (parts.size() == 1 || partitioned)
+        && (parts.size() == 1 || namesakes != null || partitioned)
         && parts.stream().allMatch(it -> it.kind().matches("[rp]"));
   }
 
-  /** Whether its rows lie on that line by their keys. */
+  /** Whether that line of objects is one of its own. */
   public boolean hasLine(String line) {
-    return line.equals(name) || line.equals(steadyLine);
+    return line.equals(name) || line.startsWith(name + "#");
   }
 
   boolean isPartitioned() {
@@ -235,7 +245,10 @@ public final class Table {
     return layout.columns();
   }
 
-  KeyLayout layout() {
+  /** Those of them that decide where a row lies. */
+ List<Catalog.Column> placedKey() { return placedKey; }
+
+KeyLayout layout() {
     return layout;
   }
 

@@ -39,7 +39,7 @@ final class TracedTable {
   }
 
   /**
-   * One of the {@link ValueNumbers}.
+   * As {@link OldValues#before}.
    *
    * @param assigned false if no update of the statement can change the column
    */

@@ -68,7 +68,7 @@ final class ValueLines {
   }
 
   private boolean isServedByKey(List<Column> columns) {
-    List<Column> key = table.key();
+    List<Column> key = table.placedKey();
     long leading = key.stream().takeWhile(columns::contains).count();
     return leading == columns.size() || (leading > 0 && leading == key.size());
   }

@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -228,9 +229,8 @@ public final class Values {
       given.add(new Given(sequence.qualified(), "", run(first, step, draw)));
       boolean known = draw.count() == 1 || (keepsOrder() && undidNone(value, draw.count()));
       if (known && draw.count() <= MAX_LISTED) {
-        drawn.put(
-            sequence.name(),
-            LongStream.iterate(first, v -> v + step).limit(draw.count()).toArray());
+        // Sequences of several schemas may have the name.
+ drawn.merge( sequence.name(), LongStream.iterate(first, v -> v + step).limit(draw.count()).toArray(), (one, other) -> Arrays.equals(one, other) ? one : new long[0]);
       }
       return known;
     }

@@ -45,7 +45,8 @@ final class Writes {
     effects.listedRows = own ? insertion.rows.size() : effects.listedRows;
     long exposed = skips ? Table.EXISTENCE | table.uniqueMask() : 0;
     add(table, Effects.Mode.INSERT, rows, uses | triggers.used(), exposed, Table.ALL, own);
-    if (!table.contestedKeys().isEmpty()) {
+    analysis.selections.noteSchema(effects.accesses.getLast(), keys);
+if (!table.contestedKeys().isEmpty()) {
       effects.uniqueValues.put(
           effects.accesses.getLast(),
           table.contestedKeys().stream()
@@ -97,10 +98,11 @@ final class Writes {
   }
 
   /** The updates of an upsert that adds those rows, and sets some columns to their defaults. */
-  void updateOnConflict(Table table, Rows rows, long assigned, List<String> defaulted) {
+  void updateOnConflict(Table table, Keys keys, Rows rows, long assigned, List<String> defaulted) {
     int next = effects.accesses.size();
     update(table, table.uniqueMask() == 0 ? rows : Rows.ANY, Table.ALL, 0, assigned, false);
-    analysis.selections.ofWritten(effects.accesses.get(next));
+    analysis.selections.noteSchema(effects.accesses.get(next), keys);
+analysis.selections.ofWritten(effects.accesses.get(next));
     fillUnseen(table, defaulted);
   }
 

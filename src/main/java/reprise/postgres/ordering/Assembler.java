@@ -1,5 +1,6 @@
 package reprise.postgres.ordering;
 
+import reprise.postgres.objects.SearchPath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,7 +91,9 @@ final class Assembler {
       backdateLoss(transaction, records, statements.getLast().verb());
     }
     var writer = new Writer(survivors, transaction.xid, transaction.committed, statements);
-    writer.attribute(records);
+    // The prelude drops transactions, and any SET with them.
+ SearchPath path = Prelude.hasSession(client.id) ? new SearchPath("") : client.searchPath;
+ writer.attribute(records, path, client.sightings);
     transaction.nests = writer.nests();
     var assembler = new Assembler(transaction, writer);
     Set<Exchange> fetchedLater = takeMoreRows(records);
@@ -100,7 +103,8 @@ final class Assembler {
         assembler.add(schemas.get(i), ofTexts.get(i), record, fetchedLater.contains(record));
       }
     }
-    client.origins.endTransaction();
+    path.endTransaction(transaction.committed);
+client.origins.endTransaction();
     transaction.mayHoldAdvisoryLocks = client.advisoryLocks;
     client.lastEnd = Math.max(last.end, transaction.closing);
     records.clear();

@@ -1,5 +1,7 @@
 package reprise.postgres.ordering;
 
+import reprise.postgres.objects.Sightings;
+import reprise.postgres.objects.SearchPath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -17,7 +19,9 @@ import reprise.postgres.text.ZoneChanges;
 
 /** A captured session, while its records are being put in order. */
 final class Client {
-  final long id;
+  private static final String PATH = "search_path";
+
+final long id;
   final SessionState state;
   final Timeline.Line line = new Timeline.Line();
 
@@ -25,7 +29,9 @@ final class Client {
   final PreparedTexts prepared;
   final Origins origins;
   final ZoneChanges zones;
-  final SessionRoutines routines = new SessionRoutines();
+  final SearchPath searchPath;
+ final Sightings sightings = new Sightings();
+final SessionRoutines routines = new SessionRoutines();
   final CurrentValues currentValues = new CurrentValues();
 
   /** The records of the transaction that has not ended yet. */
@@ -78,6 +84,7 @@ final class Client {
     // Only a session that was open at the start has settings.
     zones = new ZoneChanges(!state.settings().isEmpty(), state.changedZone());
     prepared = new PreparedTexts(state.prepared());
-    origins = new Origins(prepared);
+    searchPath = new SearchPath(state.hidden() ? "" : state.settings().getOrDefault(PATH, state.startup().getOrDefault(PATH, "")));
+origins = new Origins(prepared);
   }
 }

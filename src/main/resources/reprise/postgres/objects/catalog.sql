@@ -62,7 +62,8 @@ WITH RECURSIVE spaces AS (
         AND attrelid = c.oid AND attnum = number
         AND NOT shares_rows
       ORDER BY place) AS key,
-    ARRAY(SELECT substring(pg_get_indexdef(indexrelid) FROM ' USING .*') FROM pg_index
+    ARRAY(SELECT substring(pg_get_indexdef(indexrelid) FROM ' USING .*')
+        || CASE WHEN indimmediate THEN '' ELSE ' DEFERRABLE' END FROM pg_index
       WHERE indrelid = c.oid AND (indisunique OR indisexclusion)
         AND NOT (indisprimary AND indimmediate AND NOT shares_rows AND (NOT c.relispartition
           OR indexrelid IN (SELECT inhrelid FROM pg_inherits)))) AS uniques,
