@@ -1,10 +1,10 @@
 package reprise.postgres;
 
-import java.util.Arrays;
-import java.time.LocalDate;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import java.util.SplittableRandom;
@@ -121,15 +121,19 @@ final class GeneratedSession implements AutoCloseable {
       case "?k" -> key;
       case "?n" -> random.nextInt(4) == 0 ? null : key;
       case "?a" -> random.ints(random.nextInt(4), 1, workload.keys() + 1).toArray();
- case "?d" -> LocalDate.of(2020, 1, key);
-case "?s" -> "s" + key % 4;
+      case "?d" -> LocalDate.of(2020, 1, key);
+      case "?s" -> "s" + key % 4;
       default -> random.nextInt(100);
     };
   }
 
   private static String literal(Object value) {
-    if (value instanceof int[] keys) { return Arrays.toString(keys).replace("[", "'{").replace("]", "}'"); }
- return value instanceof String || value instanceof LocalDate ? "'" + value + "'" : String.valueOf(value);
+    if (value instanceof int[] keys) {
+      return Arrays.toString(keys).replace("[", "'{").replace("]", "}'");
+    }
+    return value instanceof String || value instanceof LocalDate
+        ? "'" + value + "'"
+        : String.valueOf(value);
   }
 
   private void send(String sql, Object... arguments) throws SQLException {

@@ -42,12 +42,15 @@ record GeneratedWorkload(
       CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON b FOR EACH ROW EXECUTE FUNCTION planted();
       CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON c FOR EACH ROW EXECUTE FUNCTION planted();
       CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON d FOR EACH ROW EXECUTE FUNCTION planted();
+      DO $$ BEGIN IF to_regclass('other.a') IS NOT NULL THEN
+        CREATE TRIGGER planted BEFORE INSERT OR UPDATE ON other.a FOR EACH ROW EXECUTE FUNCTION planted();
+      END IF; END $$;
       """;
 
   /** From this seed on there are more shapes, and seven in eight have row changes. */
- private static final long FIRST_APPLICATION = 1000;
+  private static final long FIRST_APPLICATION = 1000;
 
-private static final int STEPS = 2400;
+  private static final int STEPS = 2400;
   private static final int STEPS_PER_EPISODE = 60;
   private static final List<List<String>> ISOLATIONS =
       List.of(
@@ -61,13 +64,20 @@ private static final int STEPS = 2400;
   static GeneratedWorkload of(long seed) {
     var random = new SplittableRandom(seed);
     boolean application = seed >= FIRST_APPLICATION;
- var grammar = new Grammar(rules("workload-grammar.txt") + (application ? rules("workload-applications.txt") : ""));
+    var grammar =
+        new Grammar(
+            rules("workload-grammar.txt")
+                + (application ? rules("workload-applications.txt") : ""));
     List<String> inPlay = List.of(grammar.expand("<in-play>", random).split(" ", 0));
     grammar.redefine("table", inPlay);
     List<String> children =
         grammar.alternatives("child").stream().filter(inPlay::contains).toList();
     if (!children.isEmpty()) {
       grammar.redefine("child", children);
+    }
+    if (application) {
+      // These often write several rows, whose order would decide which gets which serial.
+      grammar.redefine("log-key", List.of("()"));
     }
     String schema =
         grammar.alternatives("schema").stream()
@@ -93,9 +103,12 @@ private static final int STEPS = 2400;
         random.nextInt(3, 12),
         random.nextInt(4, 11),
         inTurns,
-        application ? (seed & 14) != 14 : (seed & 2) == 0); }
+        application ? (seed & 14) != 14 : (seed & 2) == 0);
+  }
 
- private static String rules(String file) { return Database.script(GeneratedWorkload.class, file); }
+  private static String rules(String file) {
+    return Database.script(GeneratedWorkload.class, file);
+  }
 
   /** Sends it through the gateways. */
   void run(Rig rig) throws Exception {

@@ -29,7 +29,7 @@ final class Grammar {
       } else {
         List<String> parts = List.of(line.split(":( |$)| \\| ", 0));
         latest = rules.computeIfAbsent(parts.getFirst(), _ -> new ArrayList<>());
- latest.addAll(parts.subList(1, parts.size()));
+        latest.addAll(parts.subList(1, parts.size()));
       }
     }
   }

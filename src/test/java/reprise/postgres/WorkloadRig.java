@@ -97,7 +97,7 @@ final class WorkloadRig implements AutoCloseable {
   }
 
   private Manifest capture(GeneratedWorkload workload) throws Exception {
-    rig.reset(workload.schema());
+    rig.reset("DROP SCHEMA IF EXISTS other CASCADE;" + workload.schema());
     String name = rig.newName();
     rig.cluster
         .run("capture", "start", name, "--no-row-changes=" + !workload.rowChanges())

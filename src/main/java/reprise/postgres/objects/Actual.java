@@ -41,14 +41,15 @@ public final class Actual {
   private final Effects effects;
   private final Writer writer;
   private final List<String> searchPath;
-private final List<ActualWrites> writes = new ArrayList<>(0);
+  private final List<ActualWrites> writes = new ArrayList<>(0);
 
   Actual(Footprint footprint, Writer writer) {
     this.footprint = footprint;
     this.writer = writer;
     effects = footprint.effects;
-    searchPath = writer.searchPath == null ? List.of() : writer.searchPath.follow(effects, footprint.call);
-locks = new Locks(footprint, reads, needs, releases, deferred);
+    searchPath =
+        writer.searchPath == null ? List.of() : writer.searchPath.follow(effects, footprint.call);
+    locks = new Locks(footprint, reads, needs, releases, deferred);
     written = new RowsWritten(effects, footprint.call, writer);
     search = new Search(footprint.call, written);
   }
@@ -60,7 +61,9 @@ locks = new Locks(footprint, reads, needs, releases, deferred);
     if (access.table().namesakes == null) {
       follow(access, bound, isExposed, isUnseen);
     } else {
-      inSchema(schemaOf(access, access.table().namesakes), () -> follow(access, bound, isExposed, isUnseen));
+      inSchema(
+          schemaOf(access, access.table().namesakes),
+          () -> follow(access, bound, isExposed, isUnseen));
     }
   }
 
@@ -81,8 +84,12 @@ locks = new Locks(footprint, reads, needs, releases, deferred);
 
   private @Nullable String schemaOf(Access access, Namesakes tables) {
     String named = effects.schemas.get(access);
-    String schema = named == null ? null : tables.among(named.isEmpty() ? searchPath : List.of(named));
-    return schema == null && access.own() && access.changes() != 0 && footprint.call.outcome.rowCount() > 0
+    String schema =
+        named == null ? null : tables.among(named.isEmpty() ? searchPath : List.of(named));
+    return schema == null
+            && access.own()
+            && access.changes() != 0
+            && footprint.call.outcome.rowCount() > 0
         ? written.onlySchema(access.table(), tables)
         : schema;
   }
@@ -132,7 +139,9 @@ locks = new Locks(footprint, reads, needs, releases, deferred);
   /** Follows the last access. */
   void finish() {
     writes.forEach(ActualWrites::finish);
- if (writer.sightings != null) { writer.sightings.note(effects, footprint.call, writer); }
+    if (writer.sightings != null) {
+      writer.sightings.note(effects, footprint.call, writer);
+    }
     if (!releases.isEmpty()) {
       List.of(reads, needs, releases).forEach(Actual::dropDuplicates);
     }

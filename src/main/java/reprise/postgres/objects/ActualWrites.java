@@ -13,7 +13,6 @@ import reprise.postgres.rows.RowChange;
 
 /** The part of an {@link Actual} that comes from its writes to one table. */
 final class ActualWrites {
-  
 
   final Table table;
   private final Actual actual;

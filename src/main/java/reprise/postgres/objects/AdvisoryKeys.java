@@ -1,17 +1,34 @@
 package reprise.postgres.objects;
 
+import java.util.ArrayList;
+import java.util.List;
+import reprise.model.Hashes;
+import reprise.model.Touch;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.syntax.Expr;
+
 /**
  * How advisory locks got their keys. The test database has another name, so a key that is made from
  * the name may equal another key in production and not in a replay.
  */
 public final class AdvisoryKeys {
+  static final Touch ALL = Touch.wholeTable(Touch.Mode.AMEND, "#advisory locks");
+
+  /** How many of a statement's calls take or free such locks. */
+  int calls;
+
+  /** The arguments of those that have any. */
+  private final List<List<Rows.Value>> keys = new ArrayList<>(0);
+
   private boolean fromName;
   private boolean others;
 
   /** Whether a call's result tells if its key is held. */
   private boolean asks;
 
-  void add(String function, boolean isFromName) {
+  void add(Expr.Call call, Scope scope, boolean isFromName) {
+    String function = call.name();
+    keys.add(call.arguments().stream().map(it -> value(it, scope)).toList());
     fromName |= isFromName;
     others |= !isFromName;
     asks |= function.startsWith("pg_try") || function.contains("unlock");
@@ -26,5 +43,34 @@ public final class AdvisoryKeys {
     fromName |= next.fromName;
     others |= next.others;
     return fromName && others && (next.asks || (failed && effects.takesAdvisoryLocks()));
+  }
+
+  /** Writes of the locks that an execution takes or frees. */
+  List<Touch> of(Exchange call) {
+    var locks = new ArrayList<Touch>(1);
+    for (List<Rows.Value> key : keys) {
+      long hash = 0;
+      for (Rows.Value part : key) {
+        long number = ValueNumbers.of(part, KeyValues.Family.INTEGER, call);
+        if (number == ValueNumbers.UNKNOWN) {
+          return List.of(ALL);
+        }
+        hash = Hashes.of(hash, number);
+      }
+      locks.add(Touch.row(Touch.Mode.WRITE, ALL.table(), hash));
+    }
+    return calls > 0 && calls == keys.size() ? locks : List.of(ALL);
+  }
+
+  private static Rows.Value value(Expr argument, Scope scope) {
+    return switch (argument) {
+      case Expr.Cast cast
+          when cast.isPlain() && KeyValues.Family.INTEGER.casts().contains(cast.type()) ->
+          value(cast.operand(), scope);
+      case Expr.Parameter(int number) when !scope.context.nested() ->
+          new Rows.Parameter(number - 1);
+      case Expr.Constant(String text) -> new Rows.Literal(text);
+      default -> Rows.Value.UNKNOWN;
+    };
   }
 }

@@ -162,8 +162,10 @@ final class Builtins {
       askFor(name.equals("lastval") ? CurrentValues.LAST : sequenceIn(arguments));
     } else if (name.startsWith("pg_advisory_unlock")) {
       effects.advisoryUnlocks = true;
+      effects.advisoryKeys.calls++;
     } else if (isAdvisory(name)) {
       effects.advisoryLocks = true;
+      effects.advisoryKeys.calls++;
       effects.awaitsAdvisoryLocks |= !name.startsWith("pg_try");
       effects.keepsAdvisoryLocks |= !name.contains("_xact_");
       if (name.startsWith("pg_try")) {

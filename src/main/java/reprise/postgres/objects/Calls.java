@@ -20,7 +20,7 @@ record Calls(Analysis analysis) {
       analysis.effects.channels.add(followed.getFirst(), scope);
       analysis.effects.channels.hasChanceInPayload |= !followed.equals(call.arguments());
     } else if (Builtins.isAdvisory(name) && !followed.isEmpty()) {
-      analysis.effects.advisoryKeys.add(name, !followed.equals(call.arguments()));
+      analysis.effects.advisoryKeys.add(call, scope, !followed.equals(call.arguments()));
     }
     List<Term> arguments = analysis.terms.all(followed, scope);
     List<Term> order = analysis.terms.all(call.order(), scope);

@@ -79,7 +79,7 @@ final class Changes {
     Result returned = returning(insert.returning(), target, order);
 
     var keys = new Keys(target, scope, analysis);
- Rows rows = writes.insert(insertion, keys, target.used, own);
+    Rows rows = writes.insert(insertion, keys, target.used, own);
     if (insert.onConflict() == OnConflict.UPDATE) {
       analysis.noteUpdate(commutes(target, insert.returning()));
       writes.updateOnConflict(table, keys, rows, changed(table), columns(Changes::isDefault));

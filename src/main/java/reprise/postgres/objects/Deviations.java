@@ -29,7 +29,7 @@ public final class Deviations {
       for (TracedTable.ValueLine line : access.table().valueLines()) {
         if ((access.changes() & line.mask()) != 0) {
           values.add(Touch.wholeTable(Touch.Mode.AMEND, line.name()));
- Namesakes.placeInAny(access.table(), values, values.size() - 1);
+          Namesakes.placeInAny(access.table(), values, values.size() - 1);
         }
       }
     }
@@ -53,8 +53,8 @@ public final class Deviations {
     var lines = new ArrayList<>(List.of(table.name, table.steadyLine, table.uniqueLine));
     table.valueLines().forEach(it -> lines.add(it.name()));
     var all = new ArrayList<Touch>();
- lines.forEach(it -> all.add(Touch.wholeTable(Touch.Mode.AMEND, it)));
- Namesakes.placeInAny(table, all, 0);
- return all;
+    lines.forEach(it -> all.add(Touch.wholeTable(Touch.Mode.AMEND, it)));
+    Namesakes.placeInAny(table, all, 0);
+    return all;
   }
 }

@@ -74,7 +74,7 @@ public final class Effects {
 
   final List<Sightings.Shown> shown = new ArrayList<>(0);
 
-/** Those reads that come to the same under any plan, even if two rows have one unique key. */
+  /** Those reads that come to the same under any plan, even if two rows have one unique key. */
   final Set<Access> totals = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   /** Those writes that reach every row of their tables. */

@@ -24,7 +24,7 @@ import reprise.postgres.text.Verb;
 
 /** What one execution of a statement touched: its {@link Effects}, given its arguments. */
 public final class Footprint {
-  private static final Touch ADVISORY = Touch.row(Touch.Mode.WRITE, "#advisory locks", 0);
+
   static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
   private static final int MAX_WORDS = 64;
   private static final String NOT_ALLOWED = "42501";
@@ -125,10 +125,11 @@ public final class Footprint {
     }
     noteError();
     if (effects.advisoryLocks) {
-      lock(ADVISORY);
+      effects.advisoryKeys.of(call).forEach(this::lock);
     } else if (effects.advisoryUnlocks) {
-      releases.add(ADVISORY);
-      actual.releases.add(ADVISORY);
+      List<Touch> freed = effects.advisoryKeys.of(call);
+      releases.addAll(freed);
+      actual.releases.addAll(freed);
     }
     if (effects.opaque || effects.readsAnything) {
       uses.add(new Cells(EVERYTHING.asRead(), Table.ALL));
@@ -167,7 +168,7 @@ public final class Footprint {
 
   /** What a session frees as it ends, if it took advisory locks. */
   public static Touch advisoryLocks() {
-    return ADVISORY;
+    return AdvisoryKeys.ALL;
   }
 
   /** Whether it left nothing behind, so that it can be run more than once. */
@@ -368,7 +369,7 @@ public final class Footprint {
   public boolean onlyUsesAdvisoryLocks() {
     return effects.verb == Verb.QUERY
         && effects.usesAdvisoryLocks()
-        && releases.stream().allMatch(ADVISORY::equals)
+        && releases.stream().allMatch(it -> it.table().equals(AdvisoryKeys.ALL.table()))
         && !effects.mayWrite()
         && effects.generated.isEmpty();
   }
@@ -580,7 +581,7 @@ public final class Footprint {
   private void lock(Effects.Access access, List<Touch> rows, Locks locks) {
     int first = releases.size();
     int firstSearched = searched.size();
- rows.forEach(read -> locks.add(access, read));
+    rows.forEach(read -> locks.add(access, read));
     if (access.mode() != Effects.Mode.INSERT && access.mode() != Effects.Mode.SHARE) {
       for (Touch lock : releases.subList(first, releases.size())) {
         if (!lock.isRow()) {
@@ -589,7 +590,8 @@ public final class Footprint {
       }
     }
     if ((access.changes() & access.table().contestedMask()) != 0) {
-      locks.takeUniqueValues(access); }
+      locks.takeUniqueValues(access);
+    }
     Namesakes.placeInAny(access.table(), releases, first);
     Namesakes.placeInAny(access.table(), searched, firstSearched);
   }

@@ -1,19 +1,19 @@
 package reprise.postgres.objects;
 
-import java.nio.ByteBuffer;
-import java.util.regex.Pattern;
-import java.time.DateTimeException;
-import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Pattern;
 import reprise.model.Hashes;
 import reprise.model.Statement;
 import reprise.postgres.raw.Exchange;
@@ -27,16 +27,18 @@ final class KeyValues {
   /** The families of types whose values can be compared without the server. */
   enum Family {
     INTEGER,
-    TEXT, UUID, DATE;
+    TEXT,
+    UUID,
+    DATE;
 
     private static final List<Family> ALL = List.of(values());
 
-boolean has(long type) {
+    boolean has(long type) {
       return switch (this) {
         case INTEGER -> type == 20 || type == 21 || type == 23;
         case TEXT -> type == 25 || type == 1042 || type == 1043;
         case DATE -> type == 1082;
-case UUID -> type == 2950;
+        case UUID -> type == 2950;
       };
     }
 
@@ -47,7 +49,7 @@ case UUID -> type == 2950;
             case INTEGER -> "int int2 int4 int8 integer smallint bigint";
             case TEXT -> "text varchar";
             case DATE -> "date";
-case UUID -> "uuid";
+            case UUID -> "uuid";
           });
     }
 
@@ -61,7 +63,9 @@ case UUID -> "uuid";
     }
   }
 
-  /** This form means the same under any DateStyle. A driver may add a zone, which a date ignores. */
+  /**
+   * This form means the same under any DateStyle. A driver may add a zone, which a date ignores.
+   */
   private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d( [+-][0-9:]+)?");
 
   /** A date's binary form counts from there. */
@@ -97,8 +101,12 @@ case UUID -> "uuid";
     if (family == Family.TEXT) {
       return ofText(family, new String(value, ISO_8859_1));
     }
-    if (family == Family.DATE) { return value.length == Integer.BYTES ? OptionalLong.of(ByteBuffer.wrap(value).getInt() + FIRST_DAY) : OptionalLong.empty(); }
-if (family == Family.UUID) {
+    if (family == Family.DATE) {
+      return value.length == Integer.BYTES
+          ? OptionalLong.of(ByteBuffer.wrap(value).getInt() + FIRST_DAY)
+          : OptionalLong.empty();
+    }
+    if (family == Family.UUID) {
       return ofText(family, HexFormat.of().formatHex(value));
     }
     return value.length == 0 || value.length > Long.BYTES
@@ -118,7 +126,7 @@ if (family == Family.UUID) {
   static OptionalLong ofText(Family family, String text) {
     return switch (family) {
       case DATE -> date(text);
-case INTEGER -> integer(text.strip());
+      case INTEGER -> integer(text.strip());
       case TEXT -> {
         int ascii = 0;
         while (ascii < text.length() && text.charAt(ascii) < 0x80) {
@@ -138,7 +146,9 @@ case INTEGER -> integer(text.strip());
 
   private static OptionalLong date(String text) {
     try {
-      return ISO_DATE.matcher(text).matches() ? OptionalLong.of(LocalDate.parse(text.substring(0, 10)).toEpochDay()) : OptionalLong.empty();
+      return ISO_DATE.matcher(text).matches()
+          ? OptionalLong.of(LocalDate.parse(text.substring(0, 10)).toEpochDay())
+          : OptionalLong.empty();
     } catch (DateTimeException noSuchDay) {
       return OptionalLong.empty();
     }

@@ -130,6 +130,7 @@ record Keys(Source source, Scope scope, Analysis analysis) {
     Table own = scope.context.triggeredBy();
     return own != null
         && source.table != null
+        && source.table.namesakes == null
         && own.all(Catalog.Relation::foreignKeys).stream()
             .anyMatch(it -> it.parent().equals(source.table.name) && it.columns().contains(column));
   }

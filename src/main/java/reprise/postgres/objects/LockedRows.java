@@ -48,7 +48,7 @@ public final class LockedRows {
           if (rows.table().equals(table.name)) {
             locks.add(rows);
             locks.add(new Touch(rows.mode(), table.steadyLine, rows.low(), rows.high()));
- Namesakes.placeInAny(table, locks, locks.size() - 2);
+            Namesakes.placeInAny(table, locks, locks.size() - 2);
           }
         }
       }

@@ -1,10 +1,9 @@
 package reprise.postgres.objects;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,13 +52,19 @@ final class Namesakes {
     return first.columns().stream()
         .filter(it -> !common.contains(it))
         .map(Catalog.Column::name)
-        .noneMatch(name -> first.key().contains(name) || indexes.list().stream().anyMatch(it -> it.name().equals(name)));
+        .noneMatch(
+            name ->
+                first.key().contains(name)
+                    || indexes.list().stream().anyMatch(it -> it.name().equals(name)));
   }
 
   /** Those of the first table that all have, with the same meaning. */
   static List<Catalog.Column> commonColumns(List<Catalog.Relation> tables) {
     return tables.getFirst().columns().stream()
-        .filter(column -> tables.stream().allMatch(it -> it.columns().stream().anyMatch(own -> isLike(own, column))))
+        .filter(
+            column ->
+                tables.stream()
+                    .allMatch(it -> it.columns().stream().anyMatch(own -> isLike(own, column))))
         .toList();
   }
 
@@ -110,11 +115,14 @@ final class Namesakes {
   }
 
   private static List<Object> keysOf(Catalog.Relation table) {
-    return List.of(table.key(), Set.copyOf(table.uniques()), Set.copyOf(table.foreignKeys()));
+    return List.of(table.key(), Set.copyOf(table.uniques()));
   }
 
   private static boolean isLike(Catalog.Column one, Catalog.Column other) {
-    return one.name().equals(other.name()) && one.type() == other.type() && one.deterministic() == other.deterministic() && one.derived() == other.derived();
+    return one.name().equals(other.name())
+        && one.type() == other.type()
+        && one.deterministic() == other.deterministic()
+        && one.derived() == other.derived();
   }
 
   private static Touch on(Touch touch, Touch.Mode mode, String suffix) {

@@ -221,8 +221,10 @@ record Queries(Analysis analysis) {
           showsInOneOrder(Proofs.afterGrouping(scope, List.of()), scope);
     }
     if (counted) {
-      if (shown.complete) { analysis.selections.noteShown(shown.terms); }
-analysis.approximate.noteShown(shown.terms, sorted);
+      if (shown.complete) {
+        analysis.selections.noteShown(shown.terms);
+      }
+      analysis.approximate.noteShown(shown.terms, sorted);
     }
     SequencedMap<String, ValueType> columns = shown.columns();
     List<String> key = scope.sets == null ? key(select, shown, columns, distinctOn, scope) : null;

@@ -16,13 +16,13 @@ final class RowsWritten {
 
   private final Effects effects;
   private final Exchange call;
-private final Writer writer;
+  private final Writer writer;
   private final @Nullable List<RowChange> changes;
 
   RowsWritten(Effects effects, Exchange call, Writer writer) {
     this.effects = effects;
     this.call = call;
-this.writer = writer;
+    this.writer = writer;
     changes = writer.allChanges(call, effects);
   }
 
@@ -53,7 +53,9 @@ this.writer = writer;
   /** Null unless all its changes to such tables are known, and are in one schema. */
   @Nullable String onlySchema(Table table, Namesakes tables) {
     List<RowChange> own = in(table);
-    return own != null && own.stream().map(RowChange::table).distinct().count() == 1 ? tables.schemaOf(own.getFirst().table()) : null;
+    return own != null && own.stream().map(RowChange::table).distinct().count() == 1
+        ? tables.schemaOf(own.getFirst().table())
+        : null;
   }
 
   /** The columns that a change may have given other values. */
@@ -124,7 +126,9 @@ this.writer = writer;
     if (value != ValueNumbers.ABSENT) {
       return value;
     }
-    return writer.sightings == null ? ValueNumbers.UNKNOWN : writer.sightings.before(table, change, column);
+    return writer.sightings == null
+        ? ValueNumbers.UNKNOWN
+        : writer.sightings.before(table, change, column);
   }
 
   /** The value by which its only write to the table chose its rows. */
@@ -133,7 +137,10 @@ this.writer = writer;
     for (Effects.Access access : effects.accesses) {
       if (access.table() == table && access.changes() != 0) {
         Selection selection = effects.selections.get(access);
-        value = value != ValueNumbers.ABSENT || selection == null ? ValueNumbers.UNKNOWN : selection.onlyValue(column, call);
+        value =
+            value != ValueNumbers.ABSENT || selection == null
+                ? ValueNumbers.UNKNOWN
+                : selection.onlyValue(column, call);
       }
     }
     return value == ValueNumbers.ABSENT ? ValueNumbers.UNKNOWN : value;

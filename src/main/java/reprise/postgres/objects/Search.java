@@ -24,9 +24,9 @@ final class Search {
   private static final long[] UNKNOWN = {ValueNumbers.UNKNOWN};
 
   /** For a column that cannot be placed, whose values all count as equal. */
- private static final Choice ANY = new Selection.Listed(List.of());
+  private static final Choice ANY = new Selection.Listed(List.of());
 
-private final Exchange call;
+  private final Exchange call;
   private final RowsWritten written;
   private @Nullable IdentityHashMap<Choice, long[]> known;
 
@@ -49,7 +49,7 @@ private final Exchange call;
   @Nullable List<Touch> byKey(Table table, Map<Column, Choice> columns) {
     List<long[]> keys = combine(table.key(), columns);
     List<Touch> rows = reads(table.name, table.layout(), keys);
- return !rows.isEmpty() && rows.getFirst().isWholeTable() ? null : rows;
+    return !rows.isEmpty() && rows.getFirst().isWholeTable() ? null : rows;
   }
 
   /** Of the rows whose whole keys the arguments give. For no key, any one row will do. */
@@ -136,8 +136,10 @@ private final Exchange call;
 
   /** Sorted, and without nulls, which equal nothing. */
   private long[] values(Choice choice, Column column) {
-    if (!KeyValues.canPlace(column)) { return new long[1]; }
- known = known == null ? new IdentityHashMap<>(2) : known;
+    if (!KeyValues.canPlace(column)) {
+      return new long[1];
+    }
+    known = known == null ? new IdentityHashMap<>(2) : known;
     long[] values = known.get(choice);
     if (values == null) {
       var all = new LongArrayList(2);

@@ -33,8 +33,11 @@ public final class SearchPath {
       }
     } else if (effects.changesSession
         || effects.isObscure()
-        || sql.is(0, "reset") || sql.is(0, "discard")
-        || call.is(Exchange.Flag.UNREPLAYED)) { schemas = List.of(); setLocally |= effects.defersCode;
+        || sql.is(0, "reset")
+        || sql.is(0, "discard")
+        || call.is(Exchange.Flag.UNREPLAYED)) {
+      schemas = List.of();
+      setLocally |= effects.defersCode;
     }
     return call.is(Exchange.Flag.BOUND_EARLY) ? List.of() : schemas;
   }

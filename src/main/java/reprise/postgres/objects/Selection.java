@@ -1,8 +1,8 @@
 package reprise.postgres.objects;
 
-import reprise.postgres.raw.Exchange;
 import java.util.List;
 import java.util.Map;
+import reprise.postgres.raw.Exchange;
 
 /**
  * How an access chooses its rows, in terms that an execution's arguments and the capture's rows can
@@ -48,7 +48,7 @@ record Selection(
   /** Asks what values a column ever has in the rows with given values of others. */
   record Lookup(Table table, List<Catalog.Column> by, Catalog.Column wanted) {}
 
-/** The one of the {@link ValueNumbers} that the arguments give the column in all its rows. */
+  /** The one of the {@link ValueNumbers} that the arguments give the column in all its rows. */
   long onlyValue(Catalog.Column column, Exchange call) {
     return columns.get(column) instanceof Listed(var values) && values.size() == 1
         ? ValueNumbers.of(values.getFirst(), KeyValues.Family.of(column).orElseThrow(), call)

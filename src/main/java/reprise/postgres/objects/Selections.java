@@ -1,7 +1,7 @@
 package reprise.postgres.objects;
 
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ final class Selections {
 
   private final Analysis analysis;
   private final Map<Source, Map<Column, Integer>> shown = new HashMap<>();
-private final List<Runnable> pending = new ArrayList<>();
+  private final List<Runnable> pending = new ArrayList<>();
 
   Selections(Analysis analysis) {
     this.analysis = analysis;
@@ -98,7 +98,8 @@ private final List<Runnable> pending = new ArrayList<>();
   /** Takes the columns of the statement's result, if each of its rows is one of each source's. */
   void noteShown(List<Term> terms) {
     for (int i = 0; i < terms.size(); i++) {
-      if (terms.get(i).field() instanceof Term.Field(Source source, String name) && terms.get(i).sources() == source.bit) {
+      if (terms.get(i).field() instanceof Term.Field(Source source, String name)
+          && terms.get(i).sources() == source.bit) {
         for (Column column : source.columns()) {
           if (column.name().equals(name)) {
             shown.computeIfAbsent(source, _ -> new HashMap<>()).put(column, i);
@@ -128,7 +129,9 @@ private final List<Runnable> pending = new ArrayList<>();
       return List.of();
     }
     var key = new LinkedHashMap<Column, Choice>();
-    table.placedKey().forEach(it -> key.put(it, columns.getOrDefault(it, lookUp(table, columns, it))));
+    table
+        .placedKey()
+        .forEach(it -> key.put(it, columns.getOrDefault(it, lookUp(table, columns, it))));
     return List.of(key);
   }
 

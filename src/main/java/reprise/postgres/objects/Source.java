@@ -46,9 +46,9 @@ final class Source {
   String schema = "";
 
   /** The same, even if it has an alias. */
- String qualifier = "";
+  String qualifier = "";
 
-private final int number;
+  private final int number;
 
   /** Whether its names for the table's columns are the catalog's. */
   private boolean plain;
@@ -120,8 +120,7 @@ private final int number;
 
   /** The table's columns, if the statement's names for them surely are the catalog's. */
   List<Catalog.Column> columns() {
-    return table != null && plain ? table.columns()
-        : List.of();
+    return table != null && plain ? table.columns() : List.of();
   }
 
   boolean isKey(String column) {

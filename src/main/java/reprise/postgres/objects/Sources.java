@@ -35,7 +35,7 @@ record Sources(Analysis analysis) {
     Source source = add(item.name(), item.alias(), table, rows, plain, scope);
     source.schema = item.alias().name().isEmpty() ? item.schema() : "";
     source.qualifier = item.schema();
-source.used |= usedByPolicies;
+    source.used |= usedByPolicies;
     source.tested |= usedByPolicies;
     return source;
   }

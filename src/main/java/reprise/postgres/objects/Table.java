@@ -53,8 +53,8 @@ public final class Table {
   /** Null unless a capture has all its row changes. */
   @Nullable TracedTable traced;
 
- /** Null unless it stands for several tables with the same keys. */
- @Nullable Namesakes namesakes;
+  /** Null unless it stands for several tables with the same keys. */
+  @Nullable Namesakes namesakes;
 
   /** The relations that a catalog showed. */
   final List<Catalog.Relation> parts = new ArrayList<>();
@@ -65,8 +65,8 @@ public final class Table {
   final List<Child> children = new ArrayList<>();
   private final Map<String, Long> bits = new HashMap<>();
   private List<Catalog.Column> catalogColumns = List.of();
-private List<Catalog.Column> placedKey = List.of();
-private KeyLayout layout = new KeyLayout(List.of());
+  private List<Catalog.Column> placedKey = List.of();
+  private KeyLayout layout = new KeyLayout(List.of());
   private List<KeyLayout> contestedKeys = List.of();
   private long contestedMask;
   private boolean nullsCollide;
@@ -123,7 +123,10 @@ private KeyLayout layout = new KeyLayout(List.of());
     keyMask |= mask(relation.key());
     nullsCollide |=
         relation.uniques().stream().anyMatch(it -> Tokens.of(it).has("not", "distinct"));
-    defersUniqueKeys |= relation.oid() == Catalog.Relation.DEFINED_IN_WINDOW ? relation.defers() : relation.uniques().stream().anyMatch(it -> it.endsWith(" DEFERRABLE"));
+    defersUniqueKeys |=
+        relation.oid() == Catalog.Relation.DEFINED_IN_WINDOW
+            ? relation.defers()
+            : relation.uniques().stream().anyMatch(it -> it.endsWith(" DEFERRABLE"));
     partitioned |= relation.kind().equals("p");
     linksToParents |= !relation.foreignKeys().isEmpty();
   }
@@ -131,9 +134,13 @@ private KeyLayout layout = new KeyLayout(List.of());
   /** Works out its keys and columns, once all its relations have been added. */
   void complete(Predicate<Long> isComposite) {
     namesakes = !reshaped && !rekeyed && Namesakes.areAlike(parts) ? new Namesakes(parts) : null;
-    Optional<Catalog.Relation> root = (namesakes == null ? root() : Optional.of(parts.getFirst())).filter(_ -> !reshaped);
+    Optional<Catalog.Relation> root =
+        (namesakes == null ? root() : Optional.of(parts.getFirst())).filter(_ -> !reshaped);
     if (definitions.size() == parts.size()) {
-      catalogColumns = namesakes == null ? root.map(Catalog.Relation::columns).orElse(List.of()) : Namesakes.commonColumns(parts);
+      catalogColumns =
+          namesakes == null
+              ? root.map(Catalog.Relation::columns).orElse(List.of())
+              : Namesakes.commonColumns(parts);
     }
     List<Catalog.Column> key =
         root.stream()
@@ -145,7 +152,7 @@ private KeyLayout layout = new KeyLayout(List.of());
             && key.stream().anyMatch(KeyValues::canPlace)
             && key.stream().allMatch(column -> hasStandIn(column.name()));
     layout = new KeyLayout(placed ? key : List.of());
- placedKey = key().stream().filter(KeyValues::canPlace).toList();
+    placedKey = key().stream().filter(KeyValues::canPlace).toList();
     // A unique index does not cover a table's heirs.
     root = root.filter(it -> parts.size() == 1 || namesakes != null || it.kind().equals("p"));
     uniqueKeys = root.map(Table::uniqueKeysOf).orElse(List.of());
@@ -246,9 +253,11 @@ private KeyLayout layout = new KeyLayout(List.of());
   }
 
   /** Those of them that decide where a row lies. */
- List<Catalog.Column> placedKey() { return placedKey; }
+  List<Catalog.Column> placedKey() {
+    return placedKey;
+  }
 
-KeyLayout layout() {
+  KeyLayout layout() {
     return layout;
   }
 

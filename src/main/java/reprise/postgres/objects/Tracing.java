@@ -1,7 +1,7 @@
 package reprise.postgres.objects;
 
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -83,7 +83,12 @@ public final class Tracing {
   /** A table that is seldom written or locked needs no narrow reads. */
   private void serve(List<Effects> common) {
     var written = new HashSet<>(log.oftenChanged());
-    common.stream().flatMap(it -> it.accesses.stream()).filter(it -> it.mode() == Effects.Mode.LOCK || it.changes() != 0).map(Effects.Access::table).distinct().forEach(it -> written.addAll(it.qualifiedNames()));
+    common.stream()
+        .flatMap(it -> it.accesses.stream())
+        .filter(it -> it.mode() == Effects.Mode.LOCK || it.changes() != 0)
+        .map(Effects.Access::table)
+        .distinct()
+        .forEach(it -> written.addAll(it.qualifiedNames()));
     var choices = new HashMap<Table, ValueLines>();
     tables.forEach(
         (table, traced) -> {

@@ -1,7 +1,7 @@
 package reprise.postgres.objects;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -230,7 +230,10 @@ public final class Values {
       boolean known = draw.count() == 1 || (keepsOrder() && undidNone(value, draw.count()));
       if (known && draw.count() <= MAX_LISTED) {
         // Sequences of several schemas may have the name.
- drawn.merge( sequence.name(), LongStream.iterate(first, v -> v + step).limit(draw.count()).toArray(), (one, other) -> Arrays.equals(one, other) ? one : new long[0]);
+        drawn.merge(
+            sequence.name(),
+            LongStream.iterate(first, v -> v + step).limit(draw.count()).toArray(),
+            (one, other) -> Arrays.equals(one, other) ? one : new long[0]);
       }
       return known;
     }

@@ -36,11 +36,11 @@ public final class Writer {
   private RowIndex.@Nullable Commit commit;
 
   /** Its session's, once it has {@link #attribute}d its changes. */
- @Nullable SearchPath searchPath;
+  @Nullable SearchPath searchPath;
 
- @Nullable Sightings sightings;
+  @Nullable Sightings sightings;
 
-/** Its changes, if it passed no gateway. */
+  /** Its changes, if it passed no gateway. */
   private @Nullable List<RowChange> applied;
 
   private boolean runsOpaqueCode;
@@ -74,7 +74,9 @@ public final class Writer {
    * Takes the records of its statements. Cursors and deferred triggers write later than the
    * statements whose effects they are.
    */
-  public void attribute(List<Exchange> records, SearchPath path, Sightings seen) { searchPath = path; sightings = seen;
+  public void attribute(List<Exchange> records, SearchPath path, Sightings seen) {
+    searchPath = path;
+    sightings = seen;
     if (xid == 0) {
       return;
     }

@@ -46,7 +46,7 @@ final class Writes {
     long exposed = skips ? Table.EXISTENCE | table.uniqueMask() : 0;
     add(table, Effects.Mode.INSERT, rows, uses | triggers.used(), exposed, Table.ALL, own);
     analysis.selections.noteSchema(effects.accesses.getLast(), keys);
-if (!table.contestedKeys().isEmpty()) {
+    if (!table.contestedKeys().isEmpty()) {
       effects.uniqueValues.put(
           effects.accesses.getLast(),
           table.contestedKeys().stream()
@@ -102,7 +102,7 @@ if (!table.contestedKeys().isEmpty()) {
     int next = effects.accesses.size();
     update(table, table.uniqueMask() == 0 ? rows : Rows.ANY, Table.ALL, 0, assigned, false);
     analysis.selections.noteSchema(effects.accesses.get(next), keys);
-analysis.selections.ofWritten(effects.accesses.get(next));
+    analysis.selections.ofWritten(effects.accesses.get(next));
     fillUnseen(table, defaulted);
   }
 

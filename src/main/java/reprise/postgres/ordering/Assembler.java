@@ -1,6 +1,5 @@
 package reprise.postgres.ordering;
 
-import reprise.postgres.objects.SearchPath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.postgres.objects.Effects;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.objects.SearchPath;
 import reprise.postgres.objects.StoredCalls;
 import reprise.postgres.objects.Survivors;
 import reprise.postgres.objects.Writer;
@@ -92,8 +92,8 @@ final class Assembler {
     }
     var writer = new Writer(survivors, transaction.xid, transaction.committed, statements);
     // The prelude drops transactions, and any SET with them.
- SearchPath path = Prelude.hasSession(client.id) ? new SearchPath("") : client.searchPath;
- writer.attribute(records, path, client.sightings);
+    SearchPath path = Prelude.hasSession(client.id) ? new SearchPath("") : client.searchPath;
+    writer.attribute(records, path, client.sightings);
     transaction.nests = writer.nests();
     var assembler = new Assembler(transaction, writer);
     Set<Exchange> fetchedLater = takeMoreRows(records);
@@ -104,7 +104,7 @@ final class Assembler {
       }
     }
     path.endTransaction(transaction.committed);
-client.origins.endTransaction();
+    client.origins.endTransaction();
     transaction.mayHoldAdvisoryLocks = client.advisoryLocks;
     client.lastEnd = Math.max(last.end, transaction.closing);
     records.clear();

@@ -1,7 +1,5 @@
 package reprise.postgres.ordering;
 
-import reprise.postgres.objects.Sightings;
-import reprise.postgres.objects.SearchPath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -10,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import reprise.postgres.objects.CurrentValues;
+import reprise.postgres.objects.SearchPath;
 import reprise.postgres.objects.SessionRoutines;
+import reprise.postgres.objects.Sightings;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.text.AccessMode;
@@ -21,7 +21,7 @@ import reprise.postgres.text.ZoneChanges;
 final class Client {
   private static final String PATH = "search_path";
 
-final long id;
+  final long id;
   final SessionState state;
   final Timeline.Line line = new Timeline.Line();
 
@@ -30,8 +30,8 @@ final long id;
   final Origins origins;
   final ZoneChanges zones;
   final SearchPath searchPath;
- final Sightings sightings = new Sightings();
-final SessionRoutines routines = new SessionRoutines();
+  final Sightings sightings = new Sightings();
+  final SessionRoutines routines = new SessionRoutines();
   final CurrentValues currentValues = new CurrentValues();
 
   /** The records of the transaction that has not ended yet. */
@@ -84,7 +84,11 @@ final SessionRoutines routines = new SessionRoutines();
     // Only a session that was open at the start has settings.
     zones = new ZoneChanges(!state.settings().isEmpty(), state.changedZone());
     prepared = new PreparedTexts(state.prepared());
-    searchPath = new SearchPath(state.hidden() ? "" : state.settings().getOrDefault(PATH, state.startup().getOrDefault(PATH, "")));
-origins = new Origins(prepared);
+    searchPath =
+        new SearchPath(
+            state.hidden()
+                ? ""
+                : state.settings().getOrDefault(PATH, state.startup().getOrDefault(PATH, "")));
+    origins = new Origins(prepared);
   }
 }

@@ -1,0 +1,131 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.host.Host;
+import reprise.host.PostgresServer;
+import reprise.host.deploy.ClusterFolder;
+import reprise.model.Request;
+import reprise.model.Touch;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.runtime.Futures;
+import reprise.vault.Vaults;
+
+/** Which sessions' requests a capture orders against each other. */
+class ObjectsIT {
+  private static final String MARK = "SELECT true AS session_";
+
+  @AutoClose
+  private static final Rig RIG =
+      new Rig(
+          Rig.olderBin(),
+          Rig.olderBin(),
+          PostgresServer::url,
+          "wal_level = logical",
+          "max_slot_wal_keep_size = 1GB");
+
+  private record Pair(String first, String second, boolean ordered) {}
+
+  @ParameterizedTest
+  @CsvSource({
+    "--no-row-changes, text",
+    "--no-copy, text|changes",
+    "--no-copy=false, text|changes|copy"
+  })
+  void justThoseThatShareARowOrAValue(String option, String sources) throws Exception {
+    var pairs = new ArrayList<Pair>();
+    for (String line : lines("objects-apart.txt")) {
+      String[] parts = line.split(" ", 2);
+      if (parts[0].matches(sources)) {
+        pairs.add(new Pair(parts[1].replace("@", "1"), parts[1].replace("@", "2"), false));
+      }
+    }
+    for (String line : lines("objects-in-order.txt")) {
+      String[] parts = line.split(" \\| ", 2);
+      pairs.add(new Pair(parts[0], parts[1], true));
+    }
+    RIG.reset(Database.script(ObjectsIT.class, "objects-schema.sql"));
+    String capture = RIG.newName();
+    RIG.cluster.run("capture", "start", capture, option).expect(0);
+    try {
+      for (int i = 0; i < pairs.size(); i++) {
+        run(2 * i, pairs.get(i).first);
+        run(2 * i + 1, pairs.get(i).second);
+      }
+    } finally {
+      RIG.cluster.run("capture", "stop", capture).expect(0);
+    }
+
+    Map<String, List<Touch>> touches = touchesByMark(capture);
+    var wrong = new ArrayList<String>();
+    for (int i = 0; i < pairs.size(); i++) {
+      List<Touch> first = touches.get(MARK + 2 * i);
+      List<Touch> conflicts =
+          touches.get(MARK + (2 * i + 1)).stream()
+              .filter(it -> first.stream().anyMatch(it::conflictsWith))
+              .toList();
+      if (conflicts.isEmpty() == pairs.get(i).ordered) {
+        wrong.add(pairs.get(i) + " " + conflicts);
+      }
+    }
+    assertThat(wrong).isEmpty();
+  }
+
+  private static List<String> lines(String file) {
+    return Database.script(ObjectsIT.class, file)
+        .lines()
+        .filter(it -> !it.startsWith("#"))
+        .toList();
+  }
+
+  private static void run(int session, String statements) throws Exception {
+    try (Connection connection = RIG.connect()) {
+      Rig.execute(connection, MARK + session);
+      for (String sql : statements.split("; ", -1)) {
+        Rig.execute(connection, sql);
+      }
+    }
+  }
+
+  /** Leaves out the sessions' ends, which hand their connections on. */
+  private static Map<String, List<Touch>> touchesByMark(String capture) {
+    var bySession = new HashMap<Long, List<Touch>>();
+    var byMark = new HashMap<String, List<Touch>>();
+    for (Request request : requests(capture)) {
+      List<Touch> own = bySession.computeIfAbsent(request.session(), _ -> new ArrayList<>());
+      byMark.put(request.call().statement().text(), own);
+      if (request.touches().stream().noneMatch(it -> it.table().equals("#connections"))) {
+        own.addAll(request.touches());
+      }
+    }
+    return byMark;
+  }
+
+  private static List<Request> requests(String name) {
+    var credentials = new ClusterFolder(RIG.cluster.folder()).load().credentials(null);
+    try (var host = new Host(RIG.cluster.folder().resolve("reader"), credentials, Duration.ZERO)) {
+      var loop = new OffLoop(host.startLoop("reader"));
+      var captures = new Captures(loop.env(), Vaults.connect(loop.env(), RIG.cluster.cluster()));
+      Manifest capture = loop.call(() -> captures.get(name));
+      var requests = new ArrayList<Request>();
+      loop.call(
+          () ->
+              captures.read(
+                  capture,
+                  (_, batch) -> Futures.done().thenRun(() -> batch.forEach(requests::add))));
+      return requests;
+    }
+  }
+}

@@ -1,0 +1,30 @@
+-- The tables of objects-apart.txt and objects-in-order.txt.
+CREATE TABLE boat (id int PRIMARY KEY, tag text UNIQUE, pier int, kg int);
+INSERT INTO boat SELECT n, 't' || n, 2 - n % 2, 0 FROM generate_series(1, 99) n;
+CREATE TABLE haul (id int PRIMARY KEY, boat int REFERENCES boat ON DELETE CASCADE, kg int);
+INSERT INTO haul SELECT 1000 + id, id, 0 FROM boat;
+CREATE TABLE fine (id int PRIMARY KEY, boat int REFERENCES boat);
+INSERT INTO fine VALUES (1, 71);
+CREATE TABLE landing (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, boat int, kg int);
+CREATE FUNCTION weigh() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN UPDATE boat SET kg = boat.kg + NEW.kg WHERE boat.id = NEW.boat; RETURN NEW; END';
+CREATE TRIGGER weigh AFTER INSERT ON landing FOR EACH ROW EXECUTE FUNCTION weigh();
+CREATE TABLE attempt (id int PRIMARY KEY, boat int, kg int);
+INSERT INTO attempt VALUES (1, 1, 0);
+CREATE TRIGGER weigh BEFORE INSERT ON attempt FOR EACH ROW EXECUTE FUNCTION weigh();
+CREATE TABLE permit (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), token uuid UNIQUE DEFAULT gen_random_uuid(), n int);
+CREATE TABLE parcel (id int PRIMARY KEY, label text UNIQUE, boat int REFERENCES boat DEFERRABLE INITIALLY DEFERRED);
+CREATE TABLE member (id int PRIMARY KEY, email text);
+CREATE UNIQUE INDEX ON member (lower(email));
+INSERT INTO member VALUES (9, 'Ann');
+CREATE TABLE tide (day date, at timestamp, pier int, cm int, PRIMARY KEY (at, pier));
+CREATE COLLATION any_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+CREATE TABLE odd (id int PRIMARY KEY, n numeric, f float8, word text COLLATE any_case, code char(4), body text, k int);
+ALTER TABLE odd ALTER body SET STORAGE EXTERNAL;
+INSERT INTO odd (id, body, k) VALUES (50, E'a\tb\\c', 50), (51, repeat('x', 9000), 51), (52, '', 52);
+CREATE TRIGGER keep BEFORE UPDATE ON odd FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+DROP SCHEMA IF EXISTS club1, club2 CASCADE;
+CREATE SCHEMA club1 CREATE TABLE dues (id serial PRIMARY KEY, name text UNIQUE, paid int);
+CREATE SCHEMA club2 CREATE TABLE dues (id serial PRIMARY KEY, name text UNIQUE, paid int, added_later int);
+INSERT INTO club1.dues (name, paid) SELECT 'n' || n, 0 FROM generate_series(1, 9) n;
+INSERT INTO club2.dues (name, paid) SELECT name, paid FROM club1.dues ORDER BY id;
