@@ -232,11 +232,18 @@ final class UpCommand extends BaseCommand {
 
   /** Keeps a mistyped URL or password out of the cluster's files. */
   private static void requireLogin(String side, PostgresUrl url) {
-    try {
-      new Database(ServerUrl.parse(url.reveal())).close();
+    boolean pooled;
+    try (var database = new Database(ServerUrl.parse(url.reveal()))) {
+      pooled = database.isPooled();
     } catch (Failure error) {
       String hint = url.password().isEmpty() ? " (a password goes in " + variable(side) + ")" : "";
       throw Failure.badInput("cannot log in with " + flag(side) + " " + error.getMessage() + hint);
+    }
+    if (pooled && !side.equals("PRODUCTION")) {
+      throw Failure.badInput(
+          flag(side)
+              + " leads to a pooler, which would not pass on a replayed session's settings: give"
+              + " the server's own address");
     }
   }
 

@@ -121,7 +121,7 @@ public record Archive(int count, IntFunction<byte[]> parts) {
         file -> {
           var all = new ArrayList<>(options);
           all.add("--file=" + file);
-          run(url, entries, all, "", new RestoreErrors(entries, _ -> false, false));
+          run(url, entries, all, "", new RestoreErrors(entries, _ -> false, false, false));
           return new String(Files.readAllBytes(file), UTF_8);
         });
   }

@@ -65,6 +65,7 @@ public final class Restore {
   private final boolean doubtsImmutableCode;
 
   private boolean hasRows;
+  private volatile boolean lacksExtension;
 
   public Restore(Database server, String name, Beginning beginning, Archive base) {
     this(new NewDatabase(server, name, beginning.shell()), beginning, base);
@@ -180,7 +181,12 @@ public final class Restore {
    * Only a superuser can give an object to an owner who may not create any in its schema. Nobody
    * else can connect while the schemas are open.
    */
-  private void define(Database database, List<Entry> entries, Runnable prepareCode) {
+  private void define(Database database, List<Entry> dumped, Runnable prepareCode) {
+    List<Entry> entries = CronTables.replace(database, production, dumped);
+    if (entries.size() < dumped.size()) {
+      lacksExtension = true;
+      leftOut.add("the extension " + CronTables.EXTENSION + ", apart from its rows");
+    }
     if (database.isSuperuser()) {
       defineInStretches(entries, prepareCode);
       return;
@@ -318,6 +324,9 @@ public final class Restore {
   }
 
   private void noteDenied(Entry entry, String reason) {
+    if (entry.is("EXTENSION")) {
+      lacksExtension = true;
+    }
     if (!entry.is("COMMENT")) {
       LOG.warn(
           "the test URL's user may not restore all of {}, or give it to its owner: {}",
@@ -358,7 +367,7 @@ public final class Restore {
     var session = new ArrayList<>(List.of(settings));
     session.add("-c default_transaction_read_only=off -c synchronous_commit=off");
     server.timeouts().forEach(timeout -> session.add("-c " + timeout + "=0"));
-    var errors = new RestoreErrors(entries, mayFail, hasRows);
+    var errors = new RestoreErrors(entries, mayFail, hasRows, lacksExtension);
     try {
       return dump.restore(url, entries, options, String.join(" ", session), errors);
     } finally {

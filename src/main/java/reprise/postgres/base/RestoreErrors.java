@@ -29,6 +29,11 @@ final class RestoreErrors {
           "ERROR: +(must be (superuser|owner of|member of role|able to SET ROLE)|permission denied"
               + " (to (create|change|set)|for language))");
 
+  /** Of a grant on what the user has no right to. */
+  private static final Pattern NO_RIGHT = Pattern.compile("ERROR: +permission denied for ");
+
+  private static final Pattern MISSING = Pattern.compile("ERROR: .* does not exist$");
+
   /** The entries that failed so, with their reasons. */
   final Map<Entry, String> denied = new LinkedHashMap<>();
 
@@ -39,11 +44,15 @@ final class RestoreErrors {
   private @Nullable Entry current;
   private @Nullable String fatal;
   private boolean ranToItsEnd;
+  private boolean lacksExtension;
 
   /**
    * @param hasRows whether the database has rows, or is getting them
+   * @param lacksExtension whether it is without one of production's
    */
-  RestoreErrors(List<Entry> entries, Predicate<Entry> mayFail, boolean hasRows) {
+  RestoreErrors(
+      List<Entry> entries, Predicate<Entry> mayFail, boolean hasRows, boolean lacksExtension) {
+    this.lacksExtension = lacksExtension;
     this.entries = entries;
     this.mayFail = mayFail;
     this.hasRows = hasRows;
@@ -64,14 +73,20 @@ final class RestoreErrors {
     String reason = shown(line.substring(ERROR.length()));
     if (current != null && mayFail.test(current)) {
       failed.putIfAbsent(current, reason);
-    } else if (current != null
-        && (denied.containsKey(current)
-            || (DENIED.matcher(line).find() && !current.is("TABLE DATA")))) {
+    } else if (current != null && (denied.containsKey(current) || isDenied(current, line))) {
+      lacksExtension |= current.is("EXTENSION");
       denied.putIfAbsent(current, reason);
     } else {
       fatal = current == null ? reason : current.description() + ": " + reason;
     }
     return fatal == null;
+  }
+
+  /** An extension's comment, and the grants on its objects, go with it. */
+  private boolean isDenied(Entry entry, String line) {
+    return (DENIED.matcher(line).find() && !entry.is("TABLE DATA"))
+        || (entry.is("ACL") && NO_RIGHT.matcher(line).find())
+        || (lacksExtension && entry.is("ACL|COMMENT") && MISSING.matcher(line).find());
   }
 
   /** The entries that were allowed to fail and did, with their reasons. Fails if any other did. */

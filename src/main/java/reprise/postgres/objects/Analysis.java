@@ -215,6 +215,11 @@ final class Analysis {
     effects.doubts.add(Doubt.UNREADABLE);
   }
 
+  /** Notes code that may write any row, and leaves nothing if its transaction gets no ID. */
+  void mayWriteRows() {
+    unreadQueries = true;
+  }
+
   @SuppressWarnings("ReferenceEquality") // A subquery may look just like its statement.
   boolean isOwn(Command command) {
     return command == own;

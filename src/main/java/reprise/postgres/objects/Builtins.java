@@ -89,6 +89,11 @@ final class Builtins {
     return routine.equals("unaccent");
   }
 
+  /** Whether it is one of the known extensions' functions that change their session. */
+  static boolean setsSetting(String routine) {
+    return routine.equals("set_limit") || routine.equals("isn_weak");
+  }
+
   void sessionCommand(Tokens sql) {
     effects.advisoryUnlocks |= sql.is(0, "discard", "all");
     if (sql.isAny(0, Set.of("fetch", "move"))) {

@@ -170,7 +170,11 @@ final class Routines {
     } else if (Builtins.makesValues(name)) {
       effects.doubts.add(Doubt.VOLATILE);
     } else if (!immutable && !Builtins.isPure(name)) {
-      effects.opaque |= isVolatile;
+      if (isVolatile && routine.language().equals("c") && !Builtins.setsSetting(name)) {
+        analysis.mayWriteRows();
+      } else {
+        effects.opaque |= isVolatile;
+      }
       effects.readsAnything = true;
       effects.erratic = true;
       effects.doubts.add(Doubt.VOLATILE);

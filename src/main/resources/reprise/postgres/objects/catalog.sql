@@ -20,7 +20,10 @@ WITH RECURSIVE spaces AS (
   SELECT type, string_agg(code, ';') FILTER (WHERE is_cast) AS casts,
     string_agg(code, ';') FILTER (WHERE NOT is_cast) AS checks
   FROM type_parts JOIN (
-    SELECT unnest(ARRAY[castsource, casttarget]), true, format('SELECT %I()', proname)
+    -- An extension's cast from one of its own types, as from a topology to a geometry, goes with that type alone.
+    SELECT unnest(CASE WHEN castsource >= 16384
+        AND EXISTS (SELECT FROM pg_depend WHERE classid = k.tableoid AND objid = k.oid AND deptype = 'e')
+      THEN ARRAY[castsource] ELSE ARRAY[castsource, casttarget] END), true, format('SELECT %I()', proname)
     FROM pg_cast k JOIN pg_proc p ON p.oid = castfunc JOIN pg_language l ON l.oid = prolang
     WHERE k.oid >= 16384 AND lanname NOT IN ('c', 'internal')
     UNION
