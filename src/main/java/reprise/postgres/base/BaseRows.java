@@ -4,24 +4,37 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.objects.Tracing;
 import reprise.postgres.raw.CopyData;
 
 /** Reads some columns of the rows in a base whose encoding is UTF-8. */
-public record BaseRows(List<Parts.Load> loads, Archive base) implements Tracing.Base {
+public final class BaseRows implements Tracing.Base {
   private static final int READS_AT_ONCE = 4;
 
+  private final Map<List<String>, List<Parts.Load>> byTable;
+  private final Archive base;
+
+  public BaseRows(List<Parts.Load> loads, Archive base) {
+    this.base = base;
+    byTable = loads.stream().collect(Collectors.groupingBy(it -> Parts.Load.nameIn(it.target())));
+  }
+
   @Override
-  public boolean read(
-      String table, List<String> columns, long mostBytes, Consumer<@Nullable String[]> rows) {
-    List<Parts.Load> own = loads.stream().filter(it -> it.isOf(table)).toList();
-    long parts = own.stream().mapToLong(it -> it.parts().size()).sum();
-    if (own.isEmpty()
-        || parts * Dump.PART_BYTES > mostBytes
-        || !own.stream().allMatch(it -> it.columns().containsAll(columns))) {
+  public boolean has(String table, long mostBytes) {
+    List<Parts.Load> own = loadsOf(table);
+    return !own.isEmpty()
+        && own.stream().mapToLong(it -> it.parts().size()).sum() * Dump.PART_BYTES <= mostBytes;
+  }
+
+  @Override
+  public boolean read(String table, List<String> columns, Consumer<@Nullable String[]> rows) {
+    List<Parts.Load> own = loadsOf(table);
+    if (!own.stream().allMatch(it -> it.columns().containsAll(columns))) {
       return false;
     }
     for (Parts.Load load : own) {
@@ -35,6 +48,10 @@ public record BaseRows(List<Parts.Load> loads, Archive base) implements Tracing.
           .forEachOrdered(reader::take);
     }
     return true;
+  }
+
+  private List<Parts.Load> loadsOf(String table) {
+    return byTable.getOrDefault(Parts.Load.nameIn(table), List.of());
   }
 
   /** Reads the text of a COPY, which may be cut anywhere. */

@@ -29,11 +29,13 @@ public record Parts(
   public record Load(String target, List<Integer> parts) {
     /** Takes a qualified name. False for a table with no columns. */
     boolean isOf(String table) {
-      Tokens wanted = Tokens.of(table);
-      Tokens own = Tokens.of(target);
-      return own.name(0).equals(wanted.name(0))
-          && own.name(2).equals(wanted.name(2))
-          && own.is(3, "(");
+      return nameIn(target).equals(nameIn(table)) && Tokens.of(target).is(3, "(");
+    }
+
+    /** The schema and table with which a text begins, however they are quoted. */
+    static List<String> nameIn(String text) {
+      Tokens sql = Tokens.of(text);
+      return List.of(sql.name(0), sql.name(2));
     }
 
     List<String> columns() {

@@ -27,6 +27,7 @@ public final class Footprint {
 
   static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
   private static final int MAX_WORDS = 64;
+  private static final String CONFLICT = "40001";
   private static final String NOT_ALLOWED = "42501";
   private static final String NOT_IN_STATE = "55000";
   private static final Set<String> CUTS = Tokens.words("limit offset fetch");
@@ -111,7 +112,7 @@ public final class Footprint {
     actual.finish();
     // Of several bad rows, the first decides the error.
     if (call.outcome.failed()
-        ? effects.manyRows && (wasRaised() || BAD_ROW.matcher(call.outcome.sqlState()).matches())
+        ? effects.manyRows && mayFailOtherwise()
         : effects.orderMatters && call.outcome.rowCount() > 1) {
       doubts.add(Doubt.ARBITRARY);
     }
@@ -276,6 +277,19 @@ public final class Footprint {
     return effects.hasTimeWord
         || (effects.verb == Verb.COPY && CopyData.decode(call.copyData).relativeTime())
         || call.arguments.stream().anyMatch(it -> it != null && CopiedTimes.isIn(it));
+  }
+
+  /** Whether another of its rows may give another error. */
+  private boolean mayFailOtherwise() {
+    String state = call.outcome.sqlState();
+    return wasRaised()
+        || BAD_ROW.matcher(state).matches()
+        || (state.equals(CONFLICT)
+            && effects.accesses.stream()
+                .anyMatch(
+                    it ->
+                        it.mode() == Effects.Mode.UPDATE
+                            && (it.changes() & it.table().constrainedMask()) != 0));
   }
 
   private boolean wasRaised() {

@@ -19,6 +19,7 @@ import reprise.postgres.rows.SpillingMap;
  * base is read only once a change needs it.
  */
 final class OldValues {
+  final boolean hasBase;
   private final Tracing tracing;
   private final Table table;
   private final List<String> key;
@@ -44,6 +45,7 @@ final class OldValues {
     this.table = table;
     this.key = key;
     this.columns = columns;
+    hasBase = tracing.hasBase(table);
   }
 
   /** One of the {@link ValueNumbers}. It is absent if only the base has it, and cannot be read. */

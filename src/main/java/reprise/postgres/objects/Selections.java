@@ -39,8 +39,12 @@ final class Selections {
     later(
         access,
         () -> {
-          // Code in a condition may run for rows that another condition turns away.
-          boolean runsCode = keys.scope().callsInOrder || keys.scope().draws;
+          // Code or a locking subquery may run for rows that another condition turns away.
+          Scope scope = keys.scope();
+          boolean runsCode =
+              scope.callsInOrder
+                  || scope.draws
+                  || (access.mode() == Effects.Mode.LOCK && scope.correlated != 0);
           return withCandidates(access, reach, runsCode ? Map.of() : columns(keys, Set.of()));
         });
   }

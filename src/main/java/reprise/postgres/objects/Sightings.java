@@ -18,7 +18,7 @@ import reprise.postgres.rows.RowChange;
  * since an application mostly loads a row before it changes it.
  */
 public final class Sightings {
-  private static final int MAX_KEPT = 16;
+  private static final int MAX_KEPT = 8;
 
   /**
    * What a query's result tells of one of its tables.
@@ -44,6 +44,7 @@ public final class Sightings {
       Selection selection = effects.selections.get(shown.read);
       if (table.traced != null
           && table.traced.oldValues != null
+          && !table.traced.oldValues.hasBase
           && selection != null
           && !(call.beforeBase || call.outcome.failed() || call.outcome.rowCount() == 0)
           && !writer.mayStoreUnseen(table, Table.ALL)) {

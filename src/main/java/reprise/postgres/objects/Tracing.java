@@ -24,13 +24,16 @@ public final class Tracing {
   /** A table of the base is read if it is this small, or a few times the size of the changes. */
   private static final long SMALL_TABLE_BYTES = 256 << 20;
 
+  private static final long TINY_TABLE_BYTES = 16 << 20;
   private static final int TABLE_BYTES_FOR_EACH_CHANGED = 8;
 
   /** The rows at a capture's start. */
   public interface Base {
-    /** Gives those columns of each row, in one array. False if it lacks them, or has too many. */
-    boolean read(
-        String table, List<String> columns, long mostBytes, Consumer<@Nullable String[]> rows);
+    /** Whether it has a table's rows, and they are no larger than that. */
+    boolean has(String table, long mostBytes);
+
+    /** Gives those columns of each such row, in one array. False if it lacks a column. */
+    boolean read(String table, List<String> columns, Consumer<@Nullable String[]> rows);
   }
 
   private final RowLog log;
@@ -62,15 +65,26 @@ public final class Tracing {
 
   /** As {@link Base#read}, with the qualified name of each row's table. */
   boolean readBase(Table table, List<String> columns, BiConsumer<String, @Nullable String[]> rows) {
-    long mostBytes = SMALL_TABLE_BYTES + TABLE_BYTES_FOR_EACH_CHANGED * log.mostBytes();
-    return table.roots().stream()
-        .map(Catalog.Relation::qualified)
-        .allMatch(root -> base.read(root, columns, mostBytes, row -> rows.accept(root, row)));
+    return hasBase(table)
+        && table.roots().stream()
+            .map(Catalog.Relation::qualified)
+            .allMatch(root -> base.read(root, columns, row -> rows.accept(root, row)));
+  }
+
+  /** Namesakes share one allowance, apart from those that are tiny. */
+  boolean hasBase(Table table) {
+    List<Catalog.Relation> roots = table.roots();
+    long allowance = SMALL_TABLE_BYTES + TABLE_BYTES_FOR_EACH_CHANGED * log.mostBytes();
+    long share = Math.max(TINY_TABLE_BYTES, allowance / roots.size());
+    return roots.stream().allMatch(it -> base.has(it.qualified(), share));
   }
 
   private void add(Schema schema, Table table) {
     if (table.storesItsRows() && Mends.isDecoded(table, log.keys)) {
-      boolean keyed = keysOf(table).stream().allMatch(it -> isPrimaryKey(it, table));
+      Set<String> key = Set.copyOf(primaryKey(table));
+      boolean keyed =
+          keysOf(table).stream()
+              .allMatch(it -> it.unique() && key.equals(Set.copyOf(it.columns())));
       table.traced =
           new TracedTable(
               table,
@@ -163,10 +177,6 @@ public final class Tracing {
         .filter(log.keys.tables()::containsKey)
         .map(it -> Objects.requireNonNull(log.keys.tables().get(it)))
         .toList();
-  }
-
-  private static boolean isPrimaryKey(RowKeys.Key key, Table table) {
-    return key.unique() && Set.copyOf(key.columns()).equals(Set.copyOf(primaryKey(table)));
   }
 
   private static List<String> primaryKey(Table table) {
