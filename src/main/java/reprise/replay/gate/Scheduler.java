@@ -334,12 +334,25 @@ final class Scheduler {
         env,
         result.handle(
             (outcome, error) -> {
-              if (returned(session, outcome, error)) {
+              if (returned(session, outcome, error) && followBatch(session)) {
                 enqueue(session);
               }
               return Done.DONE;
             }));
     return false;
+  }
+
+  /**
+   * Steps that were sent ahead need no turn, so each finishes as its answer comes. Returns whether
+   * the caller has the session's next step to run.
+   */
+  private boolean followBatch(HeldSession session) {
+    while (session.ahead > 0) {
+      if (!start(session)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The notice goes out at once, since the read may now keep this loop busy. */
