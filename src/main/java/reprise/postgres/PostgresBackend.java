@@ -37,11 +37,6 @@ public final class PostgresBackend {
   private static final int CORES_PER_WORKER = 2;
   private static final int MAX_WORKERS = 8;
 
-  /** A request costs the server about five times as much as its replay. */
-  private static final int CORES_PER_REPLAY_LOOP = 6;
-
-  private static final int MAX_REPLAY_LOOPS = 16;
-
   private PostgresBackend() {}
 
   /** Serves SQL clients on a gateway of either side, and returns what a test gateway replays on. */
@@ -89,13 +84,7 @@ public final class PostgresBackend {
         production ? new Enrolment(env, vault, node, incarnation, control, proxy) : proxy;
     return new FrontDoor(env, service, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
-        .thenApply(
-            _ ->
-                new ServerReplay(
-                    cluster,
-                    url,
-                    holders,
-                    Math.min(Math.ceilDiv(env.cores(), CORES_PER_REPLAY_LOOP), MAX_REPLAY_LOOPS)));
+        .thenApply(_ -> new ServerReplay(cluster, url, holders, env.cores()));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

@@ -23,6 +23,11 @@ public interface ReplayBackend {
     return 0;
   }
 
+  /** How many of them to use for a run that has this many steps under way. */
+  default int loopsFor(int parallelism) {
+    return loops();
+  }
+
   /** Whether the latest attempt can run on this node. */
   default boolean canJoin() {
     return true;

@@ -89,7 +89,7 @@ final class HostileReplay {
               cluster,
               ServerUrl.of(cluster, Node.Side.TEST),
               new Holders(cluster, new RpcServer(env)),
-              0);
+              1);
       ReplayBackend.Sessions sessions =
           TestHosts.on(env, () -> Futures.done().thenApply(_ -> backend.join(attempt, env, false)));
       try {

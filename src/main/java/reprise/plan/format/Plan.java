@@ -23,6 +23,11 @@ public record Plan(
     long criticalPath,
     List<Integer> lanes) {
 
+  /** How many steps can run at once, on average. A draft knows only that each lane can run one. */
+  public int parallelism() {
+    return (int) Math.min(lanes.size(), requests / Math.max(1, criticalPath));
+  }
+
   /** What counts as one object. */
   public enum Granularity {
     ROW,

@@ -21,6 +21,14 @@ import reprise.vault.Vaults;
 
 /** The test server, as a test gateway's gate sees it. Each loop gets an {@link Attempt}. */
 public final class ServerReplay implements ReplayBackend {
+  /**
+   * A server process on the same machine takes the core from the loop that wakes it. So a loop
+   * holds a run up long before it is busy. See journal/test-gateway-loops.md.
+   */
+  private static final int STEPS_PER_LOOP = 4;
+
+  private static final int MOST_LOOPS = 16;
+
   private final Cluster cluster;
   private final ServerUrl test;
   private final Optional<ServerUrl> control;
@@ -62,10 +70,10 @@ public final class ServerReplay implements ReplayBackend {
     }
   }
 
-  public ServerReplay(Cluster cluster, ServerUrl test, Holders holders, int loops) {
+  public ServerReplay(Cluster cluster, ServerUrl test, Holders holders, int cores) {
     this.cluster = cluster;
     this.holders = holders;
-    this.loops = loops;
+    loops = Math.min(cores, MOST_LOOPS);
     this.test = test;
     control = ControlServer.urlOf(cluster);
   }
@@ -73,6 +81,11 @@ public final class ServerReplay implements ReplayBackend {
   @Override
   public int loops() {
     return loops;
+  }
+
+  @Override
+  public int loopsFor(int parallelism) {
+    return Math.clamp(Math.ceilDiv(parallelism, STEPS_PER_LOOP), 1, loops);
   }
 
   @Override

@@ -202,6 +202,7 @@ final class Coordinator {
         standing.attempts(),
         peers,
         lanes,
+        Math.ceilDiv(job.info().plan().parallelism(), standing.gateways().size()),
         ledger.saved().marks(),
         job.info().unordered(),
         job.info().asyncCommit(),

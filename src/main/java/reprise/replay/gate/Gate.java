@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,7 +106,7 @@ public final class Gate {
           join.lanes().size());
       dropAttempt(seat);
       seat.attemptNumber = join.number();
-      List<Env> loops = loopsOf(seat);
+      List<Env> loops = loopsOf(seat, join);
       var frontier = new Frontier(loops.size());
       Env first = loops.getFirst();
       CommittedRows rows =
@@ -141,15 +140,12 @@ public final class Gate {
   }
 
   /** Slices that run side by side get a loop each, so that no step waits for another thread. */
-  private List<Env> loopsOf(Seat seat) {
-    if (seat.loops.isEmpty()) {
-      int count = seat.claim.seat() == 0 ? backend.loops() : 1;
-      seat.loops =
-          count == 0
-              ? List.of(env)
-              : IntStream.range(0, count).mapToObj(_ -> env.fork("replay")).toList();
+  private List<Env> loopsOf(Seat seat, Join join) {
+    int count = seat.claim.seat() == 0 ? backend.loopsFor(join.parallelism()) : 1;
+    while (seat.loops.size() < count) {
+      seat.loops.add(env.fork("replay"));
     }
-    return seat.loops;
+    return count == 0 ? List.of(env) : List.copyOf(seat.loops.subList(0, count));
   }
 
   private CompletableFuture<Report> beat(Beat beat) {

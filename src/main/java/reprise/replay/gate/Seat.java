@@ -1,5 +1,6 @@
 package reprise.replay.gate;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.replay.protocol.GateControl.Claim;
@@ -13,7 +14,7 @@ final class Seat {
   volatile @Nullable HeldAttempt held;
 
   /** They are started when first needed, since most seats never hold an attempt. */
-  List<Env> loops = List.of();
+  final List<Env> loops = new ArrayList<>();
 
   Seat(int number) {
     claim = new Claim("", 0, number);

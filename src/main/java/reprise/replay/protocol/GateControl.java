@@ -60,6 +60,7 @@ public final class GateControl {
    *
    * @param number counts the run's attempts, so that a late message cannot bring one back
    * @param lanes those that this gateway runs
+   * @param parallelism how many of their steps the graph lets run at once, on average
    * @param marks where each of the plan's lanes starts
    * @param capture the capture's name
    * @param slice null if the whole capture is replayed
@@ -71,6 +72,7 @@ public final class GateControl {
       int number,
       List<String> peers,
       List<Integer> lanes,
+      int parallelism,
       List<Mark> marks,
       boolean unordered,
       boolean asyncCommit,
