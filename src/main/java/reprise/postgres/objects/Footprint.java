@@ -506,6 +506,16 @@ public final class Footprint {
         && named.size() == call.outcome.rowCount();
   }
 
+  /** If so, that row meets its conditions from its lock on, and no other can. */
+  private boolean tookItsOnlyRow(Effects.Access access) {
+    return access.own()
+        && access.mode() != Effects.Mode.INSERT
+        && effects.oneRow
+        && call.outcome.rowCount() == 1
+        && !call.outcome.failed()
+        && !effects.command.hasAny(CUTS);
+  }
+
   private boolean recomputes(Effects.Access access) {
     return effects.recomputed.mayShowIn(access, call, effects.generated.size());
   }
@@ -518,7 +528,7 @@ public final class Footprint {
     boolean meetsKeys =
         mode == Effects.Mode.SHARE || call.outcome.failed() || effects.skipsConflicts;
     long keys = meetsKeys ? table.keyMask() | table.uniqueMask() : 0;
-    boolean isExposed = access.exposed() != 0 && (!keysHit || sortsBeforeLocking());
+    boolean isExposed = access.exposed() != 0 && (!keysHit || sortsBeforeLocking()) && !tookItsOnlyRow(access);
     boolean recomputes = recomputes(access);
     boolean isUnseen = isExposed && !showsItsRows(access);
     actual.add(access, rows, isExposed, isUnseen);

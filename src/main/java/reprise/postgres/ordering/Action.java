@@ -198,7 +198,6 @@ final class Action {
   /** Adds locks that it may have kept on rows which it did not return. */
   void mayAlsoHold(List<Touch> more) {
     if (!more.isEmpty()) {
-      mayHoldMore = true;
       locks = Touches.union(List.of(locks, more));
       transaction.mayAlsoHold(more);
     }

@@ -80,7 +80,9 @@ final class Mender {
           if (open.isSteady() && !footprint.effects.maySubcommit()) {
             step.directions.flags.add(Directions.Flag.COUNTS_WRITES);
           }
-          if (action.insertedNothing && reasons.equals(Set.of(Doubt.RACED))) {
+          if (action.contained
+              ? reasons.isEmpty() && !generates && footprint.effects.maySubcommit()
+              : action.insertedNothing && reasons.equals(Set.of(Doubt.RACED))) {
             step.directions.flags.add(Directions.Flag.GAVE_UP_INSERT);
           }
           if (afterRace && step.directions.race == Directions.Race.NONE) {

@@ -6,6 +6,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import reprise.postgres.raw.Snapshot;
 
 /**
@@ -39,7 +41,7 @@ final class Placement {
   final List<Spot> spots = new ArrayList<>(0);
 
   /** As {@link reprise.postgres.objects.LockedRows#rechecked}. */
-  final List<Touch> rechecked = new ArrayList<>(0);
+  final Set<Touch> rechecked = new LinkedHashSet<>(0);
 
   /** Whether the order has passed a commit that changed what it read, and that it cannot see. */
   boolean sealed;

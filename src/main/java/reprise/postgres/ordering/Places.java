@@ -113,12 +113,18 @@ final class Places {
     return placement.raced || placement.sealed || !action.claims.isEmpty() ? placement : null;
   }
 
-  private static void noteRechecks(Placement placement, Transaction source) {
-    if (placement.action.bindsItsSnapshot && placement.action.mayHaveAwaited(source)) {
-      for (Action write : source.actions) {
-        placement.rechecked.addAll(
-            LockedRows.rechecked(placement.action.footprint, write.footprint, write.locks()));
-      }
+  private void noteRechecks(Placement placement, Transaction source) {
+    Action action = placement.action;
+    if (!action.mayHaveAwaited(source)) {
+      return;
+    }
+    for (Action write : source.actions) {
+      placement.rechecked.addAll(
+          LockedRows.rechecked(action.footprint, write.footprint, write.locks()));
+    }
+    if (!action.mayHoldMore && !placement.rechecked.isEmpty()) {
+      action.mayHoldMore = true;
+      queues.mayHoldMore(placement);
     }
   }
 }

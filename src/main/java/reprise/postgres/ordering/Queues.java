@@ -14,6 +14,7 @@ import reprise.model.Touch;
 import reprise.postgres.objects.Claim;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
+import java.util.Arrays;
 import reprise.postgres.text.Verb;
 
 /**
@@ -30,7 +31,7 @@ final class Queues {
     final Set<Touch> claimed = new HashSet<>();
 
     /** The claims that may have locked further rows, which no longer met their conditions. */
-    final Set<String> rechecking = new HashSet<>(0);
+    final List<Action> rechecking = new ArrayList<>(0);
 
     /** How many of its statements that covers. */
     int examined;
@@ -49,6 +50,9 @@ final class Queues {
 
   /** Writes that hold their locks already, and that a replay runs only where they commit. */
   private final Set<Action> postponed = new HashSet<>();
+
+  /** The open ones that may hold rows which they rechecked and passed over. */
+  private final Set<Transaction> raced = new LinkedHashSet<>();
 
   /** Rolled back in the order, and maybe not yet on the server. */
   private final List<Transaction> aborting = new ArrayList<>();
@@ -89,10 +93,13 @@ final class Queues {
         taker.hasRivals = true;
         rival.mayFitNowhere |= !claim.whole;
         rival.locksChanged |= !claim.rows.isEmpty() && !rival.spots.isEmpty();
-        taker.mayFitNowhere |= !claimOf(rival, queue).whole;
+        taker.mayFitNowhere |=
+            !claimOf(rival, queue).whole || (rival.action.mayHoldMore && !areAlike(rival.action, action));
       }
       queue.takers.add(taker);
-      for (Transaction holder : open.holders(claim.obstacles)) {
+      Set<Transaction> holders = open.holders(claim.obstacles);
+      holders.addAll(raced);
+      for (Transaction holder : holders) {
         if (holder != action.transaction) {
           meet(taker, claim, holder);
         }
@@ -107,6 +114,15 @@ final class Queues {
   void runsHere(Placement taker) {
     for (Claim claim : taker.action.claims) {
       queueOf(claim).takers.forEach(rival -> rival.locksAhead |= rival != taker);
+    }
+  }
+
+  /** Notes that a statement may have locked a row, and found that it no longer wants it. */
+  void mayHoldMore(Placement taker) {
+    for (Claim claim : taker.action.claims) {
+      for (Placement rival : queueOf(claim).takers) {
+        rival.mayFitNowhere |= !areAlike(rival.action, taker.action);
+      }
     }
   }
 
@@ -140,6 +156,9 @@ final class Queues {
 
   void end(Action action) {
     action.ended = true;
+    if ((action.raced && !action.mayLock().isEmpty()) || action.mayHoldMore) {
+      raced.add(action.transaction);
+    }
     if (action.transaction.runsAtItsCommit) {
       postponed.remove(action);
     }
@@ -162,9 +181,8 @@ final class Queues {
   }
 
   void closed(Transaction transaction) {
-    if (!holdings.isEmpty()) {
-      holdings.remove(transaction);
-    }
+    holdings.remove(transaction);
+    raced.remove(transaction);
     if (!transaction.committed && transaction.xid != 0) {
       aborting.add(transaction);
     }
@@ -199,7 +217,7 @@ final class Queues {
         holding.unsure
             || isLocking
             || (holding.any && undoes(last))
-            || holding.rechecking.stream().anyMatch(it -> !it.equals(textOf(taker.action)));
+            || holding.rechecking.stream().anyMatch(it -> !areAlike(it, taker.action));
   }
 
   /** Takes in the statements that have ended, and has their locks precede what is placed next. */
@@ -217,12 +235,15 @@ final class Queues {
         holding.claimed.addAll(claim.rows);
         holding.any |= !claim.rows.isEmpty();
         if (action.mayHoldMore) {
-          holding.rechecking.add(textOf(action));
+          holding.rechecking.add(action);
         }
       } else if (obstructs(action, any, holding.claimed)) {
         holding.any = true;
-        holding.unsure |= action.failed() || action.raced || action.inDoubt;
+        holding.unsure |= action.failed() || action.raced || action.inDoubt || (action.waited && action.loose);
         unordered |= claim == null;
+      } else if (action.raced) {
+        holding.unsure |=
+            any.mayBeObstructedBy(action.footprint.effects, action.mayLock(), holding.claimed);
       }
     }
     if (unordered) {
@@ -288,8 +309,10 @@ final class Queues {
     return claim.mayBeObstructedBy(action.footprint.effects, action.locks(), held);
   }
 
-  private static String textOf(Action action) {
-    return action.footprint.effects.command().text();
+  /** If so, a row that no longer meets one's conditions does not meet the other's. */
+  private static boolean areAlike(Action one, Action other) {
+    return one.footprint.effects.command().equals(other.footprint.effects.command())
+        && Arrays.deepEquals(one.call.arguments.toArray(), other.call.arguments.toArray());
   }
 
   private static Claim claimOf(Placement taker, Queue queue) {

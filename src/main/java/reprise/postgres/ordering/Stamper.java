@@ -145,7 +145,9 @@ final class Stamper {
     Output.Place place = steps.lastPlace(output);
     Step last = run(action, placement.raced, placement);
     steps.fillEarlier(placement.fitsAtStart() ? opening(action, last) : last);
-    action.mayAlsoHold(placement.rechecked);
+    if (action.bindsItsSnapshot) {
+      action.mayAlsoHold(List.copyOf(placement.rechecked));
+    }
     placement.onceSettled(
         () -> {
           raceRules.settle(last, placement);
