@@ -49,7 +49,10 @@ record RaceRules(Doubts doubts, @Nullable Mender mender) {
   /** Completes a statement's last step, once its doubts and its mending are in it. */
   void direct(
       Step step, Action action, Race race, @Nullable Placement placement, Set<Doubt> reasons) {
-    if (action.contained || race != Race.NONE) {
+    if (!action.claims.isEmpty()) {
+      step.directions.flags.add(Directions.Flag.SKIPS_LOCKED);
+    }
+    if (action.contained || race != Race.NONE || !action.claims.isEmpty()) {
       doubts.aftermath.noteContained();
     }
     action.inDoubt = !reasons.isEmpty() || action.transaction.races() != 0;

@@ -105,7 +105,9 @@ public final class Directions {
     /** It may run only under such snapshots. */
     RUNS_AS_BOUND,
     /** It is a slow query, whose {@link SecondQueries} are bound before it runs. */
-    BINDS_SECOND_QUERIES
+    BINDS_SECOND_QUERIES,
+    /** It is in no doubt as long as it finds production's rows locked. */
+    SKIPS_LOCKED
   }
 
   /** What a step has to do with writes that raced with commits in production. */
@@ -280,6 +282,11 @@ public final class Directions {
       ownRace = Causes.CONTAINED;
       race = kind;
     }
+  }
+
+  /** Has another outcome count as undecidable once another statement has fitted nowhere. */
+  void followContainedRaces() {
+    mayFitNowhere(Race.AFTER);
   }
 
   /** Takes what a record says of its statement's text, parameters and columns. */

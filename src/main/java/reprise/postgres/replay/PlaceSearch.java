@@ -35,6 +35,7 @@ final class PlaceSearch {
                 return outcome;
               });
     }
+    unsure |= directions.race == Directions.Race.SHOWN;
     CompletableFuture<?> tried =
         found == null && directions.action == Directions.Action.LAST_TRY
             ? attempt(directions, runner, null, true)

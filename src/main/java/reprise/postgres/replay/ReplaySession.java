@@ -40,6 +40,9 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private @Nullable PlaceSearch search;
 
+  /** In a slice, the last step of the transactions that are open at its cut. Otherwise 0. */
+  long crossedUntil;
+
   /** That of the last step sent, if another may be sent before it is in. */
   private @Nullable Answer followable;
 
@@ -92,6 +95,13 @@ final class ReplaySession implements ReplayBackend.Session {
     Shape shape = attempt.shapeOf(work.call().statement());
     if (sendsNothing(directions, shape)) {
       return CompletableFuture.completedFuture(Exchange.NOTHING);
+    }
+    if (crossedUntil > 0 && directions.is(Directions.Flag.SKIPS_LOCKED)) {
+      if (position < crossedUntil) {
+        directions.mayFitNowhere(Directions.Race.SHOWN);
+      } else {
+        directions.followContainedRaces();
+      }
     }
     if (directions.is(Directions.Flag.SEEKS_PLACE)) {
       PlaceSearch current = search == null ? new PlaceSearch(link) : search;

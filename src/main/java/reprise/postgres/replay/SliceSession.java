@@ -39,6 +39,9 @@ final class SliceSession implements ReplayBackend.Session {
   private static final SessionState NOBODY =
       new SessionState("", Map.of(), Map.of(), List.of(), false);
 
+  /** A policy may run an application's code, and is an error instead. */
+  private static final Statement NO_POLICIES = Statement.plain("SET LOCAL row_security = off");
+
   private final Attempt attempt;
   private final long id;
   private final Slice slice;
@@ -47,6 +50,8 @@ final class SliceSession implements ReplayBackend.Session {
 
   /** Null until the session has been brought across the cut. */
   private @Nullable Long ownUntil;
+
+  private @Nullable CrossingLocks locks;
 
   SliceSession(Attempt attempt, long id, Slice slice, CompletableFuture<Crossing> crossing) {
     this.attempt = attempt;
@@ -68,7 +73,7 @@ final class SliceSession implements ReplayBackend.Session {
 
   @Override
   public boolean sendAhead(long position, Step.Work work) {
-    return ownUntil != null && session.sendAhead(position, work);
+    return ownUntil != null && !skipsAcrossCut(position, work) && session.sendAhead(position, work);
   }
 
   @Override
@@ -81,9 +86,50 @@ final class SliceSession implements ReplayBackend.Session {
     if (ownUntil == null) {
       return crossing.thenCompose(it -> cross(it, position, work, step));
     }
+    CompletableFuture<Outcome> done =
+        skipsAcrossCut(position, work) ? underLocks(position, work, step) : step.get();
     return position <= ownUntil
-        ? step.get()
-        : step.get().thenCompose(outcome -> leave(position, work, outcome));
+        ? done
+        : done.thenCompose(outcome -> leave(position, work, outcome));
+  }
+
+  private boolean skipsAcrossCut(long position, Step.Work work) {
+    return position < session.crossedUntil
+        && Directions.decode(work.call().context()).is(Directions.Flag.SKIPS_LOCKED);
+  }
+
+  private CompletableFuture<Outcome> underLocks(
+      long position, Step.Work work, Supplier<CompletableFuture<Outcome>> step) {
+    if (locks == null) {
+      locks = new CrossingLocks(crossing.join());
+    }
+    List<Call> calls = locks.before(position, work.call().statement());
+    if (calls.isEmpty()) {
+      return step.get();
+    }
+    ReplaySession holder = attempt.newSession();
+    var begin = new Directions(Directions.Action.RUN);
+    begin.flags.add(Directions.Flag.BEGIN_READ_COMMITTED);
+    return connect(holder, position)
+        .thenCompose(_ -> holder.runUnjudged(position, work(new Call(NO_POLICIES, List.of(), begin.encode()))))
+        .thenCompose(_ -> Futures.forEach(calls, 1, it -> holder.runUnjudged(position, work(it))))
+        .thenCompose(_ -> step.get())
+        .thenCompose(
+            outcome ->
+                own(holder, position, new Directions(Directions.Action.ROLL_BACK))
+                    .thenCompose(_ -> own(holder, position, new Directions(Directions.Action.DISCONNECT)))
+                    .thenApply(_ -> outcome))
+        .whenComplete((_, _) -> holder.close());
+  }
+
+  private static CompletableFuture<Outcome> connect(ReplaySession own, long position) {
+    return own.runUnjudged(
+        position,
+        work(
+            new Call(
+                Statement.plain(""),
+                List.of(SessionState.CODEC.encode(NOBODY)),
+                new Directions(Directions.Action.CONNECT).encode())));
   }
 
   private CompletableFuture<Outcome> cross(
@@ -128,12 +174,7 @@ final class SliceSession implements ReplayBackend.Session {
   /** Another connection does it, since the session's settings or role might be in the way. */
   private CompletableFuture<Outcome> apply(long position, List<byte[]> steps) {
     ReplaySession writer = attempt.newSession();
-    var connect =
-        new Call(
-            Statement.plain(""),
-            List.of(SessionState.CODEC.encode(NOBODY)),
-            new Directions(Directions.Action.CONNECT).encode());
-    CompletableFuture<?> done = writer.runUnjudged(position, work(connect));
+    CompletableFuture<?> done = connect(writer, position);
     for (int i = 0; i < steps.size(); i++) {
       var directions = new Directions(Directions.Action.APPLY);
       directions.edits = steps.get(i);
