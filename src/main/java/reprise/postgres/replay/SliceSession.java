@@ -150,6 +150,8 @@ final class SliceSession implements ReplayBackend.Session {
             i -> repeatFirst(position, changes.subList(i, changes.size())))
         .thenCompose(
             _ -> {
+              session.crossedUntil =
+                  cuts.earlier().values().stream().mapToLong(Crossing.Earlier::last).max().orElse(0);
               ownUntil = cuts.ownUntil().getOrDefault(id, slice.until());
               return run(position, work, step);
             });
