@@ -528,7 +528,8 @@ public final class Footprint {
     boolean meetsKeys =
         mode == Effects.Mode.SHARE || call.outcome.failed() || effects.skipsConflicts;
     long keys = meetsKeys ? table.keyMask() | table.uniqueMask() : 0;
-    boolean isExposed = access.exposed() != 0 && (!keysHit || sortsBeforeLocking()) && !tookItsOnlyRow(access);
+    boolean isExposed =
+        access.exposed() != 0 && (!keysHit || sortsBeforeLocking()) && !tookItsOnlyRow(access);
     boolean recomputes = recomputes(access);
     boolean isUnseen = isExposed && !showsItsRows(access);
     actual.add(access, rows, isExposed, isUnseen);

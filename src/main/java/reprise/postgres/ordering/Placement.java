@@ -1,13 +1,13 @@
 package reprise.postgres.ordering;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import reprise.postgres.raw.Snapshot;
 
 /**

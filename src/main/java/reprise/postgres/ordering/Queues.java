@@ -1,6 +1,7 @@
 package reprise.postgres.ordering;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,7 +15,6 @@ import reprise.model.Touch;
 import reprise.postgres.objects.Claim;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.replay.Directions;
-import java.util.Arrays;
 import reprise.postgres.text.Verb;
 
 /**
@@ -94,7 +94,8 @@ final class Queues {
         rival.mayFitNowhere |= !claim.whole;
         rival.locksChanged |= !claim.rows.isEmpty() && !rival.spots.isEmpty();
         taker.mayFitNowhere |=
-            !claimOf(rival, queue).whole || (rival.action.mayHoldMore && !areAlike(rival.action, action));
+            !claimOf(rival, queue).whole
+                || (rival.action.mayHoldMore && !areAlike(rival.action, action));
       }
       queue.takers.add(taker);
       Set<Transaction> holders = open.holders(claim.obstacles);
@@ -239,7 +240,8 @@ final class Queues {
         }
       } else if (obstructs(action, any, holding.claimed)) {
         holding.any = true;
-        holding.unsure |= action.failed() || action.raced || action.inDoubt || (action.waited && action.loose);
+        holding.unsure |=
+            action.failed() || action.raced || action.inDoubt || (action.waited && action.loose);
         unordered |= claim == null;
       } else if (action.raced) {
         holding.unsure |=

@@ -84,8 +84,8 @@ public final class Directions {
     /** It is mended, and must write just as many rows as in production, in all its tables. */
     COUNTS_WRITES,
     /**
-     * It may have given up an insert while others raced it. The server counts such a row as written, so the
-     * same result from any try has to do.
+     * It may have given up an insert while others raced it. The server counts such a row as
+     * written, so the same result from any try has to do.
      */
     GAVE_UP_INSERT,
     /** It may meet a bad row, and its doubts are not such as put its transaction in doubt too. */

@@ -111,13 +111,17 @@ final class SliceSession implements ReplayBackend.Session {
     var begin = new Directions(Directions.Action.RUN);
     begin.flags.add(Directions.Flag.BEGIN_READ_COMMITTED);
     return connect(holder, position)
-        .thenCompose(_ -> holder.runUnjudged(position, work(new Call(NO_POLICIES, List.of(), begin.encode()))))
+        .thenCompose(
+            _ ->
+                holder.runUnjudged(
+                    position, work(new Call(NO_POLICIES, List.of(), begin.encode()))))
         .thenCompose(_ -> Futures.forEach(calls, 1, it -> holder.runUnjudged(position, work(it))))
         .thenCompose(_ -> step.get())
         .thenCompose(
             outcome ->
                 own(holder, position, new Directions(Directions.Action.ROLL_BACK))
-                    .thenCompose(_ -> own(holder, position, new Directions(Directions.Action.DISCONNECT)))
+                    .thenCompose(
+                        _ -> own(holder, position, new Directions(Directions.Action.DISCONNECT)))
                     .thenApply(_ -> outcome))
         .whenComplete((_, _) -> holder.close());
   }
@@ -151,7 +155,10 @@ final class SliceSession implements ReplayBackend.Session {
         .thenCompose(
             _ -> {
               session.crossedUntil =
-                  cuts.earlier().values().stream().mapToLong(Crossing.Earlier::last).max().orElse(0);
+                  cuts.earlier().values().stream()
+                      .mapToLong(Crossing.Earlier::last)
+                      .max()
+                      .orElse(0);
               ownUntil = cuts.ownUntil().getOrDefault(id, slice.until());
               return run(position, work, step);
             });
