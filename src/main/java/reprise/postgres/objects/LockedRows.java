@@ -1,6 +1,5 @@
 package reprise.postgres.objects;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import reprise.model.Touch;
@@ -35,24 +34,24 @@ public final class LockedRows {
   }
 
   /**
-   * The locks that it may keep on rows that another transaction updated while it ran. It takes them
-   * before it checks the new versions, so its result need not show them.
+   * Whether it may keep a lock on a row that it has not taken, and that another statement updated
+   * meanwhile. It locks such a row before it checks the new version.
    */
-  public static List<Touch> rechecked(Footprint query, Footprint writer, List<Touch> written) {
-    var locks = new ArrayList<Touch>();
+  public static boolean mayInclude(
+      Footprint query, List<Touch> taken, Footprint writer, List<Touch> written) {
+    boolean tookAny = query.call.outcome.rowCount() > 0;
     for (Effects.Access access : query.effects.accesses) {
       Table table = access.table();
       if (access.mode() == Effects.Mode.LOCK
           && writer.effects.count(table, Effects.Mode.UPDATE) > 0) {
         for (Touch rows : written) {
-          if (rows.table().equals(table.name)) {
-            locks.add(rows);
-            locks.add(new Touch(rows.mode(), table.steadyLine, rows.low(), rows.high()));
-            Namesakes.placeInAny(table, locks, locks.size() - 2);
+          if (rows.table().equals(table.name)
+              && !(tookAny && rows.isRow() && taken.contains(rows.asRead()))) {
+            return true;
           }
         }
       }
     }
-    return locks;
+    return false;
   }
 }

@@ -139,7 +139,7 @@ final class Action {
   /** How many commits that may have changed the schema came before it began. */
   long schemaChangesBefore;
 
-  private List<Touch> locks;
+  private final List<Touch> locks;
   private int tries;
   private int triesForItsRows;
 
@@ -193,14 +193,6 @@ final class Action {
       }
     }
     return null;
-  }
-
-  /** Adds locks that it may have kept on rows which it did not return. */
-  void mayAlsoHold(List<Touch> more) {
-    if (!more.isEmpty()) {
-      locks = Touches.union(List.of(locks, more));
-      transaction.mayAlsoHold(more);
-    }
   }
 
   Request.Kind kind() {

@@ -65,6 +65,9 @@ record PlacedSteps(Placement placement) {
     for (Placement.Spot spot : earlier()) {
       spot.place.fill(tries(spot) || binds(spot) ? step(spot, last).touch(touches) : null);
     }
+    if (givesUpLocks()) {
+      last.directions.flags.add(Directions.Flag.GIVES_UP_LOCKS);
+    }
     if (placement.sealed && action.bindsItsSnapshot) {
       last.directions.flags.add(Directions.Flag.RUNS_AS_BOUND);
     }
@@ -76,6 +79,10 @@ record PlacedSteps(Placement placement) {
     if (placement.claimable != placement.start) {
       placement.claimable.fill(null);
     }
+  }
+
+  private boolean givesUpLocks() {
+    return placement.action.bindsItsSnapshot && placement.action.mayHoldMore;
   }
 
   private boolean endsAtLastSpot() {
@@ -118,7 +125,7 @@ record PlacedSteps(Placement placement) {
     Action action = placement.action;
     if (action.claims.size() != 1
         || action.claims.getFirst().rows.isEmpty()
-        || !(placement.locksAhead || action.inDoubt)) {
+        || !(placement.locksAhead || action.inDoubt || givesUpLocks())) {
       return null;
     }
     Claim claim = action.claims.getFirst();

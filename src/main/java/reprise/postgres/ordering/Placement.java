@@ -1,12 +1,9 @@
 package reprise.postgres.ordering;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import reprise.model.Touch;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 
@@ -39,9 +36,6 @@ final class Placement {
   final Action action;
   final Output.Place start;
   final List<Spot> spots = new ArrayList<>(0);
-
-  /** As {@link reprise.postgres.objects.LockedRows#rechecked}. */
-  final Set<Touch> rechecked = new LinkedHashSet<>(0);
 
   /** Whether the order has passed a commit that changed what it read, and that it cannot see. */
   boolean sealed;

@@ -115,14 +115,13 @@ final class Places {
 
   private void noteRechecks(Placement placement, Transaction source) {
     Action action = placement.action;
-    if (!action.mayHaveAwaited(source)) {
-      return;
-    }
-    for (Action write : source.actions) {
-      placement.rechecked.addAll(
-          LockedRows.rechecked(action.footprint, write.footprint, write.locks()));
-    }
-    if (!action.mayHoldMore && !placement.rechecked.isEmpty()) {
+    if (!action.mayHoldMore
+        && action.mayHaveAwaited(source)
+        && source.actions.stream()
+            .anyMatch(
+                it ->
+                    LockedRows.mayInclude(
+                        action.footprint, action.needs, it.footprint, it.locks()))) {
       action.mayHoldMore = true;
       queues.mayHoldMore(placement);
     }

@@ -241,7 +241,11 @@ final class Queues {
       } else if (obstructs(action, any, holding.claimed)) {
         holding.any = true;
         holding.unsure |=
-            action.failed() || action.raced || action.inDoubt || (action.waited && action.loose);
+            action.failed()
+                || action.raced
+                || action.mayHoldMore
+                || action.inDoubt
+                || (action.waited && action.loose);
         unordered |= claim == null;
       } else if (action.raced) {
         holding.unsure |=

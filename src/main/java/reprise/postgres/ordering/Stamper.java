@@ -145,9 +145,6 @@ final class Stamper {
     Output.Place place = steps.lastPlace(output);
     Step last = run(action, placement.raced, placement);
     steps.fillEarlier(placement.fitsAtStart() ? opening(action, last) : last);
-    if (action.bindsItsSnapshot) {
-      action.mayAlsoHold(List.copyOf(placement.rechecked));
-    }
     placement.onceSettled(
         () -> {
           raceRules.settle(last, placement);

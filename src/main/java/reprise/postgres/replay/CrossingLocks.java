@@ -61,9 +61,9 @@ final class CrossingLocks {
             });
     var directions = new Directions(Directions.Action.RUN);
     directions.flags.add(Directions.Flag.UNDONE);
-    String query = "SELECT FROM ONLY %s WHERE %s FOR SHARE SKIP LOCKED";
-    return new Call(
-        Statement.plain(query.formatted(edit.table(), key)), arguments, directions.encode());
+    String query =
+        "SELECT FROM ONLY %s WHERE %s FOR SHARE SKIP LOCKED".formatted(edit.table(), key);
+    return new Call(Statement.plain(query), arguments, directions.encode());
   }
 
   private static String bare(String text) {

@@ -107,7 +107,12 @@ public final class Directions {
     /** It is a slow query, whose {@link SecondQueries} are bound before it runs. */
     BINDS_SECOND_QUERIES,
     /** It is in no doubt as long as it finds production's rows locked. */
-    SKIPS_LOCKED
+    SKIPS_LOCKED,
+    /**
+     * A run as bound is undone even if it fits. Under an older snapshot than production's, it may
+     * have locked rows that it does not return, and that others go on to write.
+     */
+    GIVES_UP_LOCKS
   }
 
   /** What a step has to do with writes that raced with commits in production. */

@@ -252,7 +252,9 @@ record Sender(Attempt attempt, Connection link, Directions directions) {
             sameRows -> {
               answer.undone = mending == null && !(fits && sameRows);
               answer.provisional &= !(fits && sameRows);
-              return endTry(fits && sameRows, answer.provisional ? null : mending);
+              boolean givesUp =
+                  directions.is(Directions.Flag.GIVES_UP_LOCKS) && !answer.portal.isEmpty();
+              return endTry(fits && sameRows && !givesUp, answer.provisional ? null : mending);
             })
         .thenApply(_ -> outcome);
   }
