@@ -44,6 +44,11 @@ public final class GatewayPeers {
     return List.copyOf(clients.values());
   }
 
+  /** Takes a gateway that joins a capture. Call it on the node's loop. */
+  public void add(Address gateway) {
+    clients.computeIfAbsent(gateway, _ -> new RpcClient(env, gateway));
+  }
+
   private Done update(Members members) {
     var next = new LinkedHashMap<Address, RpcClient>();
     for (Address gateway : members.gateways) {

@@ -44,7 +44,7 @@ public final class PostgresBackend {
       Env env, Cluster cluster, Node node, RpcServer control) {
     Node.Side side = Objects.requireNonNull(node.side());
     ServerUrl url = ServerUrl.of(cluster, side);
-    // A gateway records in one life at most, so its place in the cluster will do as its seat.
+    // A life that joins a capture later takes another.
     var seat = new Seat(cluster.nodes(Node.Role.GATEWAY, side).indexOf(node));
     boolean production = side == Node.Side.PRODUCTION;
     Vault vault = Vaults.connect(env, cluster);
@@ -61,9 +61,11 @@ public final class PostgresBackend {
                 production
                     ? CompletableFuture.completedFuture(url.database())
                     : env.offload(() -> testDatabaseName(cluster, url)));
+    FrontDoor.Service service = proxy;
     if (production) {
       var peers = new GatewayPeers(env, cluster, node, control);
-      proxy.answer(control, peers::clients);
+      proxy.answer(control, peers::clients, peers::add);
+      service = new Enrolment(env, vault, node, incarnation, control, proxy, peers::clients);
       Target.answer(env, url, control);
       var rows = new RowRecorder(env, url, vault);
       var alarm =
@@ -80,8 +82,7 @@ public final class PostgresBackend {
       control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
     }
     var holders = new Holders(cluster, control);
-    FrontDoor.Service service =
-        production ? new Enrolment(env, vault, node, incarnation, control, proxy) : proxy;
+
     return new FrontDoor(env, service, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
         .thenApply(_ -> new ServerReplay(cluster, url, holders, env.cores()));

@@ -4,12 +4,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.pgwire.Startup;
 import reprise.postgres.raw.Exposure;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
+import reprise.runtime.Address;
 import reprise.runtime.Method;
 
 /** What the commands ask of a gateway. */
@@ -104,7 +106,22 @@ public final class Control {
   static final Method<Exposed, Done> EXPOSED =
       Method.of("postgres.exposed", Codec.json(Exposed.class));
 
-  record Exposed(Map<String, Exposure> names, Set<String> passwords) {}
+  public record Exposed(Map<String, Exposure> names, Set<String> passwords) {}
+
+  /** From a gateway that wants to join a recording, and is a peer from now on. */
+  public static final Method<Newcomer, Survey> BRIEF =
+      Method.of("postgres.brief", Codec.json(Newcomer.class), Codec.json(Survey.class));
+
+  public record Newcomer(String folder, Address control) {}
+
+  /**
+   * From such a gateway: answers with all that has been announced in the recording into the folder.
+   */
+  public static final Method<String, News> NEWS =
+      Method.of("postgres.news", Codec.STRING, Codec.json(News.class));
+
+  /** {@code clock} is no later than the server's. */
+  public record News(long clock, boolean deallocates, @Nullable String veto, Exposed exposed) {}
 
   /** From another gateway: what its clients have drawn lately. */
   static final Method<Drawn, Done> DRAWN = Method.of("postgres.drawn", Codec.json(Drawn.class));

@@ -42,6 +42,11 @@ final class Exposures {
     newUses = 0;
   }
 
+  /** What a gateway needs besides the hazards from the start. */
+  synchronized Control.Exposed soFar() {
+    return new Control.Exposed(Map.copyOf(byName), passwords.brought());
+  }
+
   private Exposure of(String name) {
     return byName.getOrDefault(name, Exposure.NONE);
   }

@@ -2,6 +2,7 @@ package reprise.postgres.proxy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -17,6 +18,7 @@ final class KnownPasswords {
   private static final int MOST_NEW_SIGNS = 1_000;
 
   private final int most;
+  private final Set<String> brought = new HashSet<>();
   private volatile List<String> signs;
 
   /** Each has a character for each byte. */
@@ -27,8 +29,14 @@ final class KnownPasswords {
 
   /** Takes some that are set during the capture. */
   synchronized void add(Set<String> passwords) {
+    passwords.stream().limit(MOST_NEW_SIGNS - (long) brought.size()).forEach(brought::add);
     Stream<String> added = passwords.stream().flatMap(it -> signsOf(it).stream());
     signs = Stream.concat(signs.stream(), added).distinct().limit(most).toList();
+  }
+
+  /** Those that were added. */
+  synchronized Set<String> brought() {
+    return Set.copyOf(brought);
   }
 
   /** {@code sample} is an outcome's. */

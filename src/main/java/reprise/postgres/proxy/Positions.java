@@ -100,7 +100,7 @@ final class Positions {
     return false;
   }
 
-  private synchronized void forget() {
+  synchronized void forget() {
     seen.clear();
     heard.clear();
     news.keySet().retainAll(List.of(SET_BACK));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +28,7 @@ import reprise.postgres.raw.Suspect;
 import reprise.postgres.server.Dialer;
 import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
@@ -67,7 +69,7 @@ public final class Proxy implements FrontDoor.Service {
   private Control.@Nullable Survey survey;
   private @Nullable Hold hold;
   private @Nullable RawWriter recording;
-  private Positions positions = new Positions(Map.of());
+  private Recording.@Nullable Shared shared;
   private @Nullable Stopped stopped;
   private int warmingUp;
   private long holdsRunOut;
@@ -105,8 +107,11 @@ public final class Proxy implements FrontDoor.Service {
     loops.forEach(loop -> loads.put(new Worker(loop, url, commons), 0));
   }
 
-  /** Lets captures be started here. {@code others} are production's other gateways. */
-  public void answer(RpcServer control, Supplier<List<RpcClient>> others) {
+  /**
+   * Lets captures be started here. {@code others} are production's other gateways, and {@code meet}
+   * adds one.
+   */
+  public void answer(RpcServer control, Supplier<List<RpcClient>> others, Consumer<Address> meet) {
     peers = others;
     env.metrics().gauge("gateway_recording", "1 during a capture", () -> recording == null ? 0 : 1);
     env.metrics()
@@ -121,6 +126,13 @@ public final class Proxy implements FrontDoor.Service {
         .on(Control.CANCEL, this::cancelHere)
         .answer(Control.DEALLOCATES, _ -> expectDeallocation())
         .answer(Control.DRAWN, this::hear)
+        .answer(
+            Control.BRIEF,
+            newcomer -> {
+              meet.accept(newcomer.control());
+              return sharedFor(newcomer.folder()).survey();
+            })
+        .answer(Control.NEWS, this::news)
         .answer(Control.VETO, this::veto)
         .on(Control.EXPOSED, news -> exposures.hear(news).thenApplyAsync(done -> done, env))
         .answer(Control.RECORD_EARLY, this::recordEarly)
@@ -157,7 +169,7 @@ public final class Proxy implements FrontDoor.Service {
             arrival.wire(),
             arrival.hello(),
             arrival.encrypted(),
-            seat.mark(arrival.session()),
+            arrival.session(),
             () -> env.execute(ended));
     Map<String, String> parameters = client.parameters();
     String named = parameters.getOrDefault("database", "");
@@ -232,7 +244,8 @@ public final class Proxy implements FrontDoor.Service {
     return Done.DONE;
   }
 
-  private Done survey(Control.Survey next) {
+  /** Takes what the next recording goes by. */
+  public void prepare(Control.Survey next) {
     survey = next;
     if (recording == null) {
       // Behind a pooler, the next transaction's process may lack the probes' statements.
@@ -240,6 +253,10 @@ public final class Proxy implements FrontDoor.Service {
       veto.set(null);
       exposures.reset(next.hazards());
     }
+  }
+
+  private Done survey(Control.Survey next) {
+    prepare(next);
     RawWriter before = recording;
     warmingUp++;
     Futures.detach(
@@ -258,7 +275,7 @@ public final class Proxy implements FrontDoor.Service {
   private void rehearse(Control.Survey next) {
     var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");
     writer.discard();
-    shareOut(new Recording.Shared(next, writer.clock), writer, Worker::survey);
+    shareOut(new Recording.Shared(next, writer.clock, seat), writer, Worker::survey);
   }
 
   private CompletableFuture<Long> unsurveyed() {
@@ -316,7 +333,42 @@ public final class Proxy implements FrontDoor.Service {
     return incarnation.name() + (abandoned.containsKey(folder) ? "-" + abandoned.get(folder) : "");
   }
 
+  private Recording.Shared sharedFor(String folder) {
+    if (recording == null || !recording.folder.equals(folder)) {
+      throw Failure.refused("this gateway does not record that capture");
+    }
+    return Objects.requireNonNull(shared);
+  }
+
+  private Control.News news(String folder) {
+    long clock = sharedFor(folder).clock().at(env.nanoTime());
+    return new Control.News(clock, deallocation.isPossible(), veto.cause(), exposures.soFar());
+  }
+
+  /**
+   * Records in a capture that others have begun. Call it after {@link #prepare}, and ahead of any
+   * request.
+   */
+  public void join(String folder, Seat taken, List<Control.News> news) {
+    for (Control.News told : news) {
+      if (told.deallocates()) {
+        expectDeallocation();
+      }
+      Optional.ofNullable(told.veto()).ifPresent(veto::set);
+      Futures.detach(env, exposures.hear(told.exposed()));
+    }
+    long clock = news.stream().mapToLong(Control.News::clock).max().orElseThrow();
+    begin(new Control.Start(folder, clock, Set.of()), taken);
+    // The survey's positions are no bounds if a sequence has been set back since.
+    sharedFor(folder).positions().forget();
+    tellAll(worker -> worker.open(Set.of()));
+  }
+
   private Done recordEarly(Control.Start start) {
+    return begin(start, seat);
+  }
+
+  private Done begin(Control.Start start, Seat taken) {
     requireNoOther(start.folder());
     if (survey == null) {
       throw Failure.failed(Failure.Code.HOLD_FAILED, Control.LAPSED);
@@ -324,8 +376,7 @@ public final class Proxy implements FrontDoor.Service {
     if (recording == null) {
       LOG.info("recording into {}", start.folder());
       recording = new RawWriter(env, vault, start, stream(start.folder()));
-      var shared = new Recording.Shared(survey, recording.clock);
-      positions = shared.positions();
+      shared = new Recording.Shared(survey, recording.clock, taken);
       shareOut(shared, recording, Worker::record);
       keepTellingDraws(recording);
       watchForMissedStop(recording, new Lease(env, vault, start.folder()));
@@ -357,7 +408,7 @@ public final class Proxy implements FrontDoor.Service {
 
   private void keepTellingDraws(RawWriter mine) {
     if (mine.equals(recording) && !peers.get().isEmpty()) {
-      Map<Long, Long> news = positions.takeNews();
+      Map<Long, Long> news = sharedFor(mine.folder).positions().takeNews();
       Futures.detach(
           env,
           (news.isEmpty()
@@ -369,7 +420,7 @@ public final class Proxy implements FrontDoor.Service {
 
   private Done hear(Control.Drawn news) {
     if (recording != null && recording.folder.equals(news.folder())) {
-      positions.hear(news.values());
+      sharedFor(news.folder()).positions().hear(news.values());
     }
     return Done.DONE;
   }

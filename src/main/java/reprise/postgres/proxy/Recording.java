@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Uncertainty.Cause;
+import reprise.gateway.Seat;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.postgres.raw.Exchange;
@@ -32,14 +33,16 @@ final class Recording {
   record Shared(
       Control.Survey survey,
       ServerClock clock,
+      Seat seat,
       PlainNames plainNames,
       Positions positions,
       Pooler pooler,
       PileUp pileUp) {
-    Shared(Control.Survey survey, ServerClock clock) {
+    Shared(Control.Survey survey, ServerClock clock, Seat seat) {
       this(
           survey,
           clock,
+          seat,
           new PlainNames(survey.hazards().columns().keySet()),
           new Positions(survey.hazards().sequences().positions()),
           new Pooler(),
@@ -49,6 +52,7 @@ final class Recording {
 
   final Env env;
   final ServerClock clock;
+  final Seat seat;
   final Hints hints;
   final Shapes shapes;
   final Heard heard;
@@ -86,6 +90,7 @@ final class Recording {
     pileUp = shared.pileUp;
     this.feed = feed;
     clock = shared.clock;
+    seat = shared.seat;
     heard = new Heard(Long.toHexString(env.random().nextLong()), this::store);
     hints = shared.survey.hints();
     shapes = new Shapes(shared.survey);

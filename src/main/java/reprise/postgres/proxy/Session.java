@@ -291,7 +291,7 @@ final class Session {
               pipe,
               probes,
               client.wire(),
-              client.session(),
+              recording.seat.mark(client.session()),
               login.user(),
               memory,
               reported,

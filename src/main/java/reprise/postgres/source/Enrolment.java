@@ -23,13 +23,15 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
 import reprise.runtime.Node;
+import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
 import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /**
  * Stands in front of a production gateway's proxy, and leaves word of its life in {@link Lives}. A
- * life cannot join a capture that began before it, so its first request is that capture's gap.
+ * new or drained gateway tries {@link Joining} a capture that began before it. Otherwise its first
+ * request is that capture's gap.
  *
  * <p>After a drain that word is all that a stop has, so clients wait for it. They do so too if the
  * gateway's folder is new or a copy, as it may have been drained. After any other end the unsealed
@@ -59,6 +61,7 @@ public final class Enrolment implements FrontDoor.Service {
   private final Lives lives;
   private final Lives.Life life;
   private final Proxy proxy;
+  private final Joining joining;
 
   /** The folders of the captures that began before this life. */
   private final CompletableFuture<List<String>> earlier;
@@ -71,11 +74,18 @@ public final class Enrolment implements FrontDoor.Service {
   private boolean retiring;
 
   public Enrolment(
-      Env env, Vault vault, Node node, Incarnation incarnation, RpcServer control, Proxy proxy) {
+      Env env,
+      Vault vault,
+      Node node,
+      Incarnation incarnation,
+      RpcServer control,
+      Proxy proxy,
+      Supplier<List<RpcClient>> peers) {
     this.env = env;
     this.proxy = proxy;
     lives = new Lives(vault);
     life = new Lives.Life(incarnation.name(), node.control());
+    joining = new Joining(env, vault, life, proxy, peers);
     List<String> files = env.disk().list(STATE).stream().map(name -> STATE + "/" + name).toList();
     known = files.contains(KNOWN) && files.contains(stamp());
     earlier =
@@ -95,7 +105,7 @@ public final class Enrolment implements FrontDoor.Service {
         .answer(Incarnation.METHOD, _ -> incarnation.name())
         .answer(UNREPORTED, _ -> word != null && !Futures.succeeded(word));
     if (env.disk().list("").contains(OWED)) {
-      beginWord();
+      beginWord(earlier);
     }
   }
 
@@ -110,7 +120,12 @@ public final class Enrolment implements FrontDoor.Service {
 
   private CompletableFuture<Done> leaveWord() {
     if (word == null) {
-      beginWord();
+      beginWord(
+          known
+              ? earlier
+              : earlier.thenCompose(
+                  folders ->
+                      Futures.forEach(folders, 1, joining::attempt).thenApply(_ -> folders)));
     }
     // One capture records at a time.
     if (proxy.isRecording()) {
@@ -121,9 +136,9 @@ public final class Enrolment implements FrontDoor.Service {
     return mine;
   }
 
-  private void beginWord() {
+  private void beginWord(CompletableFuture<List<String>> missed) {
     word =
-        earlier
+        missed
             .thenCompose(
                 folders ->
                     Futures.forEach(folders, 1, it -> persist(() -> lives.markLate(it, life))))

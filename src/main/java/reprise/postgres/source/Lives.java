@@ -1,10 +1,18 @@
 package reprise.postgres.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import reprise.gateway.Seat;
 import reprise.model.Done;
 import reprise.postgres.proxy.Control;
 import reprise.runtime.Address;
+import reprise.runtime.Env;
+import reprise.vault.Agreement;
 import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
@@ -18,6 +26,10 @@ record Lives(Vault vault) {
   private static final String BEGUN = "begun/";
   private static final String ENDED = "ended/";
   private static final String LATE = "late/";
+  private static final String SEATS = "seats/";
+
+  /** Lower ones are the places in the cluster of the gateways that began the capture. */
+  private static final int FIRST_LATE_SEAT = 1024;
 
   /** {@code name} is its incarnation's. */
   record Life(String name, Address control) {}
@@ -53,6 +65,45 @@ record Lives(Vault vault) {
         vault.put(Control.rawFolder(folder), LATE + life.name, new byte[0]), Done.DONE);
   }
 
+  /** Agrees on a seat for a life that joins the capture. Its stream must be sealed from then on. */
+  CompletableFuture<Seat> takeSeat(Env env, String folder, Life life) {
+    byte[] mine = life.name.getBytes(UTF_8);
+    return seated(folder, new ArrayList<>())
+        .thenCompose(
+            taken ->
+                Agreement.decide(env, vault, Control.rawFolder(folder), SEATS + taken.size(), mine)
+                    .thenCompose(
+                        chosen ->
+                            Arrays.equals(chosen, mine)
+                                ? CompletableFuture.completedFuture(
+                                    new Seat(FIRST_LATE_SEAT + taken.size()))
+                                : takeSeat(env, folder, life)));
+  }
+
+  /** The roster's streams, and then those of the lives that have joined, in their order. */
+  CompletableFuture<List<String>> streams(String folder, List<String> roster) {
+    return seated(folder, new ArrayList<>())
+        .thenApply(
+            lives ->
+                Stream.concat(roster.stream(), lives.stream().filter(life -> !isOn(roster, life)))
+                    .toList());
+  }
+
+  private CompletableFuture<List<String>> seated(String folder, List<String> found) {
+    return Agreement.chosen(vault, Control.rawFolder(folder), SEATS + found.size())
+        .thenCompose(
+            next -> {
+              next.ifPresent(name -> found.add(new String(name, UTF_8)));
+              return next.isEmpty()
+                  ? CompletableFuture.completedFuture(found)
+                  : seated(folder, found);
+            });
+  }
+
+  private static boolean isOn(List<String> roster, String life) {
+    return roster.stream().anyMatch(stream -> stream.startsWith(life));
+  }
+
   /** The lives that have taken a request, and have no stream on the roster. */
   CompletableFuture<List<String>> late(String folder, List<String> roster) {
     return vault
@@ -61,7 +112,7 @@ record Lives(Vault vault) {
             keys ->
                 keys.stream()
                     .map(key -> key.substring(LATE.length()))
-                    .filter(life -> roster.stream().noneMatch(stream -> stream.startsWith(life)))
+                    .filter(life -> !isOn(roster, life))
                     .toList());
   }
 }

@@ -160,7 +160,7 @@ public final class Production implements CaptureSource {
           Beginning beginning = Beginning.read(loop, vault, folder);
           var gaps =
               new ArrayList<>(Alarm.gaps(loop, vault, folder, () -> beginning.moment().snapshot()));
-          var roster = new Roster(loop, vault, gateways, folder, beginning.roster());
+          var roster = Roster.of(loop, vault, gateways, folder, beginning);
           roster.gapsSoFar(capture.opening(), now, gaps::add);
           return new CaptureStatus(
               roster.countInto(capture).plusGaps(gaps), OffLoop.await(lost).orElse(null));

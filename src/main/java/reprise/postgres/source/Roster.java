@@ -15,6 +15,7 @@ import reprise.capture.SealedStream;
 import reprise.capture.StreamWriter;
 import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.Incarnation;
+import reprise.postgres.base.Beginning;
 import reprise.postgres.base.End;
 import reprise.postgres.proxy.Control;
 import reprise.postgres.server.OffLoop;
@@ -23,7 +24,7 @@ import reprise.vault.Vault;
 /**
  * Accounts for every gateway that could serve in a capture.
  *
- * @param streams one for each gateway that the start had record
+ * @param streams one for each gateway that the start had record, and for each life that has joined
  */
 record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<String> streams) {
   private static final String UNSEALED =
@@ -32,8 +33,21 @@ record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<
   /**
    * @param gateways the stream that each gateway answered with when it was told to stop
    * @param late those that may have served in a life that did not record. Null before version 5.
+   * @param streams those that count. A life that joins later serves only after the window. Null
+   *     before version 8.
    */
-  record Answers(Map<String, String> gateways, @Nullable Set<String> late) {}
+  record Answers(
+      Map<String, String> gateways, @Nullable Set<String> late, @Nullable List<String> streams) {}
+
+  static Roster of(
+      OffLoop loop, Vault vault, Gateways gateways, String folder, Beginning beginning) {
+    return new Roster(
+        loop,
+        vault,
+        gateways,
+        folder,
+        loop.call(() -> new Lives(vault).streams(folder, beginning.roster())));
+  }
 
   /** {@code lost}: a capture that is lost anyway is not worth a second wait. */
   Answers stop(boolean lost) {
@@ -42,7 +56,7 @@ record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<
     // Their word, if it was due, is on the recorders by the time that they say so.
     late.removeAll(gateways.haveLeftWord(late));
     late.addAll(lateOnRecord());
-    return new Answers(answers, late);
+    return new Answers(answers, late, streams);
   }
 
   /** The window is the capture's, and ends at {@code end} microseconds since 1970. */
@@ -50,7 +64,7 @@ record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<
     var whole = new ArrayList<RawBlocks>();
     var late = new TreeSet<>(answers.late == null ? outsiders(answers.gateways) : answers.late);
     String raw = Control.rawFolder(folder);
-    for (String stream : streams) {
+    for (String stream : answers.streams == null ? streams : answers.streams) {
       Optional<SealedStream> sealed = loop.call(() -> SealedStream.read(vault, raw, stream));
       if (sealed.isEmpty()) {
         late.remove(Incarnation.gatewayOf(stream));
@@ -67,16 +81,18 @@ record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<
 
   /** Gives those that a stop is sure to find, as {@link #sealedStreams} does. */
   void gapsSoFar(Opening opening, long end, Consumer<Gap> gaps) {
-    Set<String> lost = gateways.notRecording();
-    lost.retainAll(unsealed());
+    Set<String> idle = gateways.notRecording();
+    List<String> lost =
+        streams.stream()
+            .filter(it -> idle.contains(Incarnation.gatewayOf(it)) || hasSuccessor(it))
+            .filter(it -> !isSealed(it))
+            .toList();
     Set<String> late = lateOnRecord();
     if (!loop.call(() -> vault.keys(folder, End.KEY)).isEmpty()) {
       return;
     }
-    late.removeAll(lost);
-    streams.stream()
-        .filter(it -> lost.contains(Incarnation.gatewayOf(it)))
-        .forEach(it -> gaps.accept(unconfirmed(it, opening, end)));
+    lost.forEach(it -> late.remove(Incarnation.gatewayOf(it)));
+    lost.forEach(it -> gaps.accept(unconfirmed(it, opening, end)));
     late.forEach(name -> gaps.accept(Gap.since(opening, end, Cause.LATE_GATEWAY, lateness(name))));
     for (String stream : streams) {
       loop.call(() -> SealedStream.gapsSoFar(vault, Control.rawFolder(folder), stream))
@@ -126,10 +142,21 @@ record Roster(OffLoop loop, Vault vault, Gateways gateways, String folder, List<
     return names;
   }
 
+  private boolean hasSuccessor(String stream) {
+    return streams.stream()
+        .skip(streams.indexOf(stream) + 1L)
+        .map(Incarnation::gatewayOf)
+        .anyMatch(Incarnation.gatewayOf(stream)::equals);
+  }
+
+  private boolean isSealed(String stream) {
+    return loop.call(() -> StreamWriter.isSealed(vault, Control.rawFolder(folder), stream));
+  }
+
   private Set<String> unsealed() {
     var names = new TreeSet<String>();
     for (String stream : streams) {
-      if (!loop.call(() -> StreamWriter.isSealed(vault, Control.rawFolder(folder), stream))) {
+      if (!isSealed(stream)) {
         names.add(Incarnation.gatewayOf(stream));
       }
     }

@@ -99,7 +99,7 @@ final class Stop {
     gateways.requireAllKnown();
     Beginning beginning = Beginning.read(loop, vault, folder);
     Ending ending = once(End.KEY, Codec.json(Ending.class), () -> end(beginning));
-    var roster = new Roster(loop, vault, gateways, folder, beginning.roster());
+    var roster = Roster.of(loop, vault, gateways, folder, beginning);
     Roster.Answers answers =
         once(
             ANSWERS,
@@ -151,7 +151,13 @@ final class Stop {
         .take(
             beginning.moment().snapshot(),
             opening.digests(),
-            () -> new ClockWitnesses(loop, vault, gateways, folder, beginning.roster()));
+            () ->
+                new ClockWitnesses(
+                    loop,
+                    vault,
+                    gateways,
+                    folder,
+                    Roster.of(loop, vault, gateways, folder, beginning).streams()));
   }
 
   private CaptureSource.Closing order(

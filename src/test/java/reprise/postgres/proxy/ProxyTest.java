@@ -61,7 +61,7 @@ class ProxyTest {
             var url = ServerUrl.parse("postgresql://localhost");
             new Proxy(
                     env, List.of(env), url, new Incarnation("gateway.1"), new Seat(0), vault, null)
-                .answer(control, List::of);
+                .answer(control, List::of, _ -> {});
             gateway = new RpcClient(env, address);
             return control.listen(address);
           });

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reprise.gateway.FrontDoor;
+import reprise.gateway.Seat;
 import reprise.host.TestHosts;
 import reprise.model.ByteReader;
 import reprise.model.Done;
@@ -135,7 +136,8 @@ class SessionTest {
                 var worker = new Worker(env, URL, commons());
                 var writer = new RawWriter(env, new MemoryVault(), ProxyTest.START, "gateway.1");
                 worker.record(
-                    new Recording.Shared(ProxyTest.SURVEY, writer.clock), writer.newFeed());
+                    new Recording.Shared(ProxyTest.SURVEY, writer.clock, new Seat(0)),
+                    writer.newFeed());
                 worker.open(Set.of());
                 var client = new Peer(true);
                 var server =
