@@ -12,7 +12,7 @@ class GeneratedWorkloadIT {
 
   /** These have no SQL that taints, so the rig demands that all is exact. */
   @ParameterizedTest
-  @ValueSource(longs = {4, 6, 8})
+  @ValueSource(longs = {4, 6, 8, 1008, 1016})
   void inTurnsAllIsComparedAndAPlantedChangeIsCaught(long seed) throws Exception {
     WorkloadRig.Result result = check(seed);
     assertThat(result.tainted()).isFalse();
