@@ -1,5 +1,9 @@
 package reprise.postgres.objects;
 
+import static reprise.postgres.objects.ChoiceFinder.lookUp;
+import static reprise.postgres.objects.ChoiceFinder.put;
+import static reprise.postgres.objects.ChoiceFinder.listed;
+import static reprise.postgres.objects.ChoiceFinder.like;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,14 +23,14 @@ import reprise.postgres.syntax.Expr;
 
 /** Works out the {@link Selection} of each access, once all of a statement has been read. */
 final class Selections {
-  private static final int MAX_JOINS = 3;
+  final ChoiceFinder joins;
 
   private final Analysis analysis;
   private final Map<Source, Map<Column, Integer>> shown = new HashMap<>();
   private final List<Runnable> pending = new ArrayList<>();
 
   Selections(Analysis analysis) {
-    this.analysis = analysis;
+    this.analysis = analysis; joins = new ChoiceFinder(analysis);
   }
 
   /** For the access to a query's source, or to the target of an update or a delete. */
@@ -45,7 +49,7 @@ final class Selections {
               scope.callsInOrder
                   || scope.draws
                   || (access.mode() == Effects.Mode.LOCK && scope.correlated != 0);
-          return withCandidates(access, reach, runsCode ? Map.of() : columns(keys, Set.of()));
+          return withCandidates(access, reach, runsCode ? Map.of() : joins.columns(keys, Set.of()));
         });
   }
 
@@ -139,128 +143,4 @@ final class Selections {
     return List.of(key);
   }
 
-  private static Choice lookUp(Table table, Map<Column, Choice> by, Column wanted) {
-    return new Selection.LookedUp(
-        new Selection.Lookup(table, List.copyOf(by.keySet()), wanted), List.copyOf(by.values()));
-  }
-
-  /** {@code askers} are the sources whose own values depend on the answer. */
-  private Map<Column, Choice> columns(Keys keys, Set<Source> askers) {
-    var columns = new LinkedHashMap<Column, Choice>();
-    if (analysis.schema.hasOwnComparisons() || askers.size() > MAX_JOINS) {
-      return columns;
-    }
-    var path = new HashSet<>(askers);
-    path.add(keys.source());
-    keys.source().columns().stream()
-        .filter(it -> KeyValues.canPlace(it) && !it.derived())
-        .forEach(it -> put(columns, it, choice(keys, it, path)));
-    var given = new LinkedHashMap<>(columns);
-    given.values().removeIf(Selection.LookedUp.class::isInstance);
-    List<String> names = given.keySet().stream().map(Column::name).toList();
-    return keys.source().isFixedBy(names, List.of()) ? given : columns;
-  }
-
-  /** Prefers a condition that needs no look-up. */
-  private @Nullable Choice choice(Keys keys, Column column, Set<Source> path) {
-    Choice best = null;
-    for (Source.Constraint it : keys.source().constraints) {
-      Choice next = it.column().equals(column.name()) ? choice(keys, column, it, path) : null;
-      if (next != null && !(next instanceof Selection.LookedUp)) {
-        return next;
-      }
-      best = best == null ? next : best;
-    }
-    return best;
-  }
-
-  private @Nullable Choice choice(
-      Keys keys, Column column, Source.Constraint condition, Set<Source> path) {
-    Term first = condition.values().getFirst();
-    if (condition.operator().equals(Source.Constraint.AMONG)) {
-      return elements(first.expr(), keys, column);
-    } else if (!condition.operator().equals("=")) {
-      return null;
-    }
-    if (condition.values().size() > 1 || !(first.expr() instanceof Expr.Name name)) {
-      return listed(condition.values().stream().map(it -> keys.value(it.expr(), column)).toList());
-    }
-    return first.sources() == 0
-        ? ofTrigger(name.parts(), keys.scope().context, column)
-        : joined(first, keys.scope(), column, path);
-  }
-
-  private @Nullable Choice elements(Expr array, Keys keys, Column column) {
-    Family family = Family.of(column).orElseThrow();
-    return switch (array) {
-      case Expr.Operator(String symbol, List<Expr> items) when symbol.equals("array") ->
-          listed(items.stream().map(it -> keys.converted(it, column)).toList());
-      case Expr.Cast cast ->
-          cast.isArray() && !cast.spelling().contains("(") && family.casts().contains(cast.type())
-              ? elements(cast.operand(), keys, column)
-              : null;
-      default -> {
-        Rows.Value value = keys.converted(array, column);
-        yield value instanceof Rows.Unknown ? null : new Selection.Elements(value);
-      }
-    };
-  }
-
-  /** A field of NEW or OLD, if each value that it has shows in a row change. */
-  private @Nullable Choice ofTrigger(List<String> name, Scope.Context context, Column column) {
-    Table table = context.triggeredBy();
-    if (table == null || name.size() != 2 || !name.getFirst().matches("new|old")) {
-      return null;
-    }
-    Column field = like(table.columns(), name.getLast(), column);
-    return field != null
-            && new Triggers(analysis.schema, table)
-                .seeOnlyStored(field, analysis.effects.handlesConflicts(table))
-        ? new Selection.Changed(table, field, name.getFirst().equals("old"))
-        : null;
-  }
-
-  /** A column of another table, at this level or in an outer query. */
-  private @Nullable Choice joined(Term term, Scope scope, Column column, Set<Source> path) {
-    if (!(term.field() instanceof Term.Field(Source other, String name))
-        || term.sources() != other.bit
-        || path.contains(other)) {
-      return null;
-    }
-    Column theirs = like(other.columns(), name, column);
-    // A subquery in a write's RETURNING sees new values, which need not meet its conditions.
-    Scope level =
-        scope.levels().stream()
-            .filter(it -> it.sources.contains(other) && (it == scope || it.parts != null))
-            .findFirst()
-            .orElse(null);
-    if (theirs == null || level == null) {
-      return null;
-    }
-    Map<Column, Choice> known = columns(new Keys(other, level, analysis), path);
-    return known.isEmpty() || known.containsKey(theirs)
-        ? known.get(theirs)
-        : lookUp(Objects.requireNonNull(other.table), known, theirs);
-  }
-
-  /** The stored column with that name, if it compares as the other does. */
-  private static @Nullable Column like(List<Column> columns, String name, Column other) {
-    return columns.stream()
-        .filter(it -> it.name().equals(name) && !it.derived() && !other.derived())
-        .filter(it -> KeyValues.canPlace(it) && Family.of(it).equals(Family.of(other)))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private static @Nullable Choice listed(List<Rows.Value> values) {
-    return values.stream().anyMatch(it -> it instanceof Rows.Unknown || it instanceof Rows.Drawn)
-        ? null
-        : new Selection.Listed(values);
-  }
-
-  private static void put(Map<Column, Choice> columns, Column column, @Nullable Choice choice) {
-    if (choice != null) {
-      columns.put(column, choice);
-    }
-  }
 }

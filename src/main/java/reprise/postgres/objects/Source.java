@@ -1,5 +1,6 @@
 package reprise.postgres.objects;
 
+import reprise.postgres.syntax.Command;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -48,7 +49,10 @@ final class Source {
   /** The same, even if it has an alias. */
   String qualifier = "";
 
-  private final int number;
+  /** The subquery that it is, as long as its columns keep their names. */
+ @Nullable Command query;
+
+private final int number;
 
   /** Whether its names for the table's columns are the catalog's. */
   private boolean plain;
@@ -69,7 +73,7 @@ final class Source {
     aliases.add(join.name());
     schema = "";
     plain &= join.columns().isEmpty();
-    if (!join.columns().isEmpty()) {
+    if (!join.columns().isEmpty()) { query = null;
       useAnyPlace();
     }
   }

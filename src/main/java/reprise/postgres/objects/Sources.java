@@ -13,13 +13,11 @@ import reprise.postgres.syntax.From;
 /** Adds the items of a FROM clause to their level, with the conditions that their rows meet. */
 record Sources(Analysis analysis) {
   private static final Set<String> SERVER_SCHEMAS = Set.of("pg_catalog", "information_schema");
-  private static final Map<String, String> REVERSED =
-      Map.of("=", "=", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
 
   void from(List<From> items, @Nullable Expr where, Scope scope, Locking locking) {
     items.forEach(item -> add(item, scope, locking));
     if (where != null) {
-      constrain(analysis.terms.test(where, scope), scope.sources);
+      Conditions.constrain(analysis.terms.test(where, scope), scope.sources);
     }
   }
 
@@ -72,11 +70,7 @@ record Sources(Analysis analysis) {
                 : add(relation.name(), relation.alias(), null, query, false, scope));
       }
       case From.Derived(var query, From.Alias alias) ->
-          List.of(
-              derived(
-                  scope.source(alias.columns(), () -> analysis.run(query, scope, locking.ofAll())),
-                  alias,
-                  scope));
+          { Source source = derived( scope.source(alias.columns(), () -> analysis.run(query, scope, locking.ofAll())), alias, scope); source.query = query; yield List.of(source); }
       case From.Functions functions -> List.of(functions(functions, scope));
       case From.Join join -> join(join, scope, locking);
     };
@@ -144,7 +138,7 @@ record Sources(Analysis analysis) {
       // It cannot see this level's other sources, so a name that seems to be theirs is not.
       if (scope.sources.stream()
           .allMatch(it -> both.contains(it) || (condition.sources() & it.bit) == 0)) {
-        constrain(condition, constrained);
+        Conditions.constrain(condition, constrained);
       }
     }
     join.using().forEach(column -> using(column, left, right, constrained, scope));
@@ -170,36 +164,8 @@ record Sources(Analysis analysis) {
       }
     }
     if (sides.size() == 2) {
-      compare("=", sides.getFirst(), sides.subList(1, 2), constrained);
-      compare("=", sides.getLast(), sides.subList(0, 1), constrained);
+      Conditions.equate(sides.getFirst(), sides.getLast(), constrained);
     }
   }
 
-  /** Notes the parts of a condition that compare a column of those sources with something. */
-  private static void constrain(Term condition, List<Source> sources) {
-    List<Term> operands = condition.operands();
-    String symbol = condition.symbol();
-    if (symbol.equals("and")) {
-      operands.forEach(part -> constrain(part, sources));
-    } else if (REVERSED.containsKey(symbol) && operands.size() == 2) {
-      compare(symbol, operands.getFirst(), operands.subList(1, 2), sources);
-      compare(REVERSED.get(symbol), operands.getLast(), operands.subList(0, 1), sources);
-    } else if (symbol.equals(Source.Constraint.AMONG)) {
-      compare(symbol, operands.getFirst(), operands.subList(1, 2), sources);
-    } else if (symbol.equals("between and")) {
-      compare(">=", operands.getFirst(), operands.subList(1, 2), sources);
-      compare("<=", operands.getFirst(), operands.subList(2, 3), sources);
-    } else if (symbol.equals("in") && !(operands.getLast().expr() instanceof Expr.Subquery)) {
-      compare("=", operands.getFirst(), operands.subList(1, operands.size()), sources);
-    }
-  }
-
-  private static void compare(
-      String operator, Term column, List<Term> values, List<Source> sources) {
-    if (column.field() instanceof Term.Field(Source source, String name)
-        && column.sources() == source.bit
-        && sources.contains(source)) {
-      source.constraints.add(new Source.Constraint(name, operator, values));
-    }
-  }
 }
