@@ -210,9 +210,12 @@ public final class Actual {
         : null;
   }
 
+  /** A {@link Claim} knows better where locked rows are skipped. */
   private List<Touch> candidates(Access access, Selection selection, List<Touch> rows) {
     List<Touch> found =
-        selection.candidates().isEmpty() || access.mode() == Mode.INSERT
+        selection.candidates().isEmpty()
+                || access.mode() == Mode.INSERT
+                || effects.skipping.contains(access.table())
             ? null
             : search.candidates(access.table(), selection);
     return found == null ? rows : found;

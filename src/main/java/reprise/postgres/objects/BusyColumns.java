@@ -49,13 +49,14 @@ final class BusyColumns {
       long busy = updated.getOrDefault(access.table(), 0L);
       boolean reads = access.mode() == Effects.Mode.READ || access.mode() == Effects.Mode.SHARE;
       boolean searches = access.changes() != 0 && access.exposed() != 0 && !namesItsRows(access);
- if ((reads && (access.uses() & busy) == 0) || (searches && (access.exposed() & busy) == 0)) {
+      if ((reads && (access.uses() & busy) == 0) || (searches && (access.exposed() & busy) == 0)) {
         access.table().setBusyColumns(busy);
       }
     }
   }
 
-private static boolean namesItsRows(Effects.Access access) {
-    return access.rows() instanceof Rows.Keys(var keys) && keys.getFirst().stream().noneMatch(Rows.Unknown.class::isInstance);
+  private static boolean namesItsRows(Effects.Access access) {
+    return access.rows() instanceof Rows.Keys(var keys)
+        && keys.getFirst().stream().noneMatch(Rows.Unknown.class::isInstance);
   }
 }

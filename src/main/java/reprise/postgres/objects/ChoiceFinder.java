@@ -1,22 +1,17 @@
 package reprise.postgres.objects;
 
-import reprise.postgres.syntax.Command;
-import java.util.IdentityHashMap;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.objects.Catalog.Column;
-import reprise.postgres.objects.Effects.Access;
 import reprise.postgres.objects.KeyValues.Family;
 import reprise.postgres.objects.Selection.Choice;
-import reprise.postgres.objects.Selection.Reach;
+import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Expr;
 
 /** Finds the values to which a source's conditions confine its columns, also through joins. */
@@ -72,8 +67,12 @@ final class ChoiceFinder {
       Keys keys, Column column, Source.Constraint condition, Set<Source> path) {
     Term first = condition.values().getFirst();
     boolean among = condition.operator().equals(Source.Constraint.AMONG);
- if (first.expr() instanceof Expr.Subquery(var kind, Command query) && condition.values().size() == 1) {
-      boolean givesValues = among ? kind == Expr.Subquery.Kind.SET : kind == Expr.Subquery.Kind.ONE_VALUE && condition.operator().equals("=");
+    if (first.expr() instanceof Expr.Subquery(var kind, Command query)
+        && condition.values().size() == 1) {
+      boolean givesValues =
+          among
+              ? kind == Expr.Subquery.Kind.SET
+              : kind == Expr.Subquery.Kind.ONE_VALUE && condition.operator().equals("=");
       return givesValues ? shownBy(query, 0, 1, column, path) : null;
     } else if (among) {
       return elements(first.expr(), keys, column);
@@ -129,7 +128,7 @@ final class ChoiceFinder {
       List<String> names = List.copyOf(other.rows.columns().keySet());
       return shownBy(other.query, names.indexOf(name), names.size(), column, path);
     }
-Column theirs = like(other.columns(), name, column);
+    Column theirs = like(other.columns(), name, column);
     // A subquery in a write's RETURNING sees new values, which need not meet its conditions.
     Scope level =
         scope.levels().stream()
@@ -146,9 +145,12 @@ Column theirs = like(other.columns(), name, column);
   }
 
   /** One of a subquery's columns, of which it must have that many. */
-  private @Nullable Choice shownBy(Command query, int place, int count, Column column, Set<Source> path) {
+  private @Nullable Choice shownBy(
+      Command query, int place, int count, Column column, Set<Source> path) {
     Shown shown = results.get(query);
-    return shown == null || shown.terms.size() != count ? null : joined(shown.terms.get(place), shown.scope, column, path);
+    return shown == null || shown.terms.size() != count
+        ? null
+        : joined(shown.terms.get(place), shown.scope, column, path);
   }
 
   /** The stored column with that name, if it compares as the other does. */
@@ -176,6 +178,4 @@ Column theirs = like(other.columns(), name, column);
     return new Selection.LookedUp(
         new Selection.Lookup(table, List.copyOf(by.keySet()), wanted), List.copyOf(by.values()));
   }
-
-
 }

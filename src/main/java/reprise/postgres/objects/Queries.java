@@ -215,8 +215,10 @@ record Queries(Analysis analysis) {
     if (query.cutsTies() && order != Order.FIXED) {
       analysis.cutsOpenOrder(query);
     }
-    if (shown.complete) { analysis.selections.joins.noteResult(query, scope, shown.terms); }
-ResultParts found = parts.finish();
+    if (shown.complete) {
+      analysis.selections.joins.noteResult(query, scope, shown.terms);
+    }
+    ResultParts found = parts.finish();
     if (analysis.isOwn(query)) {
       analysis.effects.leavesNoChoice =
           showsInOneOrder(Proofs.afterGrouping(scope, List.of()), scope);

@@ -1,25 +1,21 @@
 package reprise.postgres.objects;
 
+import static reprise.postgres.objects.ChoiceFinder.like;
+import static reprise.postgres.objects.ChoiceFinder.listed;
 import static reprise.postgres.objects.ChoiceFinder.lookUp;
 import static reprise.postgres.objects.ChoiceFinder.put;
-import static reprise.postgres.objects.ChoiceFinder.listed;
-import static reprise.postgres.objects.ChoiceFinder.like;
+
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import reprise.postgres.objects.Catalog.Column;
 import reprise.postgres.objects.Effects.Access;
-import reprise.postgres.objects.KeyValues.Family;
 import reprise.postgres.objects.Selection.Choice;
 import reprise.postgres.objects.Selection.Reach;
-import reprise.postgres.syntax.Expr;
 
 /** Works out the {@link Selection} of each access, once all of a statement has been read. */
 final class Selections {
@@ -30,7 +26,8 @@ final class Selections {
   private final List<Runnable> pending = new ArrayList<>();
 
   Selections(Analysis analysis) {
-    this.analysis = analysis; joins = new ChoiceFinder(analysis);
+    this.analysis = analysis;
+    joins = new ChoiceFinder(analysis);
   }
 
   /** For the access to a query's source, or to the target of an update or a delete. */
@@ -142,5 +139,4 @@ final class Selections {
         .forEach(it -> key.put(it, columns.getOrDefault(it, lookUp(table, columns, it))));
     return List.of(key);
   }
-
 }

@@ -1,6 +1,5 @@
 package reprise.postgres.objects;
 
-import reprise.postgres.syntax.Command;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
+import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Expr;
 import reprise.postgres.syntax.From;
 
@@ -50,9 +50,9 @@ final class Source {
   String qualifier = "";
 
   /** The subquery that it is, as long as its columns keep their names. */
- @Nullable Command query;
+  @Nullable Command query;
 
-private final int number;
+  private final int number;
 
   /** Whether its names for the table's columns are the catalog's. */
   private boolean plain;
@@ -73,7 +73,8 @@ private final int number;
     aliases.add(join.name());
     schema = "";
     plain &= join.columns().isEmpty();
-    if (!join.columns().isEmpty()) { query = null;
+    if (!join.columns().isEmpty()) {
+      query = null;
       useAnyPlace();
     }
   }

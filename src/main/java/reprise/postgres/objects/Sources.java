@@ -2,7 +2,6 @@ package reprise.postgres.objects;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Hints;
@@ -69,8 +68,15 @@ record Sources(Analysis analysis) {
                 ? table(relation, scope, locking)
                 : add(relation.name(), relation.alias(), null, query, false, scope));
       }
-      case From.Derived(var query, From.Alias alias) ->
-          { Source source = derived( scope.source(alias.columns(), () -> analysis.run(query, scope, locking.ofAll())), alias, scope); source.query = query; yield List.of(source); }
+      case From.Derived(var query, From.Alias alias) -> {
+        Source source =
+            derived(
+                scope.source(alias.columns(), () -> analysis.run(query, scope, locking.ofAll())),
+                alias,
+                scope);
+        source.query = query;
+        yield List.of(source);
+      }
       case From.Functions functions -> List.of(functions(functions, scope));
       case From.Join join -> join(join, scope, locking);
     };
@@ -167,5 +173,4 @@ record Sources(Analysis analysis) {
       Conditions.equate(sides.getFirst(), sides.getLast(), constrained);
     }
   }
-
 }
