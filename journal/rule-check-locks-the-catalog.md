@@ -27,3 +27,5 @@ That check had the same flaw, found by reading. In `proxy/slow-bind-locks-the-ca
 | **A `DO` whose inner block fails** | Chosen, and the only one that was run. It serves inside a block too, so `CatalogReads` is gone. |
 
 It needs `PUBLIC` to have PL/pgSQL. Otherwise a slow Bind is not repeated, as where those catalogs are closed.
+
+That fix first broke `proxy/gateways-pause-counts-as-a-timeout`. The query was bound again while the reply to the cursor's Close was still due, so a gateway's pause counted as the statement's time. The answer now waits for that reply.
