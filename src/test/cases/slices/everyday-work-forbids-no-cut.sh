@@ -29,7 +29,7 @@ SQL
 capture < <(
   cat <<'SQL'
 LISTEN parcels; PREPARE one AS SELECT n FROM parcel WHERE id = $1;
-INSERT INTO parcel VALUES (0, 0); TRUNCATE staging;
+INSERT INTO parcel VALUES (0, 0); TRUNCATE staging RESTART IDENTITY;
 SELECT pg_try_advisory_lock(7);
 BEGIN; ALTER TABLE parcel ADD more int DEFAULT 3, ADD seen timestamptz DEFAULT now(); UPDATE parcel SET more = 4;
 CREATE TABLE crate (id serial PRIMARY KEY, n int); INSERT INTO versions VALUES ('1'); COMMIT;

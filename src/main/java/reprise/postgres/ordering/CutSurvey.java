@@ -323,7 +323,7 @@ final class CutSurvey {
 
     private void redefine(Action action) {
       if (new Residue(action.footprint).definesSequence()) {
-        refuse(action, "changes the schema and names a sequence, whose position no row change has");
+        refuse(action, "depends on where a sequence stands, which no row change tells");
       } else if (Redefinitions.hidesRows(action)) {
         refuse(action, "changes the schema so that a table's rows cannot be applied");
       } else if (redefining == null) {
@@ -344,7 +344,7 @@ final class CutSurvey {
     }
 
     private void followOpaque(Action action, boolean wrote) {
-      UnfollowedCode.Reach reach = unfollowed.of(action.footprint.effects).reach();
+      UnfollowedCode.Reach reach = unfollowed.of(action.footprint).reach();
       if (!wrote) {
         if (reach == UnfollowedCode.Reach.ANYTHING) {
           hold("run code that cannot be followed");
@@ -494,7 +494,7 @@ final class CutSurvey {
           && temporaryTables.remove(dropped)) {
         index.pin(
             Objects.requireNonNull(held.remove(temporary(dropped))), last, temporary(dropped));
-      } else if (sql.is(0, "truncate") && undecoded.isEmpty() && !residue.definesSequence()) {
+      } else if (sql.is(0, "truncate") && undecoded.isEmpty() ) {
         index.pin(first, last, "an uncommitted TRUNCATE");
       } else {
         redefine(action);

@@ -33,7 +33,7 @@ final class Redefinitions {
   boolean mayRetype(Action action) {
     Effects effects = action.footprint.effects;
     if (action.verb != Verb.SCHEMA) {
-      UnfollowedCode.Extent extent = code.of(effects);
+      UnfollowedCode.Extent extent = code.of(action.footprint);
       return extent.reach() == UnfollowedCode.Reach.ANYTHING
           || (extent.reach() == UnfollowedCode.Reach.SCHEMA
               && !Collections.disjoint(extent.words(), RETYPING));

@@ -1,5 +1,8 @@
 package reprise.postgres.ordering;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Residue;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.Collections;
@@ -39,8 +42,8 @@ final class UnfollowedCode {
   record Extent(Reach reach, Set<String> words) {}
 
   private final Set<String> volatileRoutines;
-  private final LoadingCache<Effects, Extent> known =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(this::read);
+  private final Cache<Effects, Extent> known =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   UnfollowedCode(Catalog catalog) {
     volatileRoutines =
@@ -50,11 +53,11 @@ final class UnfollowedCode {
             .collect(Collectors.toSet());
   }
 
-  Extent of(Effects effects) {
-    return known.get(effects);
+  Extent of(Footprint footprint) { return known.get(footprint.effects, _ -> read(footprint));
   }
 
-  private Extent read(Effects effects) {
+  private Extent read(Footprint footprint) {
+Effects effects = footprint.effects;
     var words = new HashSet<String>();
     var quoted = new HashSet<String>();
     Tokens sql = effects.command();
@@ -67,7 +70,7 @@ final class UnfollowedCode {
     effects.routines().forEach(it -> quoted.remove(it.name()));
     if (words.stream().anyMatch(OF_MORE.asMatchPredicate())
         || !Collections.disjoint(quoted, volatileRoutines)
-        || effects.routines().stream().anyMatch(UnfollowedCode::isForeign)) {
+        || new Residue(footprint).runsForeignCode()) {
       return new Extent(Reach.ANYTHING, words);
     }
     return new Extent(
@@ -77,9 +80,7 @@ final class UnfollowedCode {
         words);
   }
 
-  private static boolean isForeign(Catalog.Routine routine) {
-    return routine.volatility().equals("v") && !routine.language().matches("sql|plpgsql");
-  }
+  
 
   /** A trigger compares TG_OP with a string of one word, which is no command. */
   private static void collect(Tokens code, Set<String> words, Set<String> quoted) {

@@ -1,5 +1,6 @@
 package reprise.replay.coordinator;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -38,7 +39,7 @@ final class Resumption {
   private static final String DOUBTED = "doubted-by-a-loss-";
 
   private static final int MOST_LOSSES_IN_ONE_PLACE = 8;
-  private static final int RESTORES = 3;
+  private static final int TRIES = 3;
 
   final CrashSuspects suspects = new CrashSuspects();
 
@@ -69,16 +70,24 @@ final class Resumption {
     var slicer = (Slicer.Resuming) job.database().slicer();
     return job.checkInCharge()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
-        .thenCompose(_ -> awaitServer(lost))
-        .thenCompose(_ -> slicer.cutBelow(job.capture(), ledger.compared()))
+        .thenCompose(_ -> awaitServer(lost.why())).thenCompose(_ -> slicer.cutBelow(job.capture(), ledger.compared()))
         .thenCompose(
             cut ->
                 rewind(slicer, cut.position())
-                    .thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost, RESTORES)))
+                    .thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost)))
         .thenCompose(drive);
   }
 
-  /** Those that the run's lost attempts leave. */
+  /** Does work on the database, and again if the server was lost meanwhile and has come back. */
+<T> CompletableFuture<T> outlast(Supplier<CompletableFuture<T>> work) {
+  return job.resumesAtCuts() ? outlast(work, TRIES) : work.get();
+}
+
+private <T> CompletableFuture<T> outlast(Supplier<CompletableFuture<T>> work, int tries) {
+  return work.get().exceptionallyCompose(error -> tries == 1 || !Failure.is(Failure.Kind.FAILED, error) ? failedFuture(error) : awaitServer(Failure.describe(error)).thenCompose(_ -> outlast(work, tries - 1)));
+}
+
+/** Those that the run's lost attempts leave. */
   CompletableFuture<List<Uncertainty>> doubts() {
     if (!job.resumesAtCuts()) {
       return completedFuture(List.of());
@@ -101,7 +110,7 @@ final class Resumption {
                     .toList());
   }
 
-  private CompletableFuture<?> awaitServer(Ending.Lost lost) {
+  private CompletableFuture<?> awaitServer(String why) {
     job.progress().update("waiting for the test server", 0, 0, "");
     return Futures.retry(
         job.env(),
@@ -115,7 +124,7 @@ final class Resumption {
                             ? Futures.done()
                             : failedFuture(
                                 Failure.unreachable(
-                                    lost.why() + ", and the test server does not answer"))));
+                                    why + ", and the test server does not answer"))));
   }
 
   private CompletableFuture<Done> rewind(Slicer.Resuming slicer, long cut) {
@@ -167,19 +176,10 @@ final class Resumption {
                     : runs.note(run, DOUBTED + first + "-" + last.get()));
   }
 
-  /** The server may be lost again meanwhile. */
-  private CompletableFuture<String> begin(TestDatabase atCut, Ending.Lost lost, int tries) {
-    return atCut
-        .restoreIf(job::checkInCharge, job.capture(), job.progress())
-        .thenCompose(_ -> atCut.beginAttempt(job.capture(), job.firstAttempt()))
-        .exceptionallyCompose(
-            error ->
-                tries == 1 || Failure.isRejection(error)
-                    ? failedFuture(
-                        Failure.expect(error)
-                            .after(lost.why() + ", and it could not go on from a cut: "))
-                    : awaitServer(lost).thenCompose(_ -> begin(atCut, lost, tries - 1)));
-  }
+  private CompletableFuture<String> begin(TestDatabase atCut, Ending.Lost lost) {
+ return outlast(() -> atCut.restoreIf(job::checkInCharge, job.capture(), job.progress()).thenCompose(_ -> atCut.beginAttempt(job.capture(), job.firstAttempt())))
+   .exceptionallyCompose(error -> failedFuture(Failure.expect(error).after(lost.why() + ", and it could not go on from a cut: ")));
+}
 
   /** The replay's own steps, and a request that the capture has in doubt, prove no regression. */
   private CompletableFuture<Ending> blame(long id) {

@@ -1,5 +1,7 @@
 package reprise.replay.fleet;
 
+import java.time.Duration;
+import reprise.model.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -79,7 +81,16 @@ final class Member {
     return onLoop(() -> clients().replays.abandon());
   }
 
-  CompletableFuture<Done> vacate() {
+  /** Whether its server answers within that time. A store's gates tell that of it. */
+CompletableFuture<Boolean> returnsWithin(Duration patience) {
+  if (!cluster.usesPostgres()) {
+    return CompletableFuture.completedFuture(true);
+  }
+  return Futures.retry(caller, patience, () -> answers().thenCompose(answers -> answers ? Futures.done() : CompletableFuture.failedFuture(Failure.unreachable("no answer"))))
+     .handle((_, away) -> away == null);
+}
+
+CompletableFuture<Done> vacate() {
     return cluster.seat() == 0
         ? Futures.done()
         : onLoop(() -> clients().database.slicer().vacate());

@@ -1,0 +1,27 @@
+# Resuming at a cut
+
+**Problem.** One lost connection ended a whole replay on PostgreSQL as `inconclusive`. Its database is at no cut, since lanes run ahead of each other, and nothing tells which commits landed.
+
+| Option | Result |
+|---|---|
+| Make the run a sliced one, with the lost attempt as an abandoned try | Its mismatches would prove nothing, its requests would not be counted, and `compare` and the control would refuse the run. |
+| Judge again from the cut | Counts are kept for the run, and cannot be taken back by position. |
+| **A new attempt of the same run: each lane goes back to the cut, and keeps its mark of what is judged** | The store's attempts already work so. |
+
+Three things were not obvious, and were found by reading:
+
+- A gate skips a session's judged steps up to its first new transaction. From a cut, that would skip its login, and the commit whose rows it must apply.
+- A crash empties unlogged tables and may lose commits. With no session open, a run could go on in the damaged database and blame a request. Now each login looks at an unlogged marker,
+  so every result that counts is from before the crash, and a lost attempt's mismatches can stand. A connection that polls would have missed a killed command's time.
+- A session that is lost while idle frees its locks, and nobody knows until its next step. Its transaction began after the cut. So mismatches from the cut on are in doubt, and earlier ones are not.
+
+## Which statement crashed the server
+
+The server's log names it, but a replay cannot read that. Every running request loses its connection at once, so the first error names a bystander as often as not.
+The lanes' marks would give up to 1,024 suspects. The gates know the few that were running. Once one of those is caught in a second loss, the coordinator's horizon lets each run alone.
+It is blamed after three losses, two of them alone, so a fault that strikes twice in one place is still no regression.
+
+## Results
+
+`ResumingIT`: a crashed server and a killed gateway give the counts of an undisturbed run in 3 attempts. A lost connection keeps 59 of 59 planted mismatches, with equal last rows.
+A statement whose process is killed each time is named, though another runs beside it.
