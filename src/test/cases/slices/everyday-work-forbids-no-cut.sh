@@ -6,7 +6,7 @@ servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 q "$SERVER" -c 'ALTER SYSTEM SET max_parallel_workers = 4' -c 'SELECT pg_reload_conf()' >/dev/null
 setup <<'SQL'
 CREATE TABLE parcel (id int PRIMARY KEY, n int);
-CREATE TABLE parcel_audit (op text, id int);
+CREATE TABLE scan_audit (op text, id int);
 CREATE TABLE staging (id int PRIMARY KEY);
 CREATE TABLE versions (name text PRIMARY KEY);
 CREATE TABLE scan (day int, id int, PRIMARY KEY (day, id)) PARTITION BY LIST (day);
@@ -21,7 +21,7 @@ CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
   RETURN NULL;
 END $$;
 CREATE TRIGGER announce AFTER INSERT OR UPDATE ON parcel FOR EACH ROW EXECUTE FUNCTION announce();
-CREATE TRIGGER audit AFTER UPDATE ON parcel FOR EACH ROW EXECUTE FUNCTION audit('parcel_audit');
+CREATE TRIGGER audit AFTER INSERT ON scan FOR EACH ROW EXECUTE FUNCTION audit('scan_audit');
 CREATE FUNCTION add_day(day int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
   EXECUTE format('CREATE TABLE scan_%s PARTITION OF scan FOR VALUES IN (%1$s)', day);
 END $$;
@@ -36,12 +36,12 @@ CREATE TABLE crate (id serial PRIMARY KEY, n int); INSERT INTO versions VALUES (
 SELECT pg_advisory_unlock(7);
 REFRESH MATERIALIZED VIEW tally;
 SQL
-  repeat 80 'INSERT INTO parcel VALUES (@, @); INSERT INTO staging VALUES (@); INSERT INTO crate VALUES (@, @);
-    SELECT * FROM parcel WHERE id = 0; EXECUTE one(@); TABLE tally; SELECT count(*) FROM staging; SELECT count(*) FROM parcel_audit'
+  repeat 80 'INSERT INTO parcel VALUES (@, @); INSERT INTO staging VALUES (@); INSERT INTO crate (n) VALUES (@) RETURNING id;
+    SELECT * FROM parcel WHERE id = 0; EXECUTE one(@); TABLE tally; SELECT count(*) FROM staging'
   echo 'SELECT n = NULL FROM parcel WHERE id = 80; ALTER TABLE crate DROP n; DROP TABLE staging; SELECT add_day(1);'
   repeat 80 'UPDATE parcel SET n = n + 1 WHERE id = @; INSERT INTO scan VALUES (1, @); DELETE FROM crate WHERE id = @ RETURNING *'
   repeat 1200 'SELECT more FROM parcel WHERE id = @'
-  echo 'SELECT pg_sleep(1.5);'
+  echo 'SELECT count(*) FROM scan_audit; SELECT pg_sleep(1.5);'
 )
 expect consistent --slices auto
 ! grep 'moves back' "$W/run.log" || fail "a cut has moved"

@@ -9,9 +9,9 @@ import reprise.postgres.text.Verb;
 
 /** What a statement may leave in its session, or expect to find there. */
 public record Residue(Footprint footprint) {
-private static final Set<String> OF_POSITIONS = Tokens.words("setval last_value pg_sequence_last_value pg_sequences");
-private static final Set<String> OF_BOUNDS = Tokens.words("minvalue maxvalue as type increment");
-
+  private static final Set<String> OF_POSITIONS =
+      Tokens.words("setval last_value pg_sequence_last_value pg_sequences");
+  private static final Set<String> OF_BOUNDS = Tokens.words("minvalue maxvalue as type increment");
 
   /** Whether it may take an advisory lock that outlasts its transaction. */
   public boolean keepsLock() {
@@ -86,13 +86,20 @@ private static final Set<String> OF_BOUNDS = Tokens.words("minvalue maxvalue as 
   /** Whether it is a definition whose outcome may depend on where a sequence stands. */
   public boolean definesSequence() {
     Tokens sql = footprint.effects.command;
-return footprint.effects.verb == Verb.SCHEMA && footprint.effects.peeksAtSequences && (sql.hasAny(OF_POSITIONS) || (sql.is(0, "alter") && sql.hasAny(OF_BOUNDS)));
-}
+    return footprint.effects.verb == Verb.SCHEMA
+        && footprint.effects.peeksAtSequences
+        && (sql.hasAny(OF_POSITIONS) || (sql.is(0, "alter") && sql.hasAny(OF_BOUNDS)));
+  }
 
-/** Whether it calls a routine in another language that may do more than make a value. */
-public boolean runsForeignCode() {
-  return footprint.effects.routines.stream().anyMatch(it -> it.volatility().equals("v") && !it.isReadable() && !Builtins.makesValues(it.name()));
-}
+  /** Whether it calls a routine in another language that may do more than make a value. */
+  public boolean runsForeignCode() {
+    return footprint.effects.routines.stream()
+        .anyMatch(
+            it ->
+                it.volatility().equals("v")
+                    && !it.isReadable()
+                    && !Builtins.makesValues(it.name()));
+  }
 
   /** Whether it defines or drops a routine that only its session sees. */
   public boolean changesTemporaryRoutine() {

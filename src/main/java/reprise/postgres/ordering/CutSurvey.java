@@ -494,7 +494,7 @@ final class CutSurvey {
           && temporaryTables.remove(dropped)) {
         index.pin(
             Objects.requireNonNull(held.remove(temporary(dropped))), last, temporary(dropped));
-      } else if (sql.is(0, "truncate") && undecoded.isEmpty() ) {
+      } else if (sql.is(0, "truncate") && undecoded.isEmpty()) {
         index.pin(first, last, "an uncommitted TRUNCATE");
       } else {
         redefine(action);

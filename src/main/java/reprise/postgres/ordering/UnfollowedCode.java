@@ -1,10 +1,7 @@
 package reprise.postgres.ordering;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import reprise.postgres.objects.Footprint;
-import reprise.postgres.objects.Residue;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Effects;
+import reprise.postgres.objects.Footprint;
+import reprise.postgres.objects.Residue;
 import reprise.postgres.text.Tokens;
 
 /**
@@ -53,11 +52,12 @@ final class UnfollowedCode {
             .collect(Collectors.toSet());
   }
 
-  Extent of(Footprint footprint) { return known.get(footprint.effects, _ -> read(footprint));
+  Extent of(Footprint footprint) {
+    return known.get(footprint.effects, _ -> read(footprint));
   }
 
   private Extent read(Footprint footprint) {
-Effects effects = footprint.effects;
+    Effects effects = footprint.effects;
     var words = new HashSet<String>();
     var quoted = new HashSet<String>();
     Tokens sql = effects.command();
@@ -79,8 +79,6 @@ Effects effects = footprint.effects;
             : hasCommands ? Reach.ROWS : Reach.ANYTHING,
         words);
   }
-
-  
 
   /** A trigger compares TG_OP with a string of one word, which is no command. */
   private static void collect(Tokens code, Set<String> words, Set<String> quoted) {

@@ -59,6 +59,9 @@ final class Approach {
       summed = null;
     }
     roll(database, goal);
+    if (summed == null) {
+      Positions.followNewColumns(database);
+    }
   }
 
   /** From an obstacle to the capture's end, it applies whatever it still can. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import reprise.model.Failure;
 import reprise.postgres.base.Definitions;
+import reprise.postgres.base.Scan;
 import reprise.postgres.base.Sequences;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.server.Database;
@@ -24,6 +25,17 @@ final class Positions {
         AND has_table_privilege(seqrelid, 'SELECT')
       """;
 
+  /** The rising sequences that were made after the restore, each with the column that owns it. */
+  private static final String NEW =
+      """
+      SELECT seqrelid::regclass, attrelid::regclass, quote_ident(attname)
+      FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+        JOIN pg_depend ON classid = c.tableoid AND objid = c.oid AND refclassid = classid AND deptype IN ('a', 'i')
+        JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+      WHERE seqincrement > 0 AND relpersistence = 'p' AND atttypid = seqtypid
+        AND seqrelid::regclass::text NOT IN (SELECT name FROM reprise.ranges)
+      """;
+
   private final Database database;
   private final String run;
 
@@ -41,6 +53,27 @@ final class Positions {
         CREATE TABLE reprise.misplaced (run text, how text, PRIMARY KEY (run, how))
         """);
     new Positions(database, "").accept();
+  }
+
+  /**
+   * A capture may lack the draws from a sequence that it made, so a slice must draw on from its
+   * rows.
+   */
+  static void followNewColumns(Database database) {
+    Scan scan = Scan.of(database);
+    for (List<String> owned : database.rows(NEW)) {
+      scan.open(owned.get(1));
+      String last =
+          scan.plan(
+              owned.get(1),
+              from -> "SELECT pg_catalog.max(%s) FROM %s r".formatted(owned.get(2), from),
+              database::text);
+      database.rows(
+          "SELECT setval(seqrelid, last) FROM pg_sequence, CAST(nullif(?, '') AS bigint) AS last"
+              + " WHERE seqrelid = ?::regclass AND last BETWEEN seqmin AND seqmax",
+          last,
+          owned.get(0));
+    }
   }
 
   /** Refuses a sequence that would give values again, and notes one that would give fewer. */

@@ -295,7 +295,7 @@ final class ServerSlicer implements Slicer.Resuming {
         forecast(database, cuts, ready, Crossing.endOf(slice, cuts.index));
     Crossing.of(slice, cuts, ready.approach.keys(database)).saveIn(database);
     database.execute(
-        "UPDATE reprise.rows_run SET began = pg_current_xact_id()::xid; CREATE TABLE reprise.expected AS SELECT %s::text"
+        "ALTER TABLE reprise.rows_run REPLICA IDENTITY FULL; UPDATE reprise.rows_run SET began = pg_current_xact_id()::xid; CREATE TABLE reprise.expected AS SELECT %s::text"
             .formatted(Database.literal(expected.map(Json.MAPPER::writeValueAsString).orElse(""))));
   }
 

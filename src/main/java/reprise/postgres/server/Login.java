@@ -129,8 +129,11 @@ public final class Login {
           refused = true;
           String why = server() + " refused a connection: " + report.message();
           boolean restarts = report.sqlState().matches("57P0[123]");
-boolean full = report.sqlState().equals("53300");
-          ready.completeExceptionally(full ? Failure.unreachable(why) : Failure.failed(restarts ? Failure.Code.SESSION_LOST : Failure.Code.NONE, why));
+          boolean full = report.sqlState().equals("53300");
+          ready.completeExceptionally(
+              full
+                  ? Failure.unreachable(why)
+                  : Failure.failed(restarts ? Failure.Code.SESSION_LOST : Failure.Code.NONE, why));
         }
         case Backend.KeyData key -> process = key.process();
         case Backend.Ready _ -> ready.complete(new Opened(wire, process));

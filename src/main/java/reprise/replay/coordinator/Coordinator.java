@@ -279,7 +279,12 @@ final class Coordinator {
     return ledger
         .save()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
-        .thenCompose(_ -> Futures.retry(env, Job.PATIENCE, () -> resumption.outlast(() -> job.finish(standing.attempt()))))
+        .thenCompose(
+            _ ->
+                Futures.retry(
+                    env,
+                    Job.PATIENCE,
+                    () -> resumption.outlast(() -> job.finish(standing.attempt()))))
         .thenCombine(resumption.doubts(), (state, more) -> state.doubting(List.of(), more))
         .thenCompose(
             state ->

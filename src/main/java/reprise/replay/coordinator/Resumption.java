@@ -1,6 +1,5 @@
 package reprise.replay.coordinator;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Uncertainty;
@@ -70,7 +70,8 @@ final class Resumption {
     var slicer = (Slicer.Resuming) job.database().slicer();
     return job.checkInCharge()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
-        .thenCompose(_ -> awaitServer(lost.why())).thenCompose(_ -> slicer.cutBelow(job.capture(), ledger.compared()))
+        .thenCompose(_ -> awaitServer(lost.why()))
+        .thenCompose(_ -> slicer.cutBelow(job.capture(), ledger.compared()))
         .thenCompose(
             cut ->
                 rewind(slicer, cut.position())
@@ -79,15 +80,21 @@ final class Resumption {
   }
 
   /** Does work on the database, and again if the server was lost meanwhile and has come back. */
-<T> CompletableFuture<T> outlast(Supplier<CompletableFuture<T>> work) {
-  return job.resumesAtCuts() ? outlast(work, TRIES) : work.get();
-}
+  <T> CompletableFuture<T> outlast(Supplier<CompletableFuture<T>> work) {
+    return job.resumesAtCuts() ? outlast(work, TRIES) : work.get();
+  }
 
-private <T> CompletableFuture<T> outlast(Supplier<CompletableFuture<T>> work, int tries) {
-  return work.get().exceptionallyCompose(error -> tries == 1 || !Failure.is(Failure.Kind.FAILED, error) ? failedFuture(error) : awaitServer(Failure.describe(error)).thenCompose(_ -> outlast(work, tries - 1)));
-}
+  private <T> CompletableFuture<T> outlast(Supplier<CompletableFuture<T>> work, int tries) {
+    return work.get()
+        .exceptionallyCompose(
+            error ->
+                tries == 1 || !Failure.is(Failure.Kind.FAILED, error)
+                    ? failedFuture(error)
+                    : awaitServer(Failure.describe(error))
+                        .thenCompose(_ -> outlast(work, tries - 1)));
+  }
 
-/** Those that the run's lost attempts leave. */
+  /** Those that the run's lost attempts leave. */
   CompletableFuture<List<Uncertainty>> doubts() {
     if (!job.resumesAtCuts()) {
       return completedFuture(List.of());
@@ -177,9 +184,17 @@ private <T> CompletableFuture<T> outlast(Supplier<CompletableFuture<T>> work, in
   }
 
   private CompletableFuture<String> begin(TestDatabase atCut, Ending.Lost lost) {
- return outlast(() -> atCut.restoreIf(job::checkInCharge, job.capture(), job.progress()).thenCompose(_ -> atCut.beginAttempt(job.capture(), job.firstAttempt())))
-   .exceptionallyCompose(error -> failedFuture(Failure.expect(error).after(lost.why() + ", and it could not go on from a cut: ")));
-}
+    return outlast(
+            () ->
+                atCut
+                    .restoreIf(job::checkInCharge, job.capture(), job.progress())
+                    .thenCompose(_ -> atCut.beginAttempt(job.capture(), job.firstAttempt())))
+        .exceptionallyCompose(
+            error ->
+                failedFuture(
+                    Failure.expect(error)
+                        .after(lost.why() + ", and it could not go on from a cut: ")));
+  }
 
   /** The replay's own steps, and a request that the capture has in doubt, prove no regression. */
   private CompletableFuture<Ending> blame(long id) {

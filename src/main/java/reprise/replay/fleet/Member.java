@@ -1,7 +1,6 @@
 package reprise.replay.fleet;
 
 import java.time.Duration;
-import reprise.model.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -9,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.replay.Cut;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Replays;
@@ -82,15 +82,24 @@ final class Member {
   }
 
   /** Whether its server answers within that time. A store's gates tell that of it. */
-CompletableFuture<Boolean> returnsWithin(Duration patience) {
-  if (!cluster.usesPostgres()) {
-    return CompletableFuture.completedFuture(true);
+  CompletableFuture<Boolean> returnsWithin(Duration patience) {
+    if (!cluster.usesPostgres()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return Futures.retry(
+            caller,
+            patience,
+            () ->
+                answers()
+                    .thenCompose(
+                        answers ->
+                            answers
+                                ? Futures.done()
+                                : CompletableFuture.failedFuture(Failure.unreachable("no answer"))))
+        .handle((_, away) -> away == null);
   }
-  return Futures.retry(caller, patience, () -> answers().thenCompose(answers -> answers ? Futures.done() : CompletableFuture.failedFuture(Failure.unreachable("no answer"))))
-     .handle((_, away) -> away == null);
-}
 
-CompletableFuture<Done> vacate() {
+  CompletableFuture<Done> vacate() {
     return cluster.seat() == 0
         ? Futures.done()
         : onLoop(() -> clients().database.slicer().vacate());

@@ -409,21 +409,28 @@ final class SlicedRun {
     if (overseer.answers(seat.number)) {
       databases.add(seat.number);
     }
-    if (databases.size() >= FAILURES ) { stop(what); }
-awaitReturn(seat, what);
-}
-
-/** One crash must not use up the tries of a server that takes a while to recover. */
-private void awaitReturn(Seat seat, String what) {
-  seat.busy = true;
-  Futures.detach(env, seat.member.returnsWithin(PATIENCE).thenAccept(back -> {
-    seat.busy = false;
-    seat.failures = back ? seat.failures : FAILURES;
-    if (seats.stream().allMatch(it -> it.failures >= FAILURES)) {
+    if (databases.size() >= FAILURES) {
       stop(what);
     }
-  }));
-}
+    awaitReturn(seat, what);
+  }
+
+  /** One crash must not use up the tries of a server that takes a while to recover. */
+  private void awaitReturn(Seat seat, String what) {
+    seat.busy = true;
+    Futures.detach(
+        env,
+        seat.member
+            .returnsWithin(PATIENCE)
+            .thenAccept(
+                back -> {
+                  seat.busy = false;
+                  seat.failures = back ? seat.failures : FAILURES;
+                  if (seats.stream().allMatch(it -> it.failures >= FAILURES)) {
+                    stop(what);
+                  }
+                }));
+  }
 
   private RunStatus status() {
     long requests = capture.requests();
