@@ -181,7 +181,7 @@ public final class Chance {
 
   private boolean dependsOnChance(Effects part, Scope scope) {
     boolean nested = scope.context.nested();
-    return !part.doubts.isEmpty()
+    return part.doubts.stream().anyMatch(it -> it != Doubt.SKIPS_LOCKED || doubts.contains(it))
         || usesOpenDraws(part)
         || sources(scope).stream().anyMatch(this::usesOpenName)
         || sources(scope).stream().anyMatch(it -> (it.used & openIn(it, nested)) != 0)
