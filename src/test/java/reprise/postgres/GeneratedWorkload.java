@@ -50,6 +50,9 @@ record GeneratedWorkload(
   /** From this seed on there are more shapes, and seven in eight have row changes. */
   private static final long FIRST_APPLICATION = 1000;
 
+  /** From this one on there are also queues, and READ COMMITTED alone. */
+  private static final long FIRST_QUEUE = 100_000;
+
   private static final int STEPS = 2400;
   private static final int STEPS_PER_EPISODE = 60;
   private static final List<List<String>> ISOLATIONS =
@@ -67,7 +70,8 @@ record GeneratedWorkload(
     var grammar =
         new Grammar(
             rules("workload-grammar.txt")
-                + (application ? rules("workload-applications.txt") : ""));
+                + (application ? rules("workload-applications.txt") : "")
+                + (seed >= FIRST_QUEUE ? rules("workload-queues.txt") : ""));
     List<String> inPlay = List.of(grammar.expand("<in-play>", random).split(" ", 0));
     grammar.redefine("table", inPlay);
     List<String> children =
@@ -99,7 +103,7 @@ record GeneratedWorkload(
         seed,
         schema,
         statements,
-        Grammar.any(ISOLATIONS, random),
+        seed >= FIRST_QUEUE ? ISOLATIONS.getFirst() : Grammar.any(ISOLATIONS, random),
         random.nextInt(3, 12),
         random.nextInt(4, 11),
         inTurns,
