@@ -22,7 +22,13 @@ Only the chosen ones were built.
 
 Captures of 4 to 6 s from 32 sessions, on four shared cores. The counts vary with the load.
 
-BASELINE
+| Requests in doubt from a race or a skipped lock | At 8bb2ff7f | Now |
+|---|---|---|
+| `depot` | 11,122 of 14,288 (78%) | 108 of 25,922 (0.4%) |
+| `shop` | 5,747 of 14,046 (41%) | 1 of 25,359 |
+| A load of queues that write, hot rows and a locking join | 7,012 of 9,632 (73%) | 21 of 9,632 |
+
+Those are the gains of this and of narrow objects together. This alone left 147 of `depot`'s 23,950, and 252 of the third load's.
 
 | Change | Seen |
 |---|---|
@@ -45,7 +51,9 @@ What is left in `depot` are takes that overlap the job which bypasses the gatewa
 
 - A write takes its snapshot at Execute, so it cannot be bound early. One that waited sees a mix that no place has. It is mended, and undecidable if its read had really changed.
   To repeat it, it would have to start in its place and be held there: a statement trigger that waits for an advisory lock could do that, with one more connection and a changed schema. That was not built.
-- A scan meets each lock at its own moment. If holders come and go within one scan and leave their rows eligible, no place fits: 1 take in 360 of that load.
+- A scan meets each lock at its own moment. If holders come and go within one scan and leave their rows eligible, no place fits: 1 take in 360 of the load that gives its jobs back.
+- A replay frees a failed statement's locks where it began. A deadlock's victim held them for a second longer, so the takes that skipped its rows meanwhile are undecidable.
+  Generated workloads with queues on a few hot keys have this: of 14 seeds, none had a mismatch, 6 had no undecidable request, and the worst had 68 in 1,882.
 - Without row changes, a count is all that tells a write's places apart, so its race keeps its aftermath.
 - `depot`'s path is 8.7% of its requests, and 3.2% without the queue: a take reads the whole table, and each commit there writes it. Takes need no order against commits that delete
   claimed jobs, nor against inserts that sort behind their rows, nor against later takes. Only all three together would shorten it, and that was not tried.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +42,15 @@ public final class Claim {
   public final List<Touch> obstacles;
 
   private final Table source;
+  private final Optional<Catalog.Relation> relation;
   private final List<String> columns;
   private final List<List<String>> keys;
 
   private Claim(Footprint footprint, Table source) {
     this.source = source;
     table = source.name;
-    columns = source.root().map(Catalog.Relation::key).orElse(List.of());
+    relation = source.root().or(() -> amongNamesakes(footprint, source));
+    columns = relation.map(Catalog.Relation::key).orElse(List.of());
     obstacles =
         List.of(
             Touch.wholeTable(Touch.Mode.READ, table),
@@ -81,7 +84,7 @@ public final class Claim {
     int width = columns.size();
     return "SELECT FROM %s WHERE (%s) IN (%s) OFFSET %d FOR NO KEY UPDATE SKIP LOCKED"
         .formatted(
-            source.root().orElseThrow().qualified(),
+            relation.orElseThrow().qualified(),
             columns.stream().map(Database::quote).collect(joining(", ")),
             IntStream.range(0, keys.size())
                 .mapToObj(
@@ -153,6 +156,19 @@ public final class Claim {
     return locked.size() == other.call.outcome.rowCount() ? locked : List.of();
   }
 
+  /** The only one of the tables with that name that its result or its row changes show. */
+  private static Optional<Catalog.Relation> amongNamesakes(Footprint footprint, Table source) {
+    List<RowChange> changes = footprint.values.rowChanges().orElse(List.of());
+    List<Catalog.Relation> shown =
+        source.parts.stream()
+            .filter(
+                part ->
+                    footprint.call.origins.stream().anyMatch(it -> it.table() == (int) part.oid())
+                        || changes.stream().anyMatch(it -> it.table().equals(part.qualified())))
+            .toList();
+    return shown.stream().findFirst().filter(_ -> shown.size() == 1 && source.namesakes != null);
+  }
+
   private boolean isOfItsLocks(Touch touch) {
     return touch.table().equals(table) || touch.table().equals(source.checksLine);
   }
@@ -190,7 +206,7 @@ public final class Claim {
   }
 
   private @Nullable List<List<String>> shown(Footprint footprint, long count) {
-    Catalog.Relation root = source.root().orElseThrow();
+    Catalog.Relation root = relation.orElseThrow();
     List<List<String>> cells =
         columns.stream().map(it -> footprint.values.shown(root, it)).toList();
     return cells.stream().anyMatch(List::isEmpty)
@@ -227,7 +243,7 @@ public final class Claim {
     for (int depth = 0; from > 0 && (depth > 0 || !sql.is(from - 1, "(")); from--) {
       depth += sql.is(from - 1, ")") ? 1 : sql.is(from - 1, "(") ? -1 : 0;
     }
-    String name = source.root().orElseThrow().name();
+    String name = relation.orElseThrow().name();
     return skip < sql.size()
         && IntStream.range(from, skip).anyMatch(i -> sql.name(i).equals(name))
         && !sql.slice(0, from).hasAny(FILTERS)
