@@ -2,9 +2,9 @@
 # Right: SQL that resets its session's user stays that user. Promises B3 and T6.
 # Cause: a session logged in as the test URL's user.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_evasion.sh"
-guide=$(sed -n '/^## Testing an upgrade$/,/^ *reprise up /p' docs/postgres.md | sed -n '/^ *OLD=/,$p' | sed '1d;$d')
 setup -c "ALTER ROLE clerk SET log_statement = 'ddl'" -c "ALTER ROLE postgres SET log_min_duration_statement = '1s'"
-(cd "$W" && OLD=$DIRECT NEW=$SERVER SPARE=$SERVER bash -c "$guide") >"$W/guide.log" 2>&1
+cluster
+r roles >"$W/guide.log" 2>&1 || fail "roles: $(tail -1 "$W/guide.log")"
 evade
 jq -e '.mismatches == 0 and .final_state == "equal"' "$W/run.json" >/dev/null || fail "$(jq -r .reason "$W/run.json")"
 ! grep -q 'could not log in' "$W/run.json" || fail "$(jq -r .reason "$W/run.json")"

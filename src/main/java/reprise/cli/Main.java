@@ -84,6 +84,7 @@ public final class Main {
     var all = new ArrayList<Class<?>>();
     Stream.<List<Class<?>>>of(
             List.of(DemoCommand.class, UpCommand.class, StatusCommand.class, DownCommand.class),
+            SetupCommands.ALL,
             CaptureCommands.ALL,
             WorkloadCommands.ALL,
             PlanCommands.ALL,

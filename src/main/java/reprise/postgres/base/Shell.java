@@ -96,12 +96,13 @@ public record Shell(
   /** The command that gives a database one of the settings. */
   static String alterDatabase(String name, List<String> setting) {
     String value = setting.get(1);
-    boolean list = LISTS.matcher(setting.get(0)).matches() && !value.isEmpty();
-    return "ALTER DATABASE %s SET %s = %s"
-        .formatted(
-            Database.quote(name),
-            Database.quote(setting.get(0)),
-            list ? literals(value) : Database.literal(value));
+    return "ALTER DATABASE %s SET %s".formatted(Database.quote(name), assignment(setting.get(0), setting.get(1)));
+  }
+
+  /** A setting as the catalog has it, in the form that SET takes. */
+  public static String assignment(String name, String value) {
+    boolean list = LISTS.matcher(name).matches() && !value.isEmpty();
+    return Database.quote(name) + " = " + (list ? literals(value) : Database.literal(value));
   }
 
   private static String literals(String names) {

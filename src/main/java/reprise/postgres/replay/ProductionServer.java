@@ -11,7 +11,7 @@ import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Address;
 
 /** Keeps restores and replays off production: the server that was captured, and today's. */
-final class ProductionServer {
+public final class ProductionServer {
   private ProductionServer() {}
 
   /**
@@ -21,7 +21,7 @@ final class ProductionServer {
    *
    * @param captured the identity of the server that was captured
    */
-  static void requireOther(Database test, ServerUrl production, String captured) {
+  public static void requireOther(Database test, ServerUrl production, String captured) {
     String identity = test.serverIdentity();
     boolean same = identity.equals(captured) || areSame(test.url().address(), production.address());
     if (!same) {

@@ -80,7 +80,7 @@ final class Users {
     server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
     if (!missing.isEmpty()) {
       throw Failure.refused(
-          "the test server lacks the roles %s: copy them with pg_dumpall --roles-only, as in docs/postgres.md"
+          "the test server lacks the roles %s: run `reprise roles`"
               .formatted(String.join(", ", missing)));
     }
   }

@@ -1,5 +1,6 @@
 package reprise.postgres.rows;
 
+import java.util.List;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -182,10 +183,15 @@ public final class Slot {
   }
 
   private void requireSafety(Database database) {
-    String why = database.text(UNSAFE, name, url.application());
-    if (!why.isEmpty()) {
-      throw Failure.failed(why);
+    List<String> reasons = database.column(UNSAFE, name, url.application());
+    if (!reasons.isEmpty()) {
+      throw Failure.failed(reasons.getFirst());
     }
+  }
+
+  /** Each reason why a new one would not be made, with its fix. */
+  public static List<List<String>> obstacles(Database database) {
+    return database.rows(UNSAFE, "", "");
   }
 
   /** Recorders that are away say nothing about it. */

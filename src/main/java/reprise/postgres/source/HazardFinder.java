@@ -130,7 +130,7 @@ final class HazardFinder {
   }
 
   /** Probes run with each client's rights. */
-  private static void requireRights(Database database) {
+  static void requireRights(Database database) {
     List<String> revoked = revoked(database, ProbeQuery.functions(false));
     if (!revoked.isEmpty()) {
       throw Failure.refused(

@@ -58,7 +58,7 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
       skip("the test URL leads to production's own server");
     } else if (!missing.isEmpty()) {
       skip(
-          "the test server lacks the roles %s: copy them with pg_dumpall --roles-only, as in docs/postgres.md"
+          "the test server lacks the roles %s: run `reprise roles`"
               .formatted(String.join(", ", missing)));
     } else {
       var archive =

@@ -259,7 +259,7 @@ final class Start {
     return source.name().startsWith(Digests.VIEW);
   }
 
-  private static void requireFit(Database database) {
+  static void requireFit(Database database) {
     if (database.number("SHOW server_version_num") / 10_000 < OLDEST_VERSION) {
       throw Failure.badInput("a capture needs PostgreSQL " + OLDEST_VERSION + " or later");
     }

@@ -11,7 +11,7 @@ import reprise.postgres.server.Database;
  * Reads the records of a server's write-ahead log from its files, over an ordinary connection. That
  * holds nothing back on the server, so a reader that is too late finds the files gone, and fails.
  */
-final class LogFiles {
+public final class LogFiles {
   static final int RECORD_HEADER = 24;
   static final int INFO_AT = 16;
   static final int MANAGER_AT = 17;
@@ -43,7 +43,7 @@ final class LogFiles {
     fileBytes = database.number("SELECT setting FROM pg_settings WHERE name = 'wal_segment_size'");
   }
 
-  static void requireAccess(Database database) {
+  public static void requireAccess(Database database) {
     String function = "pg_read_binary_file(text, bigint, bigint)";
     if (database.rows("SELECT WHERE has_function_privilege(?, 'EXECUTE')", function).isEmpty()) {
       throw Failure.failed(database.url().user() + " may not execute " + function);

@@ -1,0 +1,66 @@
+package reprise.postgres.setup;
+
+import reprise.runtime.Cluster;
+import java.util.Comparator;
+import reprise.postgres.replay.ControlServer;
+import reprise.postgres.server.Database;
+import reprise.runtime.Env;
+import java.util.List;
+import reprise.runtime.Node;
+import reprise.postgres.server.Problems;
+import reprise.postgres.source.ProductionCheck;
+import reprise.postgres.server.ServerUrl;
+import reprise.vault.Vault;
+/** Lists what would stop or weaken a cluster's next capture or replay. It changes nothing. */
+public final class Checkup {
+  private static final String REACH = "start that server, or put its URL or its user's rights right";
+
+  private Checkup() {}
+
+  /** Those that block come first. Use it off the loop. */
+  public static Problems of(Env env, Cluster cluster, Vault vault) {
+    var found = new Problems();
+    found.attempt(
+        true,
+        REACH,
+        () -> {
+          try (var production = new Database(ServerUrl.of(cluster, Node.Side.PRODUCTION))) {
+            found.attempt(true, REACH, () -> ProductionCheck.ofServer(production, found));
+            ProductionCheck.ofGateways(env, cluster, vault, production, found);
+            checkTestSide(cluster, production, found);
+          }
+        });
+    found.problems().sort(Comparator.comparing(it -> !it.blocks()));
+    return found;
+  }
+
+  /** A replay goes on without its control. */
+  private static void checkTestSide(Cluster cluster, Database production, Problems found) {
+    List<ServerUrl> tests = cluster.testDatabases().stream().map(it -> ServerUrl.of(it, Node.Side.TEST)).distinct().toList();
+    for (ServerUrl url : tests) {
+      for (Problems.Problem it : problemsOf(url, production)) {
+        found.problems().add(new Problems.Problem(it.blocks(), "the test server " + url.address() + ": " + it.what(), it.fix()));
+      }
+    }
+    for (ServerUrl url : ControlServer.urlOf(cluster).stream().toList()) {
+      found.attempt(
+          false,
+          "name a spare server of production's version with `reprise up --control URL`",
+          () -> ControlServer.requireFit(url, production.url(), tests.getFirst()));
+      problemsOf(url, production).forEach(it -> found.weakens("the control " + url.address() + ": " + it.what(), it.fix()));
+    }
+  }
+
+  private static List<Problems.Problem> problemsOf(ServerUrl url, Database production) {
+    var found = new Problems();
+    found.attempt(
+        true,
+        REACH,
+        () -> {
+          try (var server = new Database(url)) {
+            new TestServerCheck(production, server, found).run();
+          }
+        });
+    return found.problems();
+  }
+}
