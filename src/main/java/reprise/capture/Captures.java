@@ -257,22 +257,12 @@ public final class Captures {
     return get(name)
         .thenCompose(
             capture ->
-                seals(
-                        capture.state() == Manifest.State.RECORDING
-                            ? requireComplete(capture)
-                            : capture)
+                parts(capture.state() == Manifest.State.RECORDING ? requireComplete(capture) : capture)
                     .thenCompose(
-                        seals -> {
-                          var keys =
-                              new ArrayList<>(
-                                  List.of(Layout.OPENING, Layout.CLOSING, Layout.MANIFEST));
-                          keys.addAll(Proof.parts(capture.opening(), seals));
-                          return Inventory.parts(vault, capture.folder())
-                              .thenCompose(
-                                  more -> {
-                                    keys.addAll(more);
-                                    return Proof.verify(vault, capture.folder(), keys, progress);
-                                  });
+                        parts -> {
+                          var keys = new ArrayList<>(List.of(Layout.OPENING, Layout.CLOSING, Layout.MANIFEST));
+                          keys.addAll(parts);
+                          return Proof.verify(vault, capture.folder(), keys, progress);
                         })
                     .thenCompose(
                         own ->
@@ -282,6 +272,15 @@ public final class Captures {
                                     adopted ->
                                         Stream.concat(own.stream(), adopted.stream()).toList()))
                     .thenApply(parts -> new Verified(capture, parts)));
+  }
+
+  /** The keys of all that a stopped capture needs, besides its opening, closing and manifest. */
+  CompletableFuture<List<String>> parts(Manifest capture) {
+    return seals(capture)
+        .thenCompose(
+            seals ->
+                Inventory.parts(vault, capture.folder())
+                    .thenApply(more -> Stream.concat(Proof.parts(capture.opening(), seals).stream(), more.stream()).toList()));
   }
 
   /** A complete capture's blocks, sorted by their lowest keys. */

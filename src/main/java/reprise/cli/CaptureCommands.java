@@ -46,6 +46,8 @@ final class CaptureCommands {
         Show.class,
         Verify.class,
         Delete.class,
+        PackCommands.Write.class,
+        PackCommands.Read.class,
         ImportLines.class,
         ExportLines.class
       })
