@@ -1,6 +1,6 @@
 # A packed capture is encrypted, and replays after it has been deleted and unpacked: its base, COPY data, row changes and cuts.
 # A wrong passphrase, or a file that is damaged, cut or too long, is refused and leaves nothing behind.
-. "$CASES_LIB"
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_exits.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup -c 'CREATE TABLE marked_table AS SELECT id, md5(id::text) FROM generate_series(1, 20000) AS id; ALTER TABLE marked_table ADD PRIMARY KEY (id)'
 cluster; start
@@ -9,7 +9,6 @@ setup -c 'DELETE FROM marked_table WHERE id = 1'
 q "$GW" -c 'SELECT sum(id) FROM marked_table' >/dev/null
 stop
 shown=$(r capture show c --json)
-exits() { "${@:2}" >"$W/out" 2>&1; [ $? = "$1" ] || fail "${*:2} did not exit $1: $(tail -1 "$W/out")"; }
 
 exits 2 r capture pack c "$W/secret"
 exits 0 r capture pack c "$W/plain" --unencrypted

@@ -1,5 +1,6 @@
 package reprise.cli;
 
+import reprise.runtime.Node;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -89,6 +90,7 @@ final class CaptureCommands {
 
     @Override
     CompletableFuture<Reply> run(Context context) {
+      context.cluster().require(Node.Side.PRODUCTION);
       if (patience < 0) {
         throw Failure.badInput("--wait must be 0 or more");
       }

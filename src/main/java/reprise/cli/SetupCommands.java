@@ -1,5 +1,7 @@
 package reprise.cli;
 
+import reprise.runtime.Node;
+import reprise.postgres.server.OffLoop;
 import java.util.ArrayList;
 import reprise.postgres.setup.Checkup;
 import reprise.runtime.Cluster;
@@ -52,13 +54,17 @@ final class SetupCommands {
         throw Failure.badInput("roles is for PostgreSQL: the store has none");
       }
       context.progress().update("copying roles", 0, 0, "");
-      return context.env().offload(() -> RoleCopy.toAll(context.cluster())).thenApply(it -> new Reply(0, it, text(it)));
+      Env env = context.env();
+      Cluster cluster = context.cluster();
+      cluster.require(Node.Side.TEST);
+      Vault vault = Vaults.connect(env, cluster);
+      return env.offload(() -> cluster.has(Node.Side.PRODUCTION) ? RoleCopy.fromProduction(cluster) : RoleCopy.fromCaptures(new OffLoop(env), vault, cluster)).thenApply(it -> new Reply(0, it, text(it)));
     }
 
     private static String text(RoleCopy.Outcome outcome) {
       var lines = new ArrayList<String>();
       lines.add(outcome.created().isEmpty() ? "No role was created." : "Created " + String.join(", ", outcome.created()) + ".");
-      outcome.leftOut().forEach(it -> lines.add("Refused: " + it));
+      outcome.leftOut().forEach(it -> lines.add("Left out: " + it));
       return String.join("\n", lines);
     }
   }

@@ -195,8 +195,7 @@ final class StatusCommand extends BaseCommand {
   static String connecting(Deployment deployment, List<Line> lines) {
     return "production  %s\ntest        %s\npassword    PGPASSFILE=%s\n"
         .formatted(
-            url(lines, Node.Side.PRODUCTION),
-            url(lines, Node.Side.TEST),
+Objects.toString(url(lines, Node.Side.PRODUCTION), "none"), Objects.toString(url(lines, Node.Side.TEST), "none"),
             forShell(deployment.folder().passwordFile().toString()));
   }
 
@@ -207,7 +206,7 @@ final class StatusCommand extends BaseCommand {
   /**
    * That of the side's first gateway that takes clients. The test side is the first test database.
    */
-  private static String url(List<Line> lines, Node.Side side) {
+  private static @Nullable String url(List<Line> lines, Node.Side side) {
     return lines.stream()
         .filter(line -> line.role == Node.Role.GATEWAY && line.side == side)
         .filter(line -> line.testDatabase == null || line.testDatabase == 1)
@@ -215,7 +214,7 @@ final class StatusCommand extends BaseCommand {
             Comparator.comparing(Line::state)
                 .thenComparing(line -> line.detail.startsWith(Drain.DETAIL)))
         .map(Line::url)
-        .orElseThrow();
+        .orElse(null);
   }
 
   private static String table(List<Line> lines) {

@@ -106,9 +106,6 @@ final class UpCommand extends BaseCommand {
     ClusterFolder folder = clusterFolder().forWriting();
     var layout =
         new Layout(gateways, shards, planners, agents, testDatabases(folder), basePort, servers());
-    if (layout.servers().size() == 1 && !folder.hasSettings()) {
-      throw Failure.badInput("give both --production and --test, or neither");
-    }
     boolean moves = folder.hasSettings() && layout.changesTestServer(folder.settings());
     layout
         .servers()
@@ -222,8 +219,8 @@ final class UpCommand extends BaseCommand {
             });
     ServerUrl productionUrl = servers.get(Node.Side.PRODUCTION);
     ServerUrl testUrl = servers.get(Node.Side.TEST);
-    if (productionUrl == null || testUrl == null) {
-      throw Failure.badInput("--control is for a cluster with --production and --test");
+    if (testUrl == null) {
+      throw Failure.badInput("--control is for a cluster with --test");
     }
     requireLogin("CONTROL", url);
     ControlServer.requireFit(ServerUrl.parse(url.reveal()), productionUrl, testUrl);

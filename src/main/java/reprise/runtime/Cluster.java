@@ -1,5 +1,6 @@
 package reprise.runtime;
 
+import reprise.model.Failure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,20 @@ public record Cluster(
   /** The test database's nodes that can hold a replay's sessions. */
   public List<Node> gates() {
     return nodes(usesPostgres() ? Node.Role.GATEWAY : Node.Role.STORE, Node.Side.TEST);
+  }
+
+  /** On PostgreSQL, a cluster may only record or only replay. */
+  public boolean has(Node.Side side) {
+    return !usesPostgres() || postgresUrls.containsKey(side);
+  }
+
+  public void require(Node.Side side) {
+    if (!has(side)) {
+      throw Failure.badInput(
+          side == Node.Side.TEST
+              ? "this cluster has no test server, and only records: take captures to a lab with `reprise capture pack`"
+              : "this cluster has no production, and only replays: take captures in with `reprise capture unpack`");
+    }
   }
 
   public boolean usesPostgres() {

@@ -29,7 +29,7 @@ class UsageIT {
           up --agents 0                            | --agents must be from 1
           up --shards 2                            | --shards must be from 3
           up --base-port 65530                     | choose a lower --base-port
-          up --production postgresql://u:hunter2@db/x | give both
+          up --production postgresql://u:hunter2@db/x --shards 3 | counts store nodes
           up postgresql://u:hunter2@db/x           | Unmatched argument
           up --production postgresql://u:1/hunter2@127.0.0.1/x --test x | %2F
           up --production postgresql://u@127.0.0.1:1/x?sslmod=require --test postgresql://u@127.0.0.1:1/x | parameter sslmod

@@ -1,5 +1,6 @@
 package reprise.host.deploy;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -45,6 +46,10 @@ public record Layout(
    * and test server.
    */
   public void applyTo(ClusterFolder folder) {
+    Set<Node.Side> sides = (folder.hasSettings() ? folder.settings().servers() : servers).keySet();
+    if (testDatabases != null && sides.equals(Set.of(Node.Side.PRODUCTION))) {
+      throw Failure.badInput("--test-databases is for a cluster with --test");
+    }
     if (folder.hasSettings()) {
       Settings settings = folder.settings();
       requireUnchanged(folder, settings);
@@ -109,7 +114,17 @@ public record Layout(
               first + ports - 1);
     }
     List<Node> nodes = shape.nodes(_ -> LOOPBACK, first);
-    return gateways == null && servers.isEmpty() ? withOneTestGateway(nodes) : nodes;
+    if (servers.isEmpty()) {
+      return gateways == null ? withOneTestGateway(nodes) : nodes;
+    }
+    // A side with no server has no gateways.
+    var kept = new ArrayList<Node>();
+    for (Node it : nodes) {
+      if (it.side() == null || servers.containsKey(it.side())) {
+        kept.add(new Node(it.name(), it.role(), it.side(), it.testDatabase(), it.host(), first + kept.size() * Node.PORTS));
+      }
+    }
+    return kept;
   }
 
   /** A store's test gateways take no part in a replay, and one is enough for SQL clients. */
@@ -164,12 +179,16 @@ public record Layout(
 
   private void requireUnchanged(ClusterFolder folder, Settings settings) {
     for (Node.Side side : Node.Side.values()) {
+      String flag = "--" + TomlTable.spelling(side);
+      if (!settings.has(side)) {
+        requireSame(folder, flag, servers.get(side), "no such server");
+        continue;
+      }
       if (side == Node.Side.PRODUCTION || !settings.servers().isEmpty()) {
         requireSame(folder, "--gateways", gateways, settings.count(Node.Role.GATEWAY, side));
       }
       requireSame(folder, "--shards", shards, settings.count(Node.Role.STORE, side));
       PostgresUrl present = settings.servers().get(side);
-      String flag = "--" + TomlTable.spelling(side);
       if (present == null) {
         requireSame(folder, flag, servers.get(side), "a store");
       } else if (side == Node.Side.PRODUCTION) {

@@ -74,6 +74,11 @@ public record Settings(
     return entries.stream().map(NodeSettings::node).toList();
   }
 
+  /** On PostgreSQL, a cluster may lack one side. */
+  boolean has(Node.Side side) {
+    return servers.isEmpty() || servers.containsKey(side);
+  }
+
   public NodeSettings entry(String name) {
     return entries.stream()
         .filter(entry -> entry.node().name().equals(name))
@@ -108,7 +113,7 @@ public record Settings(
   }
 
   private void checkServers(TomlTable table) {
-    if (control != null && servers.isEmpty()) {
+    if (control != null && !servers.containsKey(Node.Side.TEST)) {
       throw table.problem("only a cluster that tests PostgreSQL has a \"control\"");
     }
     if (control != null && !control.password().isEmpty()) {
@@ -126,9 +131,6 @@ public record Settings(
                 "a URL holds a password: move it to test" + number + "_password in secrets.toml");
           }
         });
-    if (servers.size() == 1) {
-      throw table.problem("give both \"production\" and \"test\", or neither");
-    }
     if (servers.values().stream().anyMatch(url -> !url.password().isEmpty())) {
       throw table.problem(
           "a URL holds a password: move it to production_password or test_password in"
@@ -173,8 +175,9 @@ public record Settings(
   }
 
   private void checkDatabase(TomlTable table, String name, Node.Side side, int testDatabase) {
-    if (count(Node.Role.GATEWAY, side, testDatabase) == 0) {
-      throw table.problem(name + " has no gateway");
+    boolean hasGateway = count(Node.Role.GATEWAY, side, testDatabase) > 0;
+    if (hasGateway != has(side)) {
+      throw table.problem(name + (hasGateway ? " has a gateway and no URL: give both \"production\" and \"test\", or neither" : " has no gateway"));
     }
     int shards = count(Node.Role.STORE, side, testDatabase);
     if (servers.isEmpty() ? shards < Shape.LEAST_SHARDS : shards > 0) {

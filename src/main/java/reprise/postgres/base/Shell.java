@@ -22,6 +22,7 @@ import reprise.postgres.server.Database;
  * @param loginRules null if the capture did not record them
  * @param extensions their names and versions, or null before format 7
  * @param publicSchema null if there is none, and before format 8.
+ * @param roleList for a cluster that cannot ask production. Null before format 8.
  */
 public record Shell(
     String options,
@@ -34,7 +35,7 @@ public record Shell(
     List<String> omissions,
     @Nullable List<LoginRule> loginRules,
     @Nullable List<String> extensions,
-    @Nullable PublicSchema publicSchema) {
+    @Nullable PublicSchema publicSchema, @Nullable RoleList roleList) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -85,7 +86,7 @@ public record Shell(
         Omissions.of(database),
         LoginRule.all(database).orElse(null),
         extensionsOf(database),
-        PublicSchema.of(database));
+        PublicSchema.of(database), RoleList.of(database).withoutDefaults());
   }
 
   public static List<String> extensionsOf(Database database) {

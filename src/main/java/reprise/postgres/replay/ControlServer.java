@@ -1,5 +1,6 @@
 package reprise.postgres.replay;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Cluster;
 
-/** What a server must be to serve as the control. One that shares a change would excuse it. */
+/** What a server must be to serve as the control. One that shares a change would excuse it. In a cluster that only replays, production's URL is null, and what the capture says must do. */
 public final class ControlServer {
   private static final int MAX_NAMED = 10;
 
@@ -55,16 +56,16 @@ public final class ControlServer {
   }
 
   /** Refused unless it is a third server, of the very version that production runs now. */
-  public static void requireFit(ServerUrl url, ServerUrl productionUrl, ServerUrl testUrl) {
+  public static void requireFit(ServerUrl url, @Nullable ServerUrl productionUrl, ServerUrl testUrl) {
     try (var control = new Database(url);
-        var production = new Database(productionUrl);
+        Database production = productionUrl == null ? null : new Database(productionUrl);
         var test = new Database(testUrl)) {
       String identity = control.serverIdentity();
-      if (identity.equals(production.serverIdentity()) || identity.equals(test.serverIdentity())) {
+      if ((production != null && identity.equals(production.serverIdentity())) || identity.equals(test.serverIdentity())) {
         throw Failure.refused(
             "the control must be a server of its own, not production or the test server: " + url);
       }
-      if (version(control) != version(production)) {
+      if (production != null && version(control) != version(production)) {
         throw Failure.refused(
             "the control runs PostgreSQL %s, and production runs %s"
                 .formatted(name(version(control)), name(version(production))));
@@ -73,17 +74,15 @@ public final class ControlServer {
   }
 
   /** Refused unless it has production's settings. A limit that it lacked would excuse an error. */
-  static void requireSettingsOf(Beginning capture, ServerUrl productionUrl, Database control) {
-    try (var production = new Database(productionUrl)) {
-      Map<String, String> wanted = read(production, FIXED_SETTINGS);
+  static void requireSettingsOf(Beginning capture, @Nullable ServerUrl productionUrl, Database control) {
+      Map<String, String> wanted = ask(productionUrl, FIXED_SETTINGS);
       wanted.putAll(capture.shell().server());
       // The restored database has these as its own.
       capture.shell().settings().forEach(setting -> wanted.remove(setting.getFirst()));
       wanted.keySet().removeIf(HARMLESS.asMatchPredicate());
-      Map<String, String> found = read(control, FIXED_SETTINGS);
+      Map<String, String> found = control.pairs(FIXED_SETTINGS);
       found.putAll(ServerSettings.of(control.url()));
       requireSame("production", wanted, found);
-    }
   }
 
   /** A sliced run gives one verdict, so each further test server must be set up like the first. */
@@ -96,7 +95,7 @@ public final class ControlServer {
   }
 
   private static Map<String, String> setUpOf(Database server) {
-    Map<String, String> values = read(server, FIXED_SETTINGS);
+    Map<String, String> values = server.pairs(FIXED_SETTINGS);
     values.putAll(ServerSettings.of(server.url()));
     values.keySet().removeIf(HARMLESS.asMatchPredicate());
     values.put("its version", name(version(server)));
@@ -104,16 +103,25 @@ public final class ControlServer {
   }
 
   /** Refused unless its restored database has production's extensions and collations. */
-  static void requireLibrariesOf(ServerUrl productionUrl, Database restored) {
-    try (var production = new Database(productionUrl)) {
-      requireSame("production", read(production, LIBRARIES), read(restored, LIBRARIES));
+  static void requireLibrariesOf(Beginning capture, @Nullable ServerUrl productionUrl, Database restored) {
+    Map<String, String> wanted = ask(productionUrl, LIBRARIES);
+    List<String> extensions = capture.shell().extensions();
+    if (productionUrl == null && extensions != null) {
+      for (String it : extensions) {
+        int space = it.lastIndexOf(' ');
+        wanted.put("the extension " + it.substring(0, space), it.substring(space + 1));
+      }
     }
+    requireSame("production", wanted, restored.pairs(LIBRARIES));
   }
 
-  private static Map<String, String> read(Database database, String query) {
-    var values = new TreeMap<String, String>();
-    database.rows(query).forEach(row -> values.put(row.get(0), row.get(1)));
-    return values;
+  private static Map<String, String> ask(@Nullable ServerUrl productionUrl, String query) {
+    if (productionUrl == null) {
+      return new TreeMap<>();
+    }
+    try (var production = new Database(productionUrl)) {
+      return production.pairs(query);
+    }
   }
 
   /** Names only, since a value may be a secret. Some are hidden from all but superusers. */

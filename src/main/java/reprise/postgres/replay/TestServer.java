@@ -69,7 +69,7 @@ public final class TestServer implements TestDatabase {
   private final Cluster cluster;
   private final OffLoop loop;
   private final ServerUrl url;
-  private final ServerUrl production;
+  private final @Nullable ServerUrl production;
   private final ServerUrl test;
   private final ServerUrl firstTest;
   private final boolean isControl;
@@ -103,7 +103,7 @@ public final class TestServer implements TestDatabase {
     gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
     test = ServerUrl.of(cluster, Node.Side.TEST);
     firstTest = ServerUrl.of(cluster.onTestDatabase(1), Node.Side.TEST);
-    production = ServerUrl.of(cluster, Node.Side.PRODUCTION);
+    production = ServerUrl.find(cluster, Node.Side.PRODUCTION).orElse(null);
     slicer = new ServerSlicer(this, loop, cluster, vault);
   }
 
@@ -286,7 +286,7 @@ public final class TestServer implements TestDatabase {
           "unlike on production, " + String.join("; ", Deviation.inWords(changes)));
     }
     if (isControl) {
-      ControlServer.requireLibrariesOf(this.production, database);
+      ControlServer.requireLibrariesOf(beginning, this.production, database);
     }
     return new Attempt.Ticket(
         database.url().database(),
@@ -493,6 +493,9 @@ public final class TestServer implements TestDatabase {
       ControlServer.requireSettingsOf(captured, production, server);
     }
     ProductionServer.requireOther(server, production, capture.opening().database());
+    if (production == null && Beginning.read(loop, vault, capture.folder()).hasRows()) {
+      ProductionServer.requireUnrelated(server, capture.opening().database());
+    }
     if (!isControl && !url.address().equals(firstTest.address())) {
       ControlServer.requireLike(firstTest, server);
     }

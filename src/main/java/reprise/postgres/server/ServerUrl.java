@@ -1,5 +1,6 @@
 package reprise.postgres.server;
 
+import java.util.Optional;
 import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.Properties;
@@ -41,7 +42,13 @@ public record ServerUrl(
       Set.of("disable", "require", "verify-ca", "verify-full");
 
   public static ServerUrl of(Cluster cluster, Node.Side side) {
+    cluster.require(side);
     return parse(cluster.postgresUrl(side));
+  }
+
+  /** Empty if the cluster has only the other side. */
+  public static Optional<ServerUrl> find(Cluster cluster, Node.Side side) {
+    return cluster.has(side) ? Optional.of(of(cluster, side)) : Optional.empty();
   }
 
   public static ServerUrl parse(String text) {

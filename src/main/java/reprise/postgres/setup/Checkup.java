@@ -1,5 +1,8 @@
 package reprise.postgres.setup;
 
+import reprise.model.Failure;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import reprise.runtime.Cluster;
 import java.util.Comparator;
 import reprise.postgres.replay.ControlServer;
@@ -20,22 +23,20 @@ public final class Checkup {
   /** Those that block come first. Use it off the loop. */
   public static Problems of(Env env, Cluster cluster, Vault vault) {
     var found = new Problems();
-    found.attempt(
-        true,
-        REACH,
-        () -> {
-          try (var production = new Database(ServerUrl.of(cluster, Node.Side.PRODUCTION))) {
-            found.attempt(true, REACH, () -> ProductionCheck.ofServer(production, found));
-            ProductionCheck.ofGateways(env, cluster, vault, production, found);
-            checkTestSide(cluster, production, found);
-          }
-        });
+    try (Database production =
+        ServerUrl.find(cluster, Node.Side.PRODUCTION).flatMap(url -> reach(url, found)).orElse(null)) {
+      if (production != null) {
+        found.attempt(true, REACH, () -> ProductionCheck.ofServer(production, found));
+        ProductionCheck.ofGateways(env, cluster, vault, production, found);
+      }
+      checkTestSide(cluster, production, found);
+    }
     found.problems().sort(Comparator.comparing(it -> !it.blocks()));
     return found;
   }
 
   /** A replay goes on without its control. */
-  private static void checkTestSide(Cluster cluster, Database production, Problems found) {
+  private static void checkTestSide(Cluster cluster, @Nullable Database production, Problems found) {
     List<ServerUrl> tests = cluster.testDatabases().stream().map(it -> ServerUrl.of(it, Node.Side.TEST)).distinct().toList();
     for (ServerUrl url : tests) {
       for (Problems.Problem it : problemsOf(url, production)) {
@@ -46,21 +47,30 @@ public final class Checkup {
       found.attempt(
           false,
           "name a spare server of production's version with `reprise up --control URL`",
-          () -> ControlServer.requireFit(url, production.url(), tests.getFirst()));
+          () -> ControlServer.requireFit(url, production == null ? null : production.url(), tests.getFirst()));
       problemsOf(url, production).forEach(it -> found.weakens("the control " + url.address() + ": " + it.what(), it.fix()));
     }
   }
 
-  private static List<Problems.Problem> problemsOf(ServerUrl url, Database production) {
+  private static List<Problems.Problem> problemsOf(ServerUrl url, @Nullable Database production) {
     var found = new Problems();
-    found.attempt(
-        true,
-        REACH,
-        () -> {
-          try (var server = new Database(url)) {
-            new TestServerCheck(production, server, found).run();
-          }
-        });
+    try (Database server = reach(url, found).orElse(null)) {
+      if (server != null) {
+        found.attempt(true, REACH, () -> TestServerCheck.byItself(server, found));
+        if (production != null) {
+          found.attempt(true, REACH, new TestServerCheck(production, server, found)::run);
+        }
+      }
+    }
     return found.problems();
+  }
+
+  private static Optional<Database> reach(ServerUrl url, Problems found) {
+    try {
+      return Optional.of(new Database(url));
+    } catch (Failure away) {
+      found.blocks(Failure.describe(away), REACH);
+      return Optional.empty();
+    }
   }
 }

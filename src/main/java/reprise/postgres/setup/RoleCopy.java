@@ -1,5 +1,13 @@
 package reprise.postgres.setup;
 
+import reprise.postgres.base.Beginning;
+import reprise.capture.Captures;
+import java.util.function.Consumer;
+import java.util.LinkedHashSet;
+import reprise.capture.Manifest;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.base.RoleList;
+import reprise.vault.Vault;
 import java.util.ArrayList;
 import reprise.runtime.Cluster;
 import reprise.postgres.replay.ControlServer;
@@ -22,69 +30,74 @@ import org.postgresql.util.PasswordUtil;
  * password, so the URL's user never loses a right.
  */
 public final class RoleCopy {
-  private static final String ROLES =
-      """
-      SELECT rolname, (rolcanlogin AND NOT rolsuper)::text,
-        concat_ws(' ', CASE WHEN rolcanlogin THEN 'LOGIN' END, CASE WHEN NOT rolinherit THEN 'NOINHERIT' END,
-          'CONNECTION LIMIT ' || rolconnlimit, 'VALID UNTIL ' || quote_literal(rolvaliduntil)),
-        concat_ws(' ', CASE WHEN rolsuper THEN 'SUPERUSER' END, CASE WHEN rolcreaterole THEN 'CREATEROLE' END,
-          CASE WHEN rolcreatedb THEN 'CREATEDB' END, CASE WHEN rolreplication THEN 'REPLICATION' END,
-          CASE WHEN rolbypassrls THEN 'BYPASSRLS' END)
-      FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1
-      """;
-
-  /** A member of one of Amazon's two roles could no longer log in with a password. */
-  private static final String MEMBERSHIPS =
-      """
-      SELECT pg_get_userbyid(roleid), pg_get_userbyid(member), bool_or(admin_option)::text,
-        bool_or((to_jsonb(m) ->> 'inherit_option')::bool)::text, bool_or((to_jsonb(m) ->> 'set_option')::bool)::text
-      FROM pg_auth_members m WHERE pg_get_userbyid(member) !~ '^pg_' AND pg_get_userbyid(roleid) !~ '^rds_(iam|ad)$'
-      GROUP BY 1, 2 ORDER BY 1, 2
-      """;
-
-  private static final String DEFAULTS =
-      "SELECT rolname, split_part(item, '=', 1), substring(item, '=(.*)') FROM pg_roles, unnest(rolconfig) AS item";
-
   /**
    * @param created the names of the roles that any server lacked
    * @param leftOut what a server refused, and why
    */
-  public record Outcome(Set<String> created, List<String> leftOut) {}
+  public record Outcome(Set<String> created, Set<String> leftOut) {}
 
-  private final Database production;
+  private final RoleList production;
   private final Database server;
   private final Outcome outcome;
   private final List<String> made = new ArrayList<>();
 
-  private RoleCopy(Database production, Database server, Outcome outcome) {
+  private RoleCopy(RoleList production, Database server, Outcome outcome) {
     this.production = production;
     this.server = server;
     this.outcome = outcome;
   }
 
-  /** Each test server and the control gets them in one transaction. */
-  public static Outcome toAll(Cluster cluster) {
-    var outcome = new Outcome(new TreeSet<>(), new ArrayList<>());
-    var urls = new ArrayList<ServerUrl>();
-    cluster.testDatabases().forEach(it -> urls.add(ServerUrl.of(it, Node.Side.TEST)));
-    ControlServer.urlOf(cluster).ifPresent(urls::add);
+  /** Production's roles as they are now. */
+  public static Outcome fromProduction(Cluster cluster) {
+    var outcome = new Outcome(new TreeSet<>(), new LinkedHashSet<>());
     try (var production = new Database(ServerUrl.of(cluster, Node.Side.PRODUCTION))) {
-      for (ServerUrl url : urls) {
-        try (var server = new Database(url)) {
-          ProductionServer.requireOther(server, production.url(), production.serverIdentity());
-          new RoleCopy(production, server, outcome).run();
-        }
+      String identity = production.serverIdentity();
+      toAll(cluster, RoleList.of(production), server -> ProductionServer.requireOther(server, production.url(), identity), outcome);
+    }
+    return outcome;
+  }
+
+  /** For a cluster that only replays. A physical clone has its roles already. */
+  public static Outcome fromCaptures(OffLoop loop, Vault vault, Cluster cluster) {
+    var outcome = new Outcome(new TreeSet<>(), new LinkedHashSet<>());
+    List<Manifest> captures =
+        loop.call(new Captures(loop.env(), vault)::list).stream()
+            .filter(it -> it.opening().backend().equals(Beginning.BACKEND))
+            .toList();
+    if (captures.isEmpty()) {
+      throw Failure.badInput("this cluster takes production's roles from its captures: unpack one first");
+    }
+    for (Manifest capture : captures) {
+      Beginning beginning = Beginning.read(loop, vault, capture.folder());
+      RoleList roles = beginning.shell().roleList();
+      if (roles == null) {
+        outcome.leftOut.add("the roles of " + capture.name() + ", which an earlier release recorded");
+      } else if (beginning.hasRows()) {
+        toAll(cluster, roles, server -> ProductionServer.requireUnrelated(server, capture.opening().database()), outcome);
       }
     }
     return outcome;
   }
 
+  /** Each test server and the control gets them in one transaction, unless {@code check} fails. */
+  private static void toAll(Cluster cluster, RoleList roles, Consumer<Database> check, Outcome outcome) {
+    var urls = new ArrayList<ServerUrl>();
+    cluster.testDatabases().forEach(it -> urls.add(ServerUrl.of(it, Node.Side.TEST)));
+    ControlServer.urlOf(cluster).ifPresent(urls::add);
+    for (ServerUrl url : urls) {
+      try (var server = new Database(url)) {
+        check.accept(server);
+        new RoleCopy(roles, server, outcome).run();
+      }
+    }
+  }
+
   private void run() {
     server.execute("BEGIN READ WRITE");
-    production.rows(ROLES).stream().filter(it -> !server.hasRole(it.getFirst())).forEach(this::create);
+    production.roles().stream().filter(it -> !server.hasRole(it.getFirst())).forEach(this::create);
     var present = new HashSet<List<String>>();
-    server.rows(MEMBERSHIPS).forEach(it -> present.add(it.subList(0, 2)));
-    production.rows(MEMBERSHIPS).stream()
+    RoleList.of(server).memberships().forEach(it -> present.add(it.subList(0, 2)));
+    production.memberships().stream()
         .filter(it -> !present.contains(it.subList(0, 2)) && !it.get(1).equals(server.url().user()))
         .forEach(this::grant);
     for (String role : made) {
@@ -92,7 +105,7 @@ public final class RoleCopy {
         attempt("GRANT %s TO %s".formatted(Database.quote(role), Database.quote(server.url().user())));
       }
     }
-    for (List<String> setting : production.rows(DEFAULTS)) {
+    for (List<String> setting : production.defaults()) {
       if (made.contains(setting.getFirst())) {
         String alter = "ALTER ROLE " + Database.quote(setting.getFirst()) + " SET ";
         attemptSecret(alter + setting.get(1), alter + Shell.assignment(setting.get(1), setting.get(2)));

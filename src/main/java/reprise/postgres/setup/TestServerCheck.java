@@ -56,28 +56,14 @@ final class TestServerCheck {
     user = Database.quote(server.url().user());
   }
 
-  void run() {
-    found.attempt(
-        true,
-        "name another server with `reprise up --test URL`",
-        () -> ProductionServer.requireOther(server, production.url(), production.serverIdentity()));
+  /** Finds what does not depend on production. */
+  static void byItself(Database server, Problems found) {
+ String user = Database.quote(server.url().user());
     if (server.text("SELECT pg_is_in_recovery()::text").equals("true")) {
       found.blocks("it is a standby", "name a server that takes writes with `reprise up --test URL`");
     }
-    checkOwnRights();
-    checkRoles();
-    production.pairs(EXTENSIONS).forEach((name, needed) -> checkExtension(name, needed.equals("true")));
-    checkLocales();
-    checkSettings();
-  }
-
-  private void checkOwnRights() {
-    if (!has("rolcreatedb")) {
+    if (!has(server, "rolcreatedb")) {
       found.blocks("its user may not create databases", "ALTER ROLE " + user + " CREATEDB");
-    }
-    if (!has("rolbypassrls")
-        && !production.rows("SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity").isEmpty()) {
-      found.blocks("forced row-level security would hide rows from its user", "ALTER ROLE " + user + " BYPASSRLS");
     }
     if (!RowUse.isAllowedOn(server)) {
       found.weakens(
@@ -86,7 +72,26 @@ final class TestServerCheck {
     }
   }
 
-  private boolean has(String attribute) {
+  void run() {
+    found.attempt(
+        true,
+        "name another server with `reprise up --test URL`",
+        () -> ProductionServer.requireOther(server, production.url(), production.serverIdentity()));
+    checkRowSecurity();
+    checkRoles();
+    production.pairs(EXTENSIONS).forEach((name, needed) -> checkExtension(name, needed.equals("true")));
+    checkLocales();
+    checkSettings();
+  }
+
+  private void checkRowSecurity() {
+    if (!has(server, "rolbypassrls")
+        && !production.rows("SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity").isEmpty()) {
+      found.blocks("forced row-level security would hide rows from its user", "ALTER ROLE " + user + " BYPASSRLS");
+    }
+  }
+
+  private static boolean has(Database server, String attribute) {
     return !server.rows("SELECT FROM pg_roles WHERE rolname = current_user AND (rolsuper OR " + attribute + ")").isEmpty();
   }
 

@@ -36,7 +36,7 @@ public final class Production implements CaptureSource {
 
   private final Env env;
   private final OffLoop loop;
-  private final ServerUrl url;
+  private final Cluster cluster;
   private final Vault vault;
   private final Gateways gateways;
   private final Rehearsal rehearsal;
@@ -50,11 +50,13 @@ public final class Production implements CaptureSource {
     this.env = env;
     this.vault = vault;
     loop = new OffLoop(env);
-    url =
-        ServerUrl.of(cluster, Node.Side.PRODUCTION)
-            .withApplication(ServerUrl.APPLICATION + " capture");
+    this.cluster = cluster;
     gateways = new Gateways(env, cluster, vault);
-    rehearsal = new Rehearsal(loop, vault, ServerUrl.of(cluster, Node.Side.TEST));
+    rehearsal = new Rehearsal(loop, vault, ServerUrl.find(cluster, Node.Side.TEST));
+  }
+
+  private ServerUrl url() {
+    return ServerUrl.of(cluster, Node.Side.PRODUCTION).withApplication(ServerUrl.APPLICATION + " capture");
   }
 
   @Override
@@ -115,7 +117,7 @@ public final class Production implements CaptureSource {
 
   private Opening open(String folder, Tries tries) {
     return tries.once(
-        url,
+        url(),
         folder,
         reader ->
             new Start(loop, vault, gateways, folder, reader, tries)
@@ -127,7 +129,7 @@ public final class Production implements CaptureSource {
     return env.offload(
         () -> {
           try {
-            return new Stop(loop, url, vault, gateways, rehearsal, folder, opening, progress).run();
+            return new Stop(loop, url(), vault, gateways, rehearsal, folder, opening, progress).run();
           } catch (RuntimeException error) {
             throw unlessAborted(folder, error);
           }
@@ -179,7 +181,7 @@ public final class Production implements CaptureSource {
           gateways.abandon(folder);
           List<String> left = List.of();
           try {
-            left = Sessions.end(url, ServerUrl.applicationOf(folder));
+            left = Sessions.end(url(), ServerUrl.applicationOf(folder));
             unchecked = null;
           } catch (Failure failure) {
             // The gateways let go once the folder is deleted, so this must not prevent that.

@@ -1,5 +1,6 @@
 package reprise.postgres.source;
 
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,7 +22,7 @@ import reprise.vault.Vault;
  * Restores a new capture's schema on the test server, without its rows. So a missing extension or
  * locale, or SQL that the server's version rejects, is found at the start and not after the window.
  */
-record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
+record Rehearsal(OffLoop loop, Vault vault, Optional<ServerUrl> test) {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
 
   /** A syntax error at the name of the failing entry's own schema, object or owner. */
@@ -30,7 +31,7 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
 
   /** A capture needs no test server, so one that is away or not set up only gets a warning. */
   void run(String folder, CaptureSource.Opening opening) {
-    Database.ifAnswering(test, Rehearsal::skip)
+    test.flatMap(url -> Database.ifAnswering(url, Rehearsal::skip))
         .ifPresent(
             server -> {
               try (server) {
@@ -41,12 +42,12 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
 
   /** Whether statements can be mended there. A server that is away is expected to allow it. */
   boolean allowsMending() {
-    try (Database server = Database.ifAnswering(test, _ -> {}).orElse(null)) {
+    try (Database server = test.flatMap(url -> Database.ifAnswering(url, _ -> {})).orElse(null)) {
       if (server == null || RowUse.isAllowedOn(server)) {
         return true;
       }
     }
-    LOG.warn("no write will be mended, as {} may not set session_replication_role", test);
+    LOG.warn("no write will be mended, as {} may not set session_replication_role", test.orElseThrow());
     return false;
   }
 
@@ -73,7 +74,7 @@ record Rehearsal(OffLoop loop, Vault vault, ServerUrl test) {
         }
         throw Failure.refused(
             "the capture was not started, since %s could not restore it: %s%s"
-                .formatted(test, failure.getMessage(), adviceOn(failure)));
+                .formatted(server.url(), failure.getMessage(), adviceOn(failure)));
       }
     }
   }
