@@ -257,10 +257,15 @@ public final class Captures {
     return get(name)
         .thenCompose(
             capture ->
-                parts(capture.state() == Manifest.State.RECORDING ? requireComplete(capture) : capture)
+                parts(
+                        capture.state() == Manifest.State.RECORDING
+                            ? requireComplete(capture)
+                            : capture)
                     .thenCompose(
                         parts -> {
-                          var keys = new ArrayList<>(List.of(Layout.OPENING, Layout.CLOSING, Layout.MANIFEST));
+                          var keys =
+                              new ArrayList<>(
+                                  List.of(Layout.OPENING, Layout.CLOSING, Layout.MANIFEST));
                           keys.addAll(parts);
                           return Proof.verify(vault, capture.folder(), keys, progress);
                         })
@@ -280,7 +285,11 @@ public final class Captures {
         .thenCompose(
             seals ->
                 Inventory.parts(vault, capture.folder())
-                    .thenApply(more -> Stream.concat(Proof.parts(capture.opening(), seals).stream(), more.stream()).toList()));
+                    .thenApply(
+                        more ->
+                            Stream.concat(
+                                    Proof.parts(capture.opening(), seals).stream(), more.stream())
+                                .toList()));
   }
 
   /** A complete capture's blocks, sorted by their lowest keys. */

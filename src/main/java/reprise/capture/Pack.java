@@ -1,21 +1,22 @@
 package reprise.capture;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import reprise.model.Codec;
-import java.util.concurrent.CompletableFuture;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.runtime.Env;
-import java.util.function.Function;
 import reprise.runtime.Futures;
-import java.util.stream.Gatherers;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
+
 /**
  * Carries one complete capture to another vault, as a stream of {@link PackEntry}s. The first lists
  * the others. Plans and runs stay behind.
@@ -31,18 +32,25 @@ public record Pack(Env env, Vault vault, Progress progress) {
   public CompletableFuture<Done> write(Manifest capture, DataOutputStream out) {
     var captures = new Captures(env, vault);
     Function<String, CompletableFuture<PackEntry>> fetch =
-        key -> captures.readBlock(capture.folder(), key).thenApply(bytes -> new PackEntry(key, bytes));
+        key ->
+            captures.readBlock(capture.folder(), key).thenApply(bytes -> new PackEntry(key, bytes));
     return captures
         .parts(capture)
         .thenCompose(
             keys ->
-                append(out, List.of(new PackEntry(CONTENTS_KEY, CONTENTS.encode(new Contents(capture, keys)))))
+                append(
+                        out,
+                        List.of(
+                            new PackEntry(
+                                CONTENTS_KEY, CONTENTS.encode(new Contents(capture, keys)))))
                     .thenCompose(
                         _ ->
                             inBatches(
                                 "packing parts",
                                 keys,
-                                some -> Futures.all(some.stream().map(fetch).toList()).thenCompose(entries -> append(out, entries)))));
+                                some ->
+                                    Futures.all(some.stream().map(fetch).toList())
+                                        .thenCompose(entries -> append(out, entries)))));
   }
 
   /**
@@ -62,14 +70,24 @@ public record Pack(Env env, Vault vault, Progress progress) {
                         progress));
   }
 
-  private CompletableFuture<Captures.Written> store(DataInputStream in, Contents contents, String folder) {
+  private CompletableFuture<Captures.Written> store(
+      DataInputStream in, Contents contents, String folder) {
     Manifest capture = contents.capture;
     return inBatches(
             "unpacking parts",
             contents.keys,
-            some -> take(in, some).thenCompose(entries -> Futures.forEach(entries, PARTS_AT_ONCE, it -> vault.put(folder, it.key(), it.bytes()))))
+            some ->
+                take(in, some)
+                    .thenCompose(
+                        entries ->
+                            Futures.forEach(
+                                entries,
+                                PARTS_AT_ONCE,
+                                it -> vault.put(folder, it.key(), it.bytes()))))
         .thenCompose(_ -> env.offload(() -> PackEntry.requireEnd(in)))
-        .thenApply(_ -> new Captures.Written(capture.opening(), Objects.requireNonNull(capture.closing())));
+        .thenApply(
+            _ ->
+                new Captures.Written(capture.opening(), Objects.requireNonNull(capture.closing())));
   }
 
   private CompletableFuture<Done> append(DataOutputStream out, List<PackEntry> entries) {

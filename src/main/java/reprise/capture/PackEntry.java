@@ -1,11 +1,12 @@
 package reprise.capture;
 
-import java.io.IOException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.IOException;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Hashes;
+
 /**
  * One blob of a packed capture. Its key and length have a hash of their own, so that no damaged
  * length is believed.

@@ -1,6 +1,5 @@
 package reprise.cli;
 
-import reprise.runtime.Node;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +24,7 @@ import reprise.node.Roles;
 import reprise.replay.coordinator.TestGateways;
 import reprise.run.Reservation;
 import reprise.runtime.Futures;
+import reprise.runtime.Node;
 import reprise.vault.Room;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;

@@ -1,30 +1,30 @@
 package reprise.cli;
 
-import java.io.IOException;
-import reprise.capture.CaptureStatus;
-import reprise.capture.Captures;
-import java.util.concurrent.CompletableFuture;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import reprise.model.Failure;
-import java.nio.channels.FileChannel;
 import java.io.FileInputStream;
-import java.nio.file.Files;
+import java.io.IOException;
 import java.io.InputStream;
-import reprise.capture.Manifest;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import reprise.postgres.server.OffLoop;
 import java.io.OutputStream;
-import reprise.capture.Pack;
-import java.nio.file.Path;
-import java.nio.file.LinkOption;
+import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import reprise.capture.CaptureStatus;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.capture.Pack;
+import reprise.model.Failure;
+import reprise.postgres.server.OffLoop;
 
 /** {@code reprise capture pack} and {@code unpack}. */
 final class PackCommands {
@@ -34,7 +34,12 @@ final class PackCommands {
     return System.getenv().getOrDefault(PackFile.PASSPHRASE, "");
   }
 
-  @Command(name = "pack", description = "Write a capture to one file for another cluster, encrypted with " + PackFile.PASSPHRASE + ".")
+  @Command(
+      name = "pack",
+      description =
+          "Write a capture to one file for another cluster, encrypted with "
+              + PackFile.PASSPHRASE
+              + ".")
   static final class Write extends CaptureCommands.OnOneCapture {
     @Parameters(index = "1", paramLabel = "FILE", description = "The file to make or replace.")
     Path file;
@@ -48,9 +53,11 @@ final class PackCommands {
     CompletableFuture<Reply> run(Context context) {
       if (!unencrypted && passphrase().isEmpty()) {
         throw Failure.badInput(
-            "a capture has production's rows: put a passphrase in %s, or give --unencrypted".formatted(PackFile.PASSPHRASE));
+            "a capture has production's rows: put a passphrase in %s, or give --unencrypted"
+                .formatted(PackFile.PASSPHRASE));
       }
-      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
+          && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
         throw Failure.badInput(file + " is no ordinary file");
       }
       Captures captures = CaptureCommands.captures(context);
@@ -59,13 +66,19 @@ final class PackCommands {
           .requireComplete(name)
           .thenCompose(capture -> context.env().offload(() -> write(pack, capture)))
           .thenCompose(
-              capture -> BasisText.add(CaptureCommands.source(context), new CaptureStatus(capture), "Packed " + name + " into " + file + "."));
+              capture ->
+                  BasisText.add(
+                      CaptureCommands.source(context),
+                      new CaptureStatus(capture),
+                      "Packed " + name + " into " + file + "."));
     }
 
     /** The file gets its name only once it is whole and synced. Only its owner may read it. */
     private Manifest write(Pack pack, Manifest capture) {
       try {
-        Path part = Files.createTempFile(file.toAbsolutePath().getParent(), file.getFileName() + ".", ".part");
+        Path part =
+            Files.createTempFile(
+                file.toAbsolutePath().getParent(), file.getFileName() + ".", ".part");
         part.toFile().deleteOnExit();
         try (FileChannel synced = FileChannel.open(part, StandardOpenOption.WRITE)) {
           try (OutputStream raw = Files.newOutputStream(part);
@@ -96,11 +109,17 @@ final class PackCommands {
 
     @Override
     CompletableFuture<Reply> run(Context context) {
-      var pack = new Pack(context.env(), CaptureCommands.captures(context).vault(), context.progress());
+      var pack =
+          new Pack(context.env(), CaptureCommands.captures(context).vault(), context.progress());
       return context
           .env()
           .offload(() -> read(pack))
-          .thenCompose(capture -> BasisText.add(CaptureCommands.source(context), new CaptureStatus(capture), CaptureText.details(capture)));
+          .thenCompose(
+              capture ->
+                  BasisText.add(
+                      CaptureCommands.source(context),
+                      new CaptureStatus(capture),
+                      CaptureText.details(capture)));
     }
 
     private Manifest read(Pack pack) {

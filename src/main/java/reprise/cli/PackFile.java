@@ -1,21 +1,22 @@
 package reprise.cli;
 
-import java.io.IOException;
-import java.util.Arrays;
-import reprise.model.Failure;
-import java.security.GeneralSecurityException;
-import java.io.InputStream;
-import org.slf4j.LoggerFactory;
-import java.io.OutputStream;
-import java.security.SecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.text.Normalizer;
+import java.util.Arrays;
 import org.bouncycastle.crypto.generators.SCrypt;
+import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
 
 /**
  * The file around a packed capture. Its first line says whether it is encrypted. If so, a salt
@@ -57,7 +58,8 @@ final class PackFile {
     byte[] line = file.readNBytes(PLAIN.length);
     if (Arrays.equals(line, PLAIN)) {
       if (!passphrase.isEmpty()) {
-        LoggerFactory.getLogger(PackFile.class).warn("the file is not encrypted, so anyone may have made it");
+        LoggerFactory.getLogger(PackFile.class)
+            .warn("the file is not encrypted, so anyone may have made it");
       }
       return new DataInputStream(new BufferedInputStream(file));
     }
@@ -68,18 +70,22 @@ final class PackFile {
       throw Failure.badInput("the file is encrypted: put its passphrase in " + PASSPHRASE);
     }
     try {
-      var in = new BufferedInputStream(cipher(passphrase, file.readNBytes(SALT_BYTES)).newDecryptingStream(file, ENCRYPTED));
+      var in =
+          new BufferedInputStream(
+              cipher(passphrase, file.readNBytes(SALT_BYTES)).newDecryptingStream(file, ENCRYPTED));
       // The first segment tries the key.
       in.mark(1);
       in.readNBytes(1);
       in.reset();
       return new DataInputStream(in);
     } catch (GeneralSecurityException | IOException notAuthentic) {
-      throw Failure.refused("the passphrase in " + PASSPHRASE + " is wrong, or the file is damaged or cut short");
+      throw Failure.refused(
+          "the passphrase in " + PASSPHRASE + " is wrong, or the file is damaged or cut short");
     }
   }
 
-  private static AesGcmHkdfStreaming cipher(String passphrase, byte[] salt) throws GeneralSecurityException {
+  private static AesGcmHkdfStreaming cipher(String passphrase, byte[] salt)
+      throws GeneralSecurityException {
     byte[] text = Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
     byte[] key = SCrypt.generate(text, salt, SCRYPT_COST, 8, 2, KEY_BYTES);
     return new AesGcmHkdfStreaming(key, "HmacSha256", KEY_BYTES, SEGMENT_BYTES, 0);

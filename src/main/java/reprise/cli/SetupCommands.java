@@ -1,20 +1,21 @@
 package reprise.cli;
 
-import reprise.runtime.Node;
-import reprise.postgres.server.OffLoop;
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
-import reprise.postgres.setup.Checkup;
-import reprise.runtime.Cluster;
-import java.util.concurrent.CompletableFuture;
-import reprise.runtime.Env;
-import reprise.model.Failure;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import reprise.model.Failure;
+import reprise.postgres.server.OffLoop;
 import reprise.postgres.server.Problems;
+import reprise.postgres.setup.Checkup;
 import reprise.postgres.setup.RoleCopy;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Node;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
-import static java.util.stream.Collectors.joining;
-import picocli.CommandLine.Command;
 
 /** The commands that get PostgreSQL servers ready for a first capture. */
 final class SetupCommands {
@@ -22,7 +23,11 @@ final class SetupCommands {
 
   private SetupCommands() {}
 
-  @Command(name = "check", description = "List what would stop or weaken a capture or a replay. Exits 3 if something would stop it.")
+  @Command(
+      name = "check",
+      description =
+          "List what would stop or weaken a capture or a replay. Exits 3 if something would stop"
+              + " it.")
   static final class Check extends ClusterCommand {
     @Override
     CompletableFuture<Reply> run(Context context) {
@@ -30,11 +35,14 @@ final class SetupCommands {
       Cluster cluster = context.cluster();
       Vault vault = Vaults.connect(env, cluster);
       context.progress().update("checking the servers", 0, 0, "");
-      return env.offload(() -> cluster.usesPostgres() ? Checkup.of(env, cluster, vault) : new Problems())
+      return env.offload(
+              () -> cluster.usesPostgres() ? Checkup.of(env, cluster, vault) : new Problems())
           .thenApply(
               found ->
                   new Reply(
-                      found.problems().stream().anyMatch(Problems.Problem::blocks) ? Failure.Kind.REFUSED.exitCode : 0,
+                      found.problems().stream().anyMatch(Problems.Problem::blocks)
+                          ? Failure.Kind.REFUSED.exitCode
+                          : 0,
                       found,
                       found.problems().isEmpty()
                           ? "No problem was found."
@@ -42,11 +50,14 @@ final class SetupCommands {
     }
 
     private static String text(Problems.Problem it) {
-      return "%s %s%n    Fix: %s".formatted(it.blocks() ? "Blocks: " : "Weakens:", it.what(), it.fix());
+      return "%s %s%n    Fix: %s"
+          .formatted(it.blocks() ? "Blocks: " : "Weakens:", it.what(), it.fix());
     }
   }
 
-  @Command(name = "roles", description = "Give the test servers and the control production's roles.")
+  @Command(
+      name = "roles",
+      description = "Give the test servers and the control production's roles.")
   static final class CopyRoles extends ClusterCommand {
     @Override
     CompletableFuture<Reply> run(Context context) {
@@ -58,12 +69,20 @@ final class SetupCommands {
       Cluster cluster = context.cluster();
       cluster.require(Node.Side.TEST);
       Vault vault = Vaults.connect(env, cluster);
-      return env.offload(() -> cluster.has(Node.Side.PRODUCTION) ? RoleCopy.fromProduction(cluster) : RoleCopy.fromCaptures(new OffLoop(env), vault, cluster)).thenApply(it -> new Reply(0, it, text(it)));
+      return env.offload(
+              () ->
+                  cluster.has(Node.Side.PRODUCTION)
+                      ? RoleCopy.fromProduction(cluster)
+                      : RoleCopy.fromCaptures(new OffLoop(env), vault, cluster))
+          .thenApply(it -> new Reply(0, it, text(it)));
     }
 
     private static String text(RoleCopy.Outcome outcome) {
       var lines = new ArrayList<String>();
-      lines.add(outcome.created().isEmpty() ? "No role was created." : "Created " + String.join(", ", outcome.created()) + ".");
+      lines.add(
+          outcome.created().isEmpty()
+              ? "No role was created."
+              : "Created " + String.join(", ", outcome.created()) + ".");
       outcome.leftOut().forEach(it -> lines.add("Left out: " + it));
       return String.join("\n", lines);
     }

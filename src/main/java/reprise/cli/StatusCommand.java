@@ -195,7 +195,8 @@ final class StatusCommand extends BaseCommand {
   static String connecting(Deployment deployment, List<Line> lines) {
     return "production  %s\ntest        %s\npassword    PGPASSFILE=%s\n"
         .formatted(
-Objects.toString(url(lines, Node.Side.PRODUCTION), "none"), Objects.toString(url(lines, Node.Side.TEST), "none"),
+            Objects.toString(url(lines, Node.Side.PRODUCTION), "none"),
+            Objects.toString(url(lines, Node.Side.TEST), "none"),
             forShell(deployment.folder().passwordFile().toString()));
   }
 

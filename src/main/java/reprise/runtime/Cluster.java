@@ -1,10 +1,10 @@
 package reprise.runtime;
 
-import reprise.model.Failure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
 
 /**
  * The cluster's shape and secrets, with one of its test databases as the test side.
@@ -100,8 +100,10 @@ public record Cluster(
     if (!has(side)) {
       throw Failure.badInput(
           side == Node.Side.TEST
-              ? "this cluster has no test server, and only records: take captures to a lab with `reprise capture pack`"
-              : "this cluster has no production, and only replays: take captures in with `reprise capture unpack`");
+              ? "this cluster has no test server, and only records: take captures to a lab with"
+                  + " `reprise capture pack`"
+              : "this cluster has no production, and only replays: take captures in with `reprise"
+                  + " capture unpack`");
     }
   }
 

@@ -1,12 +1,12 @@
 package reprise.host.deploy;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -121,7 +121,14 @@ public record Layout(
     var kept = new ArrayList<Node>();
     for (Node it : nodes) {
       if (it.side() == null || servers.containsKey(it.side())) {
-        kept.add(new Node(it.name(), it.role(), it.side(), it.testDatabase(), it.host(), first + kept.size() * Node.PORTS));
+        kept.add(
+            new Node(
+                it.name(),
+                it.role(),
+                it.side(),
+                it.testDatabase(),
+                it.host(),
+                first + kept.size() * Node.PORTS));
       }
     }
     return kept;

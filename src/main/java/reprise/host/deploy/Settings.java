@@ -177,7 +177,11 @@ public record Settings(
   private void checkDatabase(TomlTable table, String name, Node.Side side, int testDatabase) {
     boolean hasGateway = count(Node.Role.GATEWAY, side, testDatabase) > 0;
     if (hasGateway != has(side)) {
-      throw table.problem(name + (hasGateway ? " has a gateway and no URL: give both \"production\" and \"test\", or neither" : " has no gateway"));
+      throw table.problem(
+          name
+              + (hasGateway
+                  ? " has a gateway and no URL: give both \"production\" and \"test\", or neither"
+                  : " has no gateway"));
     }
     int shards = count(Node.Role.STORE, side, testDatabase);
     if (servers.isEmpty() ? shards < Shape.LEAST_SHARDS : shards > 0) {

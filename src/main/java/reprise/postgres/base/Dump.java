@@ -1,6 +1,7 @@
 package reprise.postgres.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -116,10 +117,15 @@ public final class Dump {
   public static void requireProgram(String name, Database source) {
     try (var program = new Program(source.url(), List.of(name, "--version"));
         InputStream in = program.process.getInputStream()) {
-      String version = new String(in.readAllBytes(), UTF_8).replaceFirst("(?s)^\\D*(\\d*).*", "0$1");
+      String version =
+          new String(in.readAllBytes(), UTF_8).replaceFirst("(?s)^\\D*(\\d*).*", "0$1");
       program.await();
       if (Long.parseLong(version) < source.number("SHOW server_version_num") / 10_000) {
-        throw Failure.failed(name + " is of version " + Long.parseLong(version) + ", which is older than production");
+        throw Failure.failed(
+            name
+                + " is of version "
+                + Long.parseLong(version)
+                + ", which is older than production");
       }
     } catch (IOException error) {
       throw Failure.failed("could not read from " + name + ": " + error.getMessage());

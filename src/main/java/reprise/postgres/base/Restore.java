@@ -327,7 +327,8 @@ public final class Restore {
     if (entry.is("EXTENSION")) {
       lacksExtension = true;
     }
-    if (!entry.is("COMMENT")) {
+    // That grant only lets a capture read the WAL.
+    if (!entry.is("COMMENT|ACL pg_catalog FUNCTION .?pg_read_binary_file.*")) {
       LOG.warn(
           "the test URL's user may not restore all of {}, or give it to its owner: {}",
           entry.description(),

@@ -1,16 +1,18 @@
 package reprise.postgres.base;
 
-import reprise.postgres.server.Database;
 import java.util.List;
+import reprise.postgres.server.Database;
+
 /**
  * A server's roles, as far as another server needs them. It has no passwords.
  *
  * @param roles each a name, whether it is an ordinary user, its plain options, and its privileges
- * @param memberships each a role, a member, and the options ADMIN, INHERIT and SET. The last two are
- *     empty before version 16.
+ * @param memberships each a role, a member, and the options ADMIN, INHERIT and SET. The last two
+ *     are empty before version 16.
  * @param defaults each a role, a setting and its value
  */
-public record RoleList(List<List<String>> roles, List<List<String>> memberships, List<List<String>> defaults) {
+public record RoleList(
+    List<List<String>> roles, List<List<String>> memberships, List<List<String>> defaults) {
   private static final String ROLES =
       """
       SELECT rolname, (rolcanlogin AND NOT rolsuper)::text,
@@ -32,7 +34,8 @@ public record RoleList(List<List<String>> roles, List<List<String>> memberships,
       """;
 
   private static final String DEFAULTS =
-      "SELECT rolname, split_part(item, '=', 1), substring(item, '=(.*)') FROM pg_roles, unnest(rolconfig) AS item";
+      "SELECT rolname, split_part(item, '=', 1), substring(item, '=(.*)') FROM pg_roles,"
+          + " unnest(rolconfig) AS item";
 
   public static RoleList of(Database server) {
     return new RoleList(server.rows(ROLES), server.rows(MEMBERSHIPS), server.rows(DEFAULTS));

@@ -35,7 +35,8 @@ public record Shell(
     List<String> omissions,
     @Nullable List<LoginRule> loginRules,
     @Nullable List<String> extensions,
-    @Nullable PublicSchema publicSchema, @Nullable RoleList roleList) {
+    @Nullable PublicSchema publicSchema,
+    @Nullable RoleList roleList) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -86,7 +87,8 @@ public record Shell(
         Omissions.of(database),
         LoginRule.all(database).orElse(null),
         extensionsOf(database),
-        PublicSchema.of(database), RoleList.of(database).withoutDefaults());
+        PublicSchema.of(database),
+        RoleList.of(database).withoutDefaults());
   }
 
   public static List<String> extensionsOf(Database database) {
@@ -96,8 +98,8 @@ public record Shell(
 
   /** The command that gives a database one of the settings. */
   static String alterDatabase(String name, List<String> setting) {
-    String value = setting.get(1);
-    return "ALTER DATABASE %s SET %s".formatted(Database.quote(name), assignment(setting.get(0), setting.get(1)));
+    return "ALTER DATABASE %s SET %s"
+        .formatted(Database.quote(name), assignment(setting.get(0), setting.get(1)));
   }
 
   /** A setting as the catalog has it, in the form that SET takes. */

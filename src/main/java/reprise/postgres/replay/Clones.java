@@ -41,7 +41,9 @@ public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster
     return test.onServer(
         server -> {
           ProductionServer.requireOther(
-              server, ServerUrl.find(cluster, Node.Side.PRODUCTION).orElse(null), capture.opening().database());
+              server,
+              ServerUrl.find(cluster, Node.Side.PRODUCTION).orElse(null),
+              capture.opening().database());
           var templates = new Templates(cluster);
           var adoption =
               Adoption.begin(

@@ -1,11 +1,11 @@
 package reprise.postgres.replay;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.postgres.base.Beginning;
 import reprise.postgres.base.ServerSettings;
@@ -13,7 +13,10 @@ import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
 import reprise.runtime.Cluster;
 
-/** What a server must be to serve as the control. One that shares a change would excuse it. In a cluster that only replays, production's URL is null, and what the capture says must do. */
+/**
+ * What a server must be to serve as the control. One that shares a change would excuse it. In a
+ * cluster that only replays, production's URL is null, and what the capture says must do.
+ */
 public final class ControlServer {
   private static final int MAX_NAMED = 10;
 
@@ -56,12 +59,14 @@ public final class ControlServer {
   }
 
   /** Refused unless it is a third server, of the very version that production runs now. */
-  public static void requireFit(ServerUrl url, @Nullable ServerUrl productionUrl, ServerUrl testUrl) {
+  public static void requireFit(
+      ServerUrl url, @Nullable ServerUrl productionUrl, ServerUrl testUrl) {
     try (var control = new Database(url);
         Database production = productionUrl == null ? null : new Database(productionUrl);
         var test = new Database(testUrl)) {
       String identity = control.serverIdentity();
-      if ((production != null && identity.equals(production.serverIdentity())) || identity.equals(test.serverIdentity())) {
+      if ((production != null && identity.equals(production.serverIdentity()))
+          || identity.equals(test.serverIdentity())) {
         throw Failure.refused(
             "the control must be a server of its own, not production or the test server: " + url);
       }
@@ -74,15 +79,16 @@ public final class ControlServer {
   }
 
   /** Refused unless it has production's settings. A limit that it lacked would excuse an error. */
-  static void requireSettingsOf(Beginning capture, @Nullable ServerUrl productionUrl, Database control) {
-      Map<String, String> wanted = ask(productionUrl, FIXED_SETTINGS);
-      wanted.putAll(capture.shell().server());
-      // The restored database has these as its own.
-      capture.shell().settings().forEach(setting -> wanted.remove(setting.getFirst()));
-      wanted.keySet().removeIf(HARMLESS.asMatchPredicate());
-      Map<String, String> found = control.pairs(FIXED_SETTINGS);
-      found.putAll(ServerSettings.of(control.url()));
-      requireSame("production", wanted, found);
+  static void requireSettingsOf(
+      Beginning capture, @Nullable ServerUrl productionUrl, Database control) {
+    Map<String, String> wanted = ask(productionUrl, FIXED_SETTINGS);
+    wanted.putAll(capture.shell().server());
+    // The restored database has these as its own.
+    capture.shell().settings().forEach(setting -> wanted.remove(setting.getFirst()));
+    wanted.keySet().removeIf(HARMLESS.asMatchPredicate());
+    Map<String, String> found = control.pairs(FIXED_SETTINGS);
+    found.putAll(ServerSettings.of(control.url()));
+    requireSame("production", wanted, found);
   }
 
   /** A sliced run gives one verdict, so each further test server must be set up like the first. */
@@ -103,7 +109,8 @@ public final class ControlServer {
   }
 
   /** Refused unless its restored database has production's extensions and collations. */
-  static void requireLibrariesOf(Beginning capture, @Nullable ServerUrl productionUrl, Database restored) {
+  static void requireLibrariesOf(
+      Beginning capture, @Nullable ServerUrl productionUrl, Database restored) {
     Map<String, String> wanted = ask(productionUrl, LIBRARIES);
     List<String> extensions = capture.shell().extensions();
     if (productionUrl == null && extensions != null) {

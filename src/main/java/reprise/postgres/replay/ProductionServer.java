@@ -1,11 +1,11 @@
 package reprise.postgres.replay;
 
-import org.jspecify.annotations.Nullable;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.ServerUrl;
@@ -25,7 +25,9 @@ public final class ProductionServer {
    */
   public static void requireOther(Database test, @Nullable ServerUrl production, String captured) {
     String identity = test.serverIdentity();
-    boolean same = identity.equals(captured) || (production != null && areSame(test.url().address(), production.address()));
+    boolean same =
+        identity.equals(captured)
+            || (production != null && areSame(test.url().address(), production.address()));
     if (!same && production != null) {
       try (Database live =
           areAlike(identity, captured)
@@ -39,11 +41,16 @@ public final class ProductionServer {
     }
   }
 
-  /** Where production cannot be asked, nothing tells a copy of its files from itself after a restart. */
+  /**
+   * Where production cannot be asked, nothing tells a copy of its files from itself after a
+   * restart.
+   */
   public static void requireUnrelated(Database test, String captured) {
     if (areAlike(test.serverIdentity(), captured)) {
       throw Failure.refused(
-          test.url() + " is production or a physical copy of it, and this cluster cannot tell which: use a server that initdb made");
+          test.url()
+              + " is production or a physical copy of it, and this cluster cannot tell which: use a"
+              + " server that initdb made");
     }
   }
 

@@ -1,8 +1,9 @@
 package reprise.postgres.server;
 
 import java.util.ArrayList;
-import reprise.model.Failure;
 import java.util.List;
+import reprise.model.Failure;
+
 /** Gathers what would stop or weaken a capture or a replay. */
 public record Problems(List<Problem> problems) {
   /** If it does not block, it only makes verdicts weaker. */
@@ -31,6 +32,9 @@ public record Problems(List<Problem> problems) {
 
   /** Each of the query's rows has a problem's three fields. */
   public void ask(Database database, String query, Object... arguments) {
-    database.rows(query, arguments).forEach(row -> problems.add(new Problem(row.get(0).startsWith("t"), row.get(1), row.get(2))));
+    database
+        .rows(query, arguments)
+        .forEach(
+            row -> problems.add(new Problem(row.get(0).startsWith("t"), row.get(1), row.get(2))));
   }
 }

@@ -1,8 +1,8 @@
 package reprise.postgres.server;
 
-import java.util.Optional;
 import java.security.cert.CertificateException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import org.postgresql.ssl.DefaultJavaSSLFactory;

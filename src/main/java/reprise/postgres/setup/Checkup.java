@@ -1,22 +1,24 @@
 package reprise.postgres.setup;
 
-import reprise.model.Failure;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import reprise.runtime.Cluster;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
 import reprise.postgres.replay.ControlServer;
 import reprise.postgres.server.Database;
-import reprise.runtime.Env;
-import java.util.List;
-import reprise.runtime.Node;
 import reprise.postgres.server.Problems;
-import reprise.postgres.source.ProductionCheck;
 import reprise.postgres.server.ServerUrl;
+import reprise.postgres.source.ProductionCheck;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Node;
 import reprise.vault.Vault;
+
 /** Lists what would stop or weaken a cluster's next capture or replay. It changes nothing. */
 public final class Checkup {
-  private static final String REACH = "start that server, or put its URL or its user's rights right";
+  private static final String REACH =
+      "start that server, or put its URL or its user's rights right";
 
   private Checkup() {}
 
@@ -24,7 +26,9 @@ public final class Checkup {
   public static Problems of(Env env, Cluster cluster, Vault vault) {
     var found = new Problems();
     try (Database production =
-        ServerUrl.find(cluster, Node.Side.PRODUCTION).flatMap(url -> reach(url, found)).orElse(null)) {
+        ServerUrl.find(cluster, Node.Side.PRODUCTION)
+            .flatMap(url -> reach(url, found))
+            .orElse(null)) {
       if (production != null) {
         found.attempt(true, REACH, () -> ProductionCheck.ofServer(production, found));
         ProductionCheck.ofGateways(env, cluster, vault, production, found);
@@ -36,19 +40,32 @@ public final class Checkup {
   }
 
   /** A replay goes on without its control. */
-  private static void checkTestSide(Cluster cluster, @Nullable Database production, Problems found) {
-    List<ServerUrl> tests = cluster.testDatabases().stream().map(it -> ServerUrl.of(it, Node.Side.TEST)).distinct().toList();
+  private static void checkTestSide(
+      Cluster cluster, @Nullable Database production, Problems found) {
+    List<ServerUrl> tests =
+        cluster.testDatabases().stream()
+            .map(it -> ServerUrl.of(it, Node.Side.TEST))
+            .distinct()
+            .toList();
     for (ServerUrl url : tests) {
       for (Problems.Problem it : problemsOf(url, production)) {
-        found.problems().add(new Problems.Problem(it.blocks(), "the test server " + url.address() + ": " + it.what(), it.fix()));
+        found
+            .problems()
+            .add(
+                new Problems.Problem(
+                    it.blocks(), "the test server " + url.address() + ": " + it.what(), it.fix()));
       }
     }
     for (ServerUrl url : ControlServer.urlOf(cluster).stream().toList()) {
       found.attempt(
           false,
           "name a spare server of production's version with `reprise up --control URL`",
-          () -> ControlServer.requireFit(url, production == null ? null : production.url(), tests.getFirst()));
-      problemsOf(url, production).forEach(it -> found.weakens("the control " + url.address() + ": " + it.what(), it.fix()));
+          () ->
+              ControlServer.requireFit(
+                  url, production == null ? null : production.url(), tests.getFirst()));
+      problemsOf(url, production)
+          .forEach(
+              it -> found.weakens("the control " + url.address() + ": " + it.what(), it.fix()));
     }
   }
 

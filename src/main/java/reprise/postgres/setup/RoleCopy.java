@@ -1,29 +1,29 @@
 package reprise.postgres.setup;
 
-import reprise.postgres.base.Beginning;
-import reprise.capture.Captures;
-import java.util.function.Consumer;
-import java.util.LinkedHashSet;
-import reprise.capture.Manifest;
-import reprise.postgres.server.OffLoop;
-import reprise.postgres.base.RoleList;
-import reprise.vault.Vault;
 import java.util.ArrayList;
-import reprise.runtime.Cluster;
-import reprise.postgres.replay.ControlServer;
-import reprise.postgres.server.Database;
-import reprise.model.Failure;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import reprise.runtime.Node;
 import java.util.Optional;
-import reprise.postgres.replay.ProductionServer;
-import reprise.postgres.server.ServerUrl;
 import java.util.Set;
-import reprise.postgres.base.Shell;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.postgresql.util.PasswordUtil;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.model.Failure;
+import reprise.postgres.base.Beginning;
+import reprise.postgres.base.RoleList;
+import reprise.postgres.base.Shell;
+import reprise.postgres.replay.ControlServer;
+import reprise.postgres.replay.ProductionServer;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.OffLoop;
+import reprise.postgres.server.ServerUrl;
+import reprise.runtime.Cluster;
+import reprise.runtime.Node;
+import reprise.vault.Vault;
 
 /**
  * Gives servers production's roles. A role that is there already keeps its attributes, defaults and
@@ -52,7 +52,11 @@ public final class RoleCopy {
     var outcome = new Outcome(new TreeSet<>(), new LinkedHashSet<>());
     try (var production = new Database(ServerUrl.of(cluster, Node.Side.PRODUCTION))) {
       String identity = production.serverIdentity();
-      toAll(cluster, RoleList.of(production), server -> ProductionServer.requireOther(server, production.url(), identity), outcome);
+      toAll(
+          cluster,
+          RoleList.of(production),
+          server -> ProductionServer.requireOther(server, production.url(), identity),
+          outcome);
     }
     return outcome;
   }
@@ -65,22 +69,29 @@ public final class RoleCopy {
             .filter(it -> it.opening().backend().equals(Beginning.BACKEND))
             .toList();
     if (captures.isEmpty()) {
-      throw Failure.badInput("this cluster takes production's roles from its captures: unpack one first");
+      throw Failure.badInput(
+          "this cluster takes production's roles from its captures: unpack one first");
     }
     for (Manifest capture : captures) {
       Beginning beginning = Beginning.read(loop, vault, capture.folder());
       RoleList roles = beginning.shell().roleList();
       if (roles == null) {
-        outcome.leftOut.add("the roles of " + capture.name() + ", which an earlier release recorded");
+        outcome.leftOut.add(
+            "the roles of " + capture.name() + ", which an earlier release recorded");
       } else if (beginning.hasRows()) {
-        toAll(cluster, roles, server -> ProductionServer.requireUnrelated(server, capture.opening().database()), outcome);
+        toAll(
+            cluster,
+            roles,
+            server -> ProductionServer.requireUnrelated(server, capture.opening().database()),
+            outcome);
       }
     }
     return outcome;
   }
 
   /** Each test server and the control gets them in one transaction, unless {@code check} fails. */
-  private static void toAll(Cluster cluster, RoleList roles, Consumer<Database> check, Outcome outcome) {
+  private static void toAll(
+      Cluster cluster, RoleList roles, Consumer<Database> check, Outcome outcome) {
     var urls = new ArrayList<ServerUrl>();
     cluster.testDatabases().forEach(it -> urls.add(ServerUrl.of(it, Node.Side.TEST)));
     ControlServer.urlOf(cluster).ifPresent(urls::add);
@@ -102,13 +113,15 @@ public final class RoleCopy {
         .forEach(this::grant);
     for (String role : made) {
       if (!server.mayActAs(role)) {
-        attempt("GRANT %s TO %s".formatted(Database.quote(role), Database.quote(server.url().user())));
+        attempt(
+            "GRANT %s TO %s".formatted(Database.quote(role), Database.quote(server.url().user())));
       }
     }
     for (List<String> setting : production.defaults()) {
       if (made.contains(setting.getFirst())) {
         String alter = "ALTER ROLE " + Database.quote(setting.getFirst()) + " SET ";
-        attemptSecret(alter + setting.get(1), alter + Shell.assignment(setting.get(1), setting.get(2)));
+        attemptSecret(
+            alter + setting.get(1), alter + Shell.assignment(setting.get(1), setting.get(2)));
       }
     }
     server.execute("COMMIT");
@@ -118,9 +131,12 @@ public final class RoleCopy {
   /** A user gets the URL's password, so that replayed sessions can log in as themselves. */
   private void create(List<String> role) {
     String name = Database.quote(role.getFirst());
-    if (server.rows("SELECT FROM pg_roles WHERE rolname = current_user AND (rolsuper OR rolcreaterole)").isEmpty()) {
+    if (server
+        .rows("SELECT FROM pg_roles WHERE rolname = current_user AND (rolsuper OR rolcreaterole)")
+        .isEmpty()) {
       throw Failure.refused(
-          "%s may make no roles: ALTER ROLE %s CREATEROLE".formatted(server.url(), Database.quote(server.url().user())));
+          "%s may make no roles: ALTER ROLE %s CREATEROLE"
+              .formatted(server.url(), Database.quote(server.url().user())));
     }
     if (!attempt("CREATE ROLE " + name + " " + role.get(2))) {
       return;
@@ -132,17 +148,26 @@ public final class RoleCopy {
     if (role.get(1).equals("true") && !server.url().password().isEmpty()) {
       String alter = "ALTER ROLE " + name + " PASSWORD";
       attemptSecret(
-          alter, alter + " " + Database.literal(PasswordUtil.encodeScramSha256(server.url().password().toCharArray())));
+          alter,
+          alter
+              + " "
+              + Database.literal(
+                  PasswordUtil.encodeScramSha256(server.url().password().toCharArray())));
     }
   }
 
   private void grant(List<String> membership) {
-    boolean hasOptions = !membership.get(3).isEmpty() && server.number("SHOW server_version_num") >= 160_000;
+    boolean hasOptions =
+        !membership.get(3).isEmpty() && server.number("SHOW server_version_num") >= 160_000;
     String options =
         hasOptions
-            ? " WITH ADMIN %s, INHERIT %s, SET %s".formatted(membership.get(2), membership.get(3), membership.get(4))
+            ? " WITH ADMIN %s, INHERIT %s, SET %s"
+                .formatted(membership.get(2), membership.get(3), membership.get(4))
             : membership.get(2).equals("true") ? " WITH ADMIN OPTION" : "";
-    attempt("GRANT %s TO %s%s".formatted(Database.quote(membership.get(0)), Database.quote(membership.get(1)), options));
+    attempt(
+        "GRANT %s TO %s%s"
+            .formatted(
+                Database.quote(membership.get(0)), Database.quote(membership.get(1)), options));
   }
 
   private boolean attempt(String command) {

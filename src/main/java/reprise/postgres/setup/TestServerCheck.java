@@ -1,16 +1,22 @@
 package reprise.postgres.setup;
 
-import reprise.postgres.server.Database;
-import reprise.model.Failure;
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 import java.util.Map;
-import reprise.postgres.server.Problems;
+import java.util.TreeSet;
+import reprise.model.Failure;
+import reprise.postgres.base.CronTables;
+import reprise.postgres.base.ServerSettings;
 import reprise.postgres.replay.ProductionServer;
 import reprise.postgres.rows.RowUse;
-import reprise.postgres.base.ServerSettings;
-import java.util.TreeSet;
-import static java.util.stream.Collectors.joining;
-/** Finds what would keep a server from restoring or replaying a capture of production. It only reads. */
+import reprise.postgres.server.Database;
+import reprise.postgres.server.Problems;
+
+/**
+ * Finds what would keep a server from restoring or replaying a capture of production. It only
+ * reads.
+ */
 final class TestServerCheck {
   /** Only a capture knows who its clients are. Those who are connected now stand for them. */
   private static final String ROLES =
@@ -42,7 +48,11 @@ final class TestServerCheck {
       """;
 
   private static final List<String> UNTESTED_DEFAULTS =
-      List.of("default_transaction_isolation", "statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout");
+      List.of(
+          "default_transaction_isolation",
+          "statement_timeout",
+          "lock_timeout",
+          "idle_in_transaction_session_timeout");
 
   private final Database production;
   private final Database server;
@@ -58,16 +68,18 @@ final class TestServerCheck {
 
   /** Finds what does not depend on production. */
   static void byItself(Database server, Problems found) {
- String user = Database.quote(server.url().user());
+    String user = Database.quote(server.url().user());
     if (server.text("SELECT pg_is_in_recovery()::text").equals("true")) {
-      found.blocks("it is a standby", "name a server that takes writes with `reprise up --test URL`");
+      found.blocks(
+          "it is a standby", "name a server that takes writes with `reprise up --test URL`");
     }
     if (!has(server, "rolcreatedb")) {
       found.blocks("its user may not create databases", "ALTER ROLE " + user + " CREATEDB");
     }
     if (!RowUse.isAllowedOn(server)) {
       found.weakens(
-          "its user may not turn triggers off, which slices, clones, mending and writes that bypass the gateways need",
+          "its user may not turn triggers off, which slices, clones, mending and writes that bypass"
+              + " the gateways need",
           "GRANT SET ON PARAMETER session_replication_role TO " + user);
     }
   }
@@ -79,20 +91,29 @@ final class TestServerCheck {
         () -> ProductionServer.requireOther(server, production.url(), production.serverIdentity()));
     checkRowSecurity();
     checkRoles();
-    production.pairs(EXTENSIONS).forEach((name, needed) -> checkExtension(name, needed.equals("true")));
+    production
+        .pairs(EXTENSIONS)
+        .forEach((name, needed) -> checkExtension(name, needed.equals("true")));
     checkLocales();
     checkSettings();
   }
 
   private void checkRowSecurity() {
     if (!has(server, "rolbypassrls")
-        && !production.rows("SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity").isEmpty()) {
-      found.blocks("forced row-level security would hide rows from its user", "ALTER ROLE " + user + " BYPASSRLS");
+        && !production
+            .rows("SELECT FROM pg_class WHERE relrowsecurity AND relforcerowsecurity")
+            .isEmpty()) {
+      found.blocks(
+          "forced row-level security would hide rows from its user",
+          "ALTER ROLE " + user + " BYPASSRLS");
     }
   }
 
   private static boolean has(Database server, String attribute) {
-    return !server.rows("SELECT FROM pg_roles WHERE rolname = current_user AND (rolsuper OR " + attribute + ")").isEmpty();
+    return !server
+        .rows(
+            "SELECT FROM pg_roles WHERE rolname = current_user AND (rolsuper OR " + attribute + ")")
+        .isEmpty();
   }
 
   private void checkRoles() {
@@ -109,7 +130,11 @@ final class TestServerCheck {
     List<String> superusers = server.column("SELECT rolname FROM pg_roles WHERE rolsuper");
     String foreign =
         roles.keySet().stream()
-            .filter(it -> "true".equals(roles.get(it)) && !missing.contains(it) && !superusers.contains(it))
+            .filter(
+                it ->
+                    "true".equals(roles.get(it))
+                        && !missing.contains(it)
+                        && !superusers.contains(it))
             .filter(it -> !server.mayActAs(it))
             .map(Database::quote)
             .collect(joining(", "));
@@ -120,48 +145,63 @@ final class TestServerCheck {
 
   private void checkExtension(String name, boolean needed) {
     List<String> allowed = server.column(MAY_INSTALL, name);
-    if (name.equals("pg_cron")) {
-      found.blocks(
-          "no restore can have the extension pg_cron, which exists in one database only",
-          "capture with --no-copy, and replay on a physical clone");
+    if (name.equals(CronTables.EXTENSION)) {
+      found.weakens(
+          "a restore has only the rows of pg_cron, so differences are inconclusive at first",
+          "replay once on an unchanged server, or use a physical clone");
     } else if (allowed.isEmpty()) {
       found.blocks("it lacks the extension " + name, "install the package of " + name + " there");
     } else if (allowed.contains("false")) {
-      found.problems().add(
-          new Problems.Problem(
-              needed,
-              "its user may not create the extension " + name,
-              "give the test URL a superuser, or capture with --no-copy and replay on a physical clone"));
+      found
+          .problems()
+          .add(
+              new Problems.Problem(
+                  needed,
+                  "its user may not create the extension " + name,
+                  "give the test URL a superuser, or capture with --no-copy and replay on a"
+                      + " physical clone"));
     }
   }
 
   private void checkLocales() {
     for (String locale :
-        production.column("SELECT DISTINCT unnest(ARRAY[datcollate, datctype]) FROM pg_database WHERE datname = current_database()")) {
+        production.column(
+            "SELECT DISTINCT unnest(ARRAY[datcollate, datctype]) FROM pg_database WHERE datname ="
+                + " current_database()")) {
       try {
         server.rows("SELECT set_config('lc_time', ?, true)", locale);
       } catch (Failure unknown) {
-        found.blocks("it lacks the locale " + locale, "install that locale, and restart the server");
+        found.blocks(
+            "it lacks the locale " + locale, "install that locale, and restart the server");
       }
     }
   }
 
   private void checkSettings() {
-    long sessions = production.number("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()");
+    long sessions =
+        production.number(
+            "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()");
     long allowed = server.number("SHOW max_connections");
     long most = production.number("SHOW max_connections");
     if (allowed < most) {
-      found.problems().add(
-          new Problems.Problem(
-              allowed < sessions,
-              "its max_connections is %d, and production has %d sessions now and may have %d".formatted(allowed, sessions, most),
-              "raise max_connections to cover production's peak"));
+      found
+          .problems()
+          .add(
+              new Problems.Problem(
+                  allowed < sessions,
+                  "its max_connections is %d, and production has %d sessions now and may have %d"
+                      .formatted(allowed, sessions, most),
+                  "raise max_connections to cover production's peak"));
     }
     Map<String, String> wanted = ServerSettings.of(production.url());
     Map<String, String> own = ServerSettings.of(server.url());
     for (String name : UNTESTED_DEFAULTS) {
-      if (wanted.containsKey(name) && own.containsKey(name) && !wanted.get(name).equals(own.get(name))) {
-        found.weakens("its " + name + " is not production's, which no replay can test", "set " + name + " to " + wanted.get(name));
+      if (wanted.containsKey(name)
+          && own.containsKey(name)
+          && !wanted.get(name).equals(own.get(name))) {
+        found.weakens(
+            "its " + name + " is not production's, which no replay can test",
+            "set " + name + " to " + wanted.get(name));
       }
     }
   }

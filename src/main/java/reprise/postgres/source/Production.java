@@ -56,7 +56,8 @@ public final class Production implements CaptureSource {
   }
 
   private ServerUrl url() {
-    return ServerUrl.of(cluster, Node.Side.PRODUCTION).withApplication(ServerUrl.APPLICATION + " capture");
+    return ServerUrl.of(cluster, Node.Side.PRODUCTION)
+        .withApplication(ServerUrl.APPLICATION + " capture");
   }
 
   @Override
@@ -129,7 +130,8 @@ public final class Production implements CaptureSource {
     return env.offload(
         () -> {
           try {
-            return new Stop(loop, url(), vault, gateways, rehearsal, folder, opening, progress).run();
+            return new Stop(loop, url(), vault, gateways, rehearsal, folder, opening, progress)
+                .run();
           } catch (RuntimeException error) {
             throw unlessAborted(folder, error);
           }

@@ -1,57 +1,81 @@
 package reprise.postgres.source;
 
-import reprise.runtime.Cluster;
-import reprise.postgres.server.Database;
+import java.time.Duration;
+import java.util.List;
+import reprise.model.Failure;
 import reprise.postgres.base.Digests;
 import reprise.postgres.base.Dump;
-import java.time.Duration;
-import reprise.runtime.Env;
-import reprise.model.Failure;
-import java.util.List;
-import reprise.postgres.wal.LogFiles;
 import reprise.postgres.base.PlannedCode;
-import reprise.postgres.server.Problems;
 import reprise.postgres.rows.Slot;
+import reprise.postgres.server.Database;
+import reprise.postgres.server.Problems;
+import reprise.postgres.wal.LogFiles;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
 import reprise.vault.Vault;
+
 /** Finds all at once what a start would find one by one. It only reads. */
 public final class ProductionCheck {
   private static final Duration FOR_GATEWAYS = Duration.ofSeconds(10);
   private static final String NO_ROW_CHANGES =
-      "a write that bypasses the gateways will be a gap, and there will be no slices or clones, since row changes cannot be recorded: ";
+      "a write that bypasses the gateways will be a gap, and there will be no slices or clones,"
+          + " since row changes cannot be recorded: ";
 
   private ProductionCheck() {}
 
   public static void ofServer(Database production, Problems found) {
-    found.attempt(true, "capture from a primary of version 13 or later, with track_counts = on", () -> Start.requireFit(production));
+    found.attempt(
+        true,
+        "capture from a primary of version 13 or later, with track_counts = on",
+        () -> Start.requireFit(production));
     for (String program : List.of("pg_dump", "pg_restore")) {
-      found.attempt(true, "put the client programs of production's version, or a later one, first on the PATH", () -> Dump.requireProgram(program, production));
+      found.attempt(
+          true,
+          "put the client programs of production's version, or a later one, first on the PATH",
+          () -> Dump.requireProgram(program, production));
     }
     found.ask(
         production,
         Database.script(ProductionCheck.class, "problems.sql")
             .replace("{users own}", Digests.USERS_OWN)
             .replace("{no row changes}", NO_ROW_CHANGES));
-    Slot.obstacles(production).forEach(it -> found.weakens(NO_ROW_CHANGES + it.getFirst(), it.getLast()));
+    Slot.obstacles(production)
+        .forEach(it -> found.weakens(NO_ROW_CHANGES + it.getFirst(), it.getLast()));
     String user = Database.quote(production.url().user());
-    found.attempt(true, "on production, ALTER ROLE " + user + " BYPASSRLS", () -> Dump.requireEveryRow(production));
-    found.attempt(true, "on production, GRANT EXECUTE on these functions TO PUBLIC", () -> HazardFinder.requireRights(production));
+    found.attempt(
+        true,
+        "on production, ALTER ROLE " + user + " BYPASSRLS",
+        () -> Dump.requireEveryRow(production));
+    found.attempt(
+        true,
+        "on production, GRANT EXECUTE on these functions TO PUBLIC",
+        () -> HazardFinder.requireRights(production));
     for (String code : PlannedCode.tablesOf(production).values()) {
       found.blocks(
-          "reading a table would run another user's code with the rights of production's URL: " + code,
+          "reading a table would run another user's code with the rights of production's URL: "
+              + code,
           "write the constant's value there, or make " + user + " the function's owner");
     }
     try {
       LogFiles.requireAccess(production);
     } catch (Failure denied) {
       found.weakens(
-          "mismatches may be inconclusive, since only the WAL rules out writes that bypass the gateways: " + Failure.describe(denied),
-          "on production, GRANT EXECUTE on that function TO " + user + ". Where nobody may, replay once on an unchanged server first");
+          "mismatches may be inconclusive, since only the WAL rules out writes that bypass the"
+              + " gateways: "
+              + Failure.describe(denied),
+          "on production, GRANT EXECUTE on that function TO "
+              + user
+              + ". Where nobody may, replay once on an unchanged server first");
     }
   }
 
-  public static void ofGateways(Env env, Cluster cluster, Vault vault, Database production, Problems found) {
+  public static void ofGateways(
+      Env env, Cluster cluster, Vault vault, Database production, Problems found) {
     var gateways = new Gateways(env, cluster, vault);
     gateways.waitAtMost(FOR_GATEWAYS);
-    found.attempt(true, "run `reprise up` on the machine of each production gateway", () -> gateways.requireTarget(Target.of(production)));
+    found.attempt(
+        true,
+        "run `reprise up` on the machine of each production gateway",
+        () -> gateways.requireTarget(Target.of(production)));
   }
 }

@@ -47,7 +47,8 @@ record Rehearsal(OffLoop loop, Vault vault, Optional<ServerUrl> test) {
         return true;
       }
     }
-    LOG.warn("no write will be mended, as {} may not set session_replication_role", test.orElseThrow());
+    LOG.warn(
+        "no write will be mended, as {} may not set session_replication_role", test.orElseThrow());
     return false;
   }
 

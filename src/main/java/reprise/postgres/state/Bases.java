@@ -41,6 +41,7 @@ public final class Bases {
       SELECT md5(concat_ws(' ', version(), session_user, (SELECT system_identifier FROM pg_control_system()),
         ARRAY(SELECT (oid, rolname, rolsuper, rolinherit, rolbypassrls) FROM pg_roles ORDER BY oid),
         ARRAY(SELECT m::text FROM pg_auth_members m ORDER BY 1),
+        ARRAY(SELECT d::text FROM pg_shdepend d WHERE classid = to_regclass('pg_parameter_acl') ORDER BY 1),
         ARRAY(SELECT (name, default_version) FROM pg_available_extensions ORDER BY name),
         ARRAY(SELECT pg_collation_actual_version(min(oid)) FROM pg_collation WHERE collversion IS NOT NULL
           GROUP BY collprovider ORDER BY collprovider),
