@@ -20,7 +20,7 @@ and its second round in one JVM is given. Times are processor µs a request.
 | With true rows and value objects, on 1.69 million requests | 2.7 | 1.8 | 0.1 | 28 | 7.4 |
 
 The changes within a row were not timed apart. Wall times are left out where two threads had cores to themselves. `depot` takes 4.0 in the stamping thread, a third of it for its queue and its races.
-A whole stop of the 1.69 million, after its digests and with cold code, took 19.6 s and 68 s of processor time.
+A whole stop of the 1.69 million, after its digests and with cold code, took 19.6 s and 68 s of processor time. Its live heap was 180 MB after an eighth of it, and 230 to 300 from a quarter on.
 
 - **Literals** were already out of simple queries. `VaryingLiterals` does the same for unnamed statements of the extended protocol, in a block that has more than eight texts of one shape.
   Doing it always would lose what a constant proves, such as `LIMIT 1`. Doing it in the gateway would cost production.
