@@ -51,9 +51,9 @@ What is left in `depot` are takes that overlap the job which bypasses the gatewa
 
 - A write takes its snapshot at Execute, so it cannot be bound early. One that waited sees a mix that no place has. It is mended, and undecidable if its read had really changed.
   To repeat it, it would have to start in its place and be held there: a statement trigger that waits for an advisory lock could do that, with one more connection and a changed schema. That was not built.
-- A scan meets each lock at its own moment. If holders come and go within one scan and leave their rows eligible, no place fits: 1 take in 360 of the load that gives its jobs back.
+- A scan meets each lock at its own moment. If holders come and go within one scan and leave their rows eligible, no place fits: 25 of 7,680 takes, where 16 workers do nothing else.
 - A replay frees a failed statement's locks where it began. A deadlock's victim held them for a second longer, so the takes that skipped its rows meanwhile are undecidable.
-  Generated workloads with queues on a few hot keys have this: of 14 seeds, none had a mismatch, 6 had no undecidable request, and the worst had 68 in 1,882.
+  Generated workloads with queues on a few hot keys have this: of 17 seeds, none had a mismatch, 7 had no undecidable request, and the worst had 68 in 1,882.
 - Without row changes, a count is all that tells a write's places apart, so its race keeps its aftermath.
 - `depot`'s path is 8.7% of its requests, and 3.2% without the queue: a take reads the whole table, and each commit there writes it. Takes need no order against commits that delete
   claimed jobs, nor against inserts that sort behind their rows, nor against later takes. Only all three together would shorten it, and that was not tried.
