@@ -14,9 +14,9 @@ import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 
 /** Tells builds of Reprise apart, since their messages may differ in ways that nothing marks. */
-final class Build {
+public final class Build {
   /** The sum of the classes' checksums, so two builds of the same source with one JDK agree. */
-  static final int ID = identify();
+  public static final int ID = identify();
 
   private Build() {}
 

@@ -28,6 +28,7 @@ import reprise.postgres.base.Restore;
 import reprise.postgres.base.Unlogged;
 import reprise.postgres.server.Database;
 import reprise.runtime.Address;
+import reprise.runtime.Build;
 
 /**
  * Makes new databases at a capture's base. The first is restored, and later ones are copies of it.
@@ -138,7 +139,8 @@ public final class Bases {
 
   private BaseState copyOrRestore(
       NewDatabase target, Set<String> trusted, Consumer<List<String>> drop) {
-    String mark = templates.restoredMark(capture, server.text(TERMS) + new TreeSet<>(trusted));
+    String mark =
+        templates.restoredMark(capture, server.text(TERMS) + Build.ID + new TreeSet<>(trusted));
     Lock lock = RESTORING.computeIfAbsent(server.url().address(), _ -> new ReentrantLock());
     var unfit = new HashSet<String>();
     while (true) {
