@@ -15,13 +15,17 @@ final class PileUp {
   /** About what a third of a core lists. */
   private static final long IDS_PER_MICRO = 2;
 
-  /** A core's work for a second. */
+  /** It is paid off in three seconds, which ends the pile-up. */
   private static final long MOST_OWED = 6_000_000;
 
+  /** Thousands of sessions that begin at once queue for some seconds, and recover. */
+  private static final long PATIENCE_MICROS = 15_000_000;
+
+  private long began;
   private long owed;
   private long clock;
 
-  /** Returns whether such probes have now taken more of the server than they may. */
+  /** Returns whether such probes have taken more than their share of the server for too long. */
   boolean isDeepenedBy(Snapshot snapshot) {
     return snapshot.running().length > MANY_WRITERS && charge(snapshot);
   }
@@ -29,7 +33,9 @@ final class PileUp {
   private synchronized boolean charge(Snapshot snapshot) {
     long passed = Math.max(0, snapshot.clock() - clock);
     clock += passed;
-    owed = Math.max(0, owed - IDS_PER_MICRO * passed) + snapshot.running().length;
-    return owed > MOST_OWED;
+    long left = owed - IDS_PER_MICRO * passed;
+    began = left > 0 ? began : clock;
+    owed = Math.min(Math.max(0, left) + snapshot.running().length, MOST_OWED);
+    return clock - began > PATIENCE_MICROS;
   }
 }

@@ -10,10 +10,10 @@ import reprise.postgres.raw.Snapshot;
 class PileUpTest {
   @ParameterizedTest
   @CsvSource({
-    "2000, 50000, 100, true",
-    "2000, 50000, 20, false",
+    "2000, 50000, 16000, true",
+    "2000, 50000, 14000, false",
     "2000, 500, 60000, false",
-    "900, 50000, 10000, false"
+    "900, 50000, 20000, false"
   })
   void probingEndsOnlyWhenManyWritersMakeItCostly(
       int writers, int probesPerSecond, int millis, boolean ends) {
