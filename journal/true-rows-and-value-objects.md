@@ -23,6 +23,18 @@ All figures here are paths in steps, from two saved captures of 64 sessions flat
 `depot` misses that mark, at 3.4 times. All that lies above 3.2% is its queue: `ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED` has no condition, so it alternates with every commit that adds or removes a task.
 Its takes are 3.8% of all steps, and each depends on the one before. So that, and not 2.3%, is its real floor.
 
+Four small pgbench mixes have no wait for a table left:
+
+| Mix | Commits and session order | All |
+|---|---|---|
+| Reads by unique and foreign keys | 1.70% | 2.03% |
+| Writes by unique keys | 1.78% | 1.99% |
+| An advisory lock for each customer | 2.23% | 2.97% |
+| A hot row, optimistic updates and stored clocks | 2.91% | 3.92% |
+
+Finding all this takes about a sixth of the ordering pass's processor time on `shop`. Half of that is reading the base, which does not grow with the capture.
+No capture of more than 400,000 requests has been tried yet.
+
 ## What each part gains
 
 | | `shop` | `depot` |
@@ -60,6 +72,11 @@ Rows are known by 63 bits of a hash. Two of a hundred million changed rows colli
 - A write that freed unique values also read them. Under `--no-copy` that chained all deletes.
 - Django makes every foreign key deferrable. The catalog did not say which constraint was, so each such commit read its whole table for a unique index that is checked at once.
 - Seed 1017 found a locking query that ran ahead of an earlier delete, and locked that row as it checked it again. A read of the whole table had hidden that.
+
+## Mutants
+
+Each of the 14 in `tools/mutants/postgres` was caught within the first 18 even seeds from 1,000, and all but two within the first nine.
+The grammar got three more shapes afterwards, so those seeds are now other workloads.
 
 ## Not built
 
