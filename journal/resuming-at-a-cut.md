@@ -15,6 +15,10 @@ Three things were not obvious, and were found by reading:
   so every result that counts is from before the crash, and a lost attempt's mismatches can stand. A connection that polls would have missed a killed command's time.
 - A session that is lost while idle frees its locks, and nobody knows until its next step. Its transaction began after the cut. So mismatches from the cut on are in doubt, and earlier ones are not.
 
+That doubt was a wrong guess at enough. Ending one session of `depot` in mid-transaction gave 3 mismatches within 105 requests, and so `inconclusive` on an unchanged server.
+Taking findings back would forget real ones. Now a gateway reports a lost connection at once, and the coordinator holds any news with a difference until every gateway has answered a later heartbeat with none lost.
+News with no difference pass at once, so a run that matches pays nothing.
+
 ## Which statement crashed the server
 
 The server's log names it, but a replay cannot read that. Every running request loses its connection at once, so the first error names a bystander as often as not.

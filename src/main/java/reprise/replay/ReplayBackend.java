@@ -1,6 +1,7 @@
 package reprise.replay;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import reprise.capture.ChangeWriter;
@@ -55,6 +56,11 @@ public interface ReplayBackend {
 
     /** Says that a busy run has yet to start its clock, so that a login may take its time. */
     default void warmUp() {}
+
+    /** The first loss of a session, even of one that runs no step now. */
+    default Optional<Failure> loss() {
+      return Optional.empty();
+    }
 
     /** Hints at a step that will soon run. */
     default void prefetch(Step.Work work) {}

@@ -147,6 +147,45 @@ class ResumingIT {
     }
   }
 
+  /** The holder is idle when it is lost, and the other session is yet to skip its row. */
+  @Test
+  void aLostSessionsLockCausesNoMismatch() throws Exception {
+    rig.reset(
+        "CREATE TABLE marker (); CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job VALUES (1),"
+            + " (2)");
+    String take = "SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection holder = rig.connect();
+                  Connection other = rig.connect()) {
+                Rig.execute(holder, "BEGIN");
+                Rig.execute(holder, take);
+                Rig.execute(other, "TABLE marker");
+                Rig.execute(other, take);
+                Rig.execute(holder, "COMMIT");
+              }
+            });
+    long before =
+        rig.cluster
+            .run("capture", "export", capture)
+            .out()
+            .lines()
+            .takeWhile(it -> !it.contains("marker"))
+            .count();
+    rig.replay(capture, "--until", "" + before).expect(4);
+
+    assertThat(
+            onTestServer(
+                "SELECT pg_terminate_backend(pid, 60000)"
+                    + OF_A_REPLAY
+                    + "backend_xid IS NOT NULL"))
+        .hasSize(1);
+
+    assertThat(rig.expectConsistent(rig.replay(capture, "--resume")).get("attempts").asInt())
+        .isEqualTo(2);
+  }
+
   private static void awaitPoison() {
     LocalCluster.awaitUntil("the poison runs", () -> !poisoned().isEmpty());
     LocalCluster.awaitUntil(

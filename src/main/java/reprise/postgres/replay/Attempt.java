@@ -152,6 +152,7 @@ public final class Attempt implements ReplayBackend.Sessions {
   private final Set<String> provisional = new HashSet<>();
   private final Set<String> withdrawn = new HashSet<>();
   private final Watchdog watchdog;
+  private @Nullable Failure loss;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final ServerReplay.Shared shared;
 
@@ -219,6 +220,15 @@ public final class Attempt implements ReplayBackend.Sessions {
     var opened = new ReplaySession(this, env);
     sessions.add(opened);
     return opened;
+  }
+
+  void noteLoss(Failure lost) {
+    loss = loss == null && ticket.resumable ? lost : loss;
+  }
+
+  @Override
+  public Optional<Failure> loss() {
+    return Optional.ofNullable(loss);
   }
 
   @Override

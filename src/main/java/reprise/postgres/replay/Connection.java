@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
@@ -44,6 +45,10 @@ final class Connection implements Wire.Handler {
   final int process;
 
   final ClientTimeouts timeouts;
+
+  /** Hears of an end that the replay has not asked for. */
+  Consumer<Failure> onLoss = _ -> {};
+
   final UnnamedPortals portals = new UnnamedPortals();
 
   /** The step that batches are being sent for. Other loops read it. */
@@ -279,11 +284,13 @@ final class Connection implements Wire.Handler {
 
   /** Completes once the server has let go of the connection. */
   CompletableFuture<Done> terminate() {
+    onLoss = _ -> {};
     wire.send(Frontend.Signal.TERMINATE);
     return closed;
   }
 
   void close() {
+    onLoss = _ -> {};
     wire.close();
   }
 
@@ -314,6 +321,7 @@ final class Connection implements Wire.Handler {
 
   @Override
   public void closed() {
+    onLoss.accept(lost(Failure.Code.SESSION_LOST));
     closed.complete(Done.DONE);
     unanswered.forEach(
         batch -> batch.answered.completeExceptionally(lost(Failure.Code.REQUEST_LOST)));

@@ -322,6 +322,7 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenCompose(
             link -> {
               connection = link;
+              link.onLoss = attempt::noteLoss;
               if (closed) {
                 link.close();
               } else {

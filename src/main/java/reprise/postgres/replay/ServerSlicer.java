@@ -334,9 +334,12 @@ final class ServerSlicer implements Slicer.Resuming {
             .finalState(database, expected, layout, cuts.commitsBetween(slice.from(), end))
             .expecting(expected);
     // A capture's taints do not name the tables that it made and dropped again.
-Set<String> lasting = base(database, cuts.capture).last().tables().keySet();
-state = state.doubting(expected.tables().keySet().stream().filter(it -> !lasting.contains(it)).toList(), List.of());
-if (unknown) {
+    Set<String> lasting = base(database, cuts.capture).last().tables().keySet();
+    state =
+        state.doubting(
+            expected.tables().keySet().stream().filter(it -> !lasting.contains(it)).toList(),
+            List.of());
+    if (unknown) {
       state =
           state.leavingUntested(
               "the stretch's rows were not compared, since it ends behind an obstacle: "

@@ -50,6 +50,7 @@ final class AgentPool {
   private final RunInfo info;
   private final Ledger ledger;
   private final Confirmations confirmations;
+  private final Quarantine quarantine;
   private final PlanRepair repair;
   private final Map<Integer, String> gatewayOfLane;
   private final String attempt;
@@ -101,7 +102,8 @@ final class AgentPool {
     }
   }
 
-  AgentPool(Job job, Ledger ledger, Confirmations confirmations) {
+  AgentPool(Job job, Ledger ledger, Confirmations confirmations, Quarantine quarantine) {
+    this.quarantine = quarantine;
     env = job.env();
     cluster = job.cluster();
     info = job.info();
@@ -206,7 +208,9 @@ final class AgentPool {
     boolean moved =
         IntStream.range(0, poll.lanes().size())
             .anyMatch(i -> !answer.lanes().get(i).mark().equals(poll.lanes().get(i).mark()));
-    return (moved ? confirmations.next() : Futures.done()).thenApply(_ -> answer);
+    return (moved ? confirmations.next() : Futures.done())
+        .thenCompose(_ -> quarantine.clear(answer))
+        .thenApply(_ -> answer);
   }
 
   private Done answered(Member member, Poll poll, Poll.Answer answer, @Nullable Throwable error) {

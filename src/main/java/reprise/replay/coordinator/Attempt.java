@@ -56,6 +56,7 @@ final class Attempt {
   private final long comparedAtStart;
   private final List<Heartbeat> links;
   private final AgentPool agents;
+  private final Quarantine quarantine;
   private final WriteHorizon writes;
   private final CrashSuspects suspects;
   private final @Nullable SliceEnd sliceEnd;
@@ -104,7 +105,12 @@ final class Attempt {
     writes = new WriteHorizon(job, changes);
     var confirmations = new Confirmations(job, ledger, name);
     confirmations.refused.thenAccept(why -> ended.complete(new Ending.Lost(why, List.of())));
-    agents = new AgentPool(job, ledger, confirmations);
+    boolean runsAgainAfterALoss =
+        job.resumesAtCuts()
+            || (job.cluster().usesPostgres() && job.info().triesASlice() && sliceEnd != null);
+    quarantine =
+        new Quarantine(env, runsAgainAfterALoss ? ledger.standing().gateways() : List.of());
+    agents = new AgentPool(job, ledger, confirmations, quarantine);
   }
 
   CompletableFuture<Ending> run() {
@@ -164,6 +170,7 @@ final class Attempt {
             (report, error) -> {
               if (error == null) {
                 link.told = saved;
+                quarantine.hear(link.gateway, sent, report);
                 heard(link, report);
               } else {
                 missed(link, error, env.nanoTime() - sent >= BEAT_TIMEOUT.toNanos());
@@ -322,6 +329,7 @@ final class Attempt {
     pacer.hold();
     var beat = new Beat(job.claim(), name, pacer.pace(), 0, List.of(), watch.status());
     var all = new ArrayList<Broken>();
+    long sent = env.nanoTime() + SPREAD_OF_A_CRASH.toNanos();
     return Futures.sleep(env, SPREAD_OF_A_CRASH)
         .thenCompose(
             _ ->
@@ -332,7 +340,13 @@ final class Attempt {
                                 job.gateways()
                                     .call(link.gateway, GateControl.BEAT, beat, BEAT_TIMEOUT)
                                     .handle(
-                                        (report, silent) -> silent == null ? report : link.report)
+                                        (report, silent) -> {
+                                          if (silent != null) {
+                                            return link.report;
+                                          }
+                                          quarantine.hear(link.gateway, sent, report);
+                                          return report;
+                                        })
                                     .thenAccept(
                                         report ->
                                             Optional.ofNullable(report)

@@ -315,17 +315,21 @@ final class SlicedRun {
     }
     for (Seat seat : free) {
       if (!seat.busy) {
-        schedule.elsewhere(now()).stream().filter(slice -> !runsBeside(seat, slice)).findAny().ifPresent(slice -> begin(seat, slice));
+        schedule.elsewhere(now()).stream()
+            .filter(slice -> !runsBeside(seat, slice))
+            .findAny()
+            .ifPresent(slice -> begin(seat, slice));
       }
     }
   }
 
   /** A second try on the same server would only slow the first. */
-private boolean runsBeside(Seat seat, int slice) {
-  return schedule.running().stream().anyMatch(one -> one.slice == slice && one.testDatabase == seat.number);
-}
+  private boolean runsBeside(Seat seat, int slice) {
+    return schedule.running().stream()
+        .anyMatch(one -> one.slice == slice && one.testDatabase == seat.number);
+  }
 
-private void begin(Seat seat, int slice) {
+  private void begin(Seat seat, int slice) {
     Totals counted = requireNonNull(totals);
     RunInfo info = counted.info().tryAt(slice, counted.log().nameTry());
     var one = new Try(slice, seat.number, positions.get(slice + 1) - positions.get(slice), now());

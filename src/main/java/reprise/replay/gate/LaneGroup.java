@@ -82,6 +82,7 @@ final class LaneGroup {
   }
 
   Standing beat(Beat beat) {
+    scheduler.checkSessions();
     if (!beat.savedMarks().isEmpty()) {
       lanes.forEach((lane, held) -> held.release(beat.savedMarks().get(lane)));
     }

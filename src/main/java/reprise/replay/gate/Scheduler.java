@@ -185,6 +185,13 @@ final class Scheduler {
     return timetable.isPaced() && !timetable.hasStarted();
   }
 
+  /** A session that was lost while idle would not tell before its next step. */
+  void checkSessions() {
+    if (isLive()) {
+      database.loss().ifPresent(loss -> broken = Broken.by(loss, 0));
+    }
+  }
+
   @Nullable Broken broken() {
     return broken;
   }
