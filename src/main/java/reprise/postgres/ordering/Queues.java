@@ -172,6 +172,8 @@ final class Queues {
         if (!claimOf(rival, queue).rows.isEmpty()) {
           rival.locksAhead = true;
           taker.dependOn(rival);
+          // That rival may yet put it in doubt, when its earlier steps have been given out.
+          taker.locksAhead = true;
         }
       }
       if (queue.takers.isEmpty()) {
