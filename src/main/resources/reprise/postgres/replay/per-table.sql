@@ -93,7 +93,7 @@ DECLARE
   rights record;
   guard text;
 BEGIN
-  FOR routine IN SELECT oid::regproc FROM pg_proc WHERE pronamespace = 'reprise'::regnamespace AND proname ~ '^table_\d' LOOP
+  FOR routine IN SELECT oid::regproc FROM pg_proc WHERE pronamespace = 'reprise'::regnamespace AND proname ~ '^table_[0-9]' LOOP
     EXECUTE 'DROP FUNCTION ' || routine;
   END LOOP;
   FOR relation IN SELECT oid FROM pg_class
