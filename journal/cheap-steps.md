@@ -40,26 +40,30 @@ The tests of mending wrote `clock_timestamp()`. They now write `coalesce(clock_t
 
 ## Comparing and applying
 
-| Transaction | Plain | Dynamic SQL | A function for each table |
-|---|---|---|---|
-| Three inserts and an update that passed no gateway | 220 | 4,930 | 480 |
-| An update that is only compared | 200 | 2,670 | 1,100 |
-| An update with a value to replace | 200 | 2,330 | 1,270 |
-| The same, in a table with a foreign key | 200 | 7,000 | 5,500 |
+| Transaction | Plain | Dynamic SQL | A function for each table | And no query to count rows or check the key |
+|---|---|---|---|---|
+| Three inserts and an update that passed no gateway | 210 to 270 | 4,930 | 480 | 400 |
+| An update that is only compared | 180 to 220 | 2,670 | 1,170 | 800 |
+| An update with a value to replace | the same | 2,330 | 1,270 | 1,070 |
+| That in a table with a foreign key | the same | 7,000 | 5,530 | 3,600 |
 
-The first row also gains from leaving `session_replication_role` set in that session. After these figures, counting written rows and checking the key stopped running queries, which had taken 150 µs.
+The first row also gains from leaving `session_replication_role` set in that session.
 
 `PREPARE` would have needed no generated code, but a client could replace the statement, and have it run with Reprise's rights. A table's function runs as its owner. Whether it
 still fits its table is decided as its caller is planned, so a schema change falls back on dynamic SQL at no cost to other calls.
 
-**The miss.** What is still mended costs five times the plain statement, spread over twenty small functions and their settings. With a foreign key or a trigger it costs 25 times, since switching
+**The miss.** What is still mended costs four to six times the plain statement, spread over twenty small functions and their settings. With a foreign key or a trigger it costs about 20 times, since switching
 `session_replication_role` empties the session's plan cache. Leaving the keys' triggers on would lock parent rows that production did not lock.
 
 ## Whole replays
 
 With 16 clients on 4 cores. The replay's figure includes preparing the database, the final digests and `pg_stat_statements`.
 
-| Workload | Direct, µs a request | Replay | Reprise's share of planning and executing |
+| Workload | Requests | Direct, µs a request | Replay |
 |---|---|---|---|
-| `shop` | 124 | 162 | 13% |
-| `depot` | 140 | not noted | 12% |
+| `shop` | 166,000 | 124 | 162 |
+| `depot`, beside other work | 77,000 | 148 | 294 |
+| Prepared writes by key, most with a clock or a UUID | 129,000 | about 64 | 124 |
+
+All three are `consistent`, with nothing mended. Reprise's own statements and functions take about 13% of the time to plan and execute in `shop` and `depot`. The rest of their gap was not taken apart.
+The largest item of `depot` is its `SKIP LOCKED` query.
