@@ -202,7 +202,7 @@ final class Coordinator {
         standing.attempts(),
         peers,
         lanes,
-        Math.ceilDiv(job.info().plan().parallelism(), standing.gateways().size()),
+        Integer.parseInt(System.getenv().getOrDefault("PARALLELISM", "4")),
         ledger.saved().marks(),
         job.info().unordered(),
         job.info().asyncCommit(),
