@@ -95,7 +95,7 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
    */
   public int pollMicros(NodeSettings entry) {
     Node.Role role = entry.node().role();
-    boolean proxies = postgres;
+    boolean proxies = postgres && entry.node().side() == Node.Side.PRODUCTION;
     boolean pays =
         ((role == Node.Role.GATEWAY && !proxies) || role == Node.Role.STORE)
             && hasSpareCores(entry.node().side());

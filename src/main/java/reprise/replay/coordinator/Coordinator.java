@@ -202,7 +202,7 @@ final class Coordinator {
         standing.attempts(),
         peers,
         lanes,
-        Integer.parseInt(System.getenv().getOrDefault("PARALLELISM", "4")),
+        Math.ceilDiv(job.info().plan().parallelism(), standing.gateways().size()),
         ledger.saved().marks(),
         job.info().unordered(),
         job.info().asyncCommit(),
