@@ -22,12 +22,12 @@ import reprise.vault.Vaults;
 /** The test server, as a test gateway's gate sees it. Each loop gets an {@link Attempt}. */
 public final class ServerReplay implements ReplayBackend {
   /**
-   * A server process on the same machine takes the core from the loop that wakes it. So a loop
-   * holds a run up long before it is busy. See journal/test-gateway-loops.md.
+   * With more, ready steps queue for a loop. With fewer, steps wait for threads to wake. See
+   * journal/test-gateway-loops.md.
    */
-  private static final int STEPS_PER_LOOP = 4;
+  private static final int STEPS_PER_LOOP = 8;
 
-  private static final int MOST_LOOPS = 16;
+  private static final int MOST_LOOPS = 10;
 
   private final Cluster cluster;
   private final ServerUrl test;
@@ -85,7 +85,7 @@ public final class ServerReplay implements ReplayBackend {
 
   @Override
   public int loopsFor(int parallelism) {
-    return Math.clamp(Math.ceilDiv(parallelism, STEPS_PER_LOOP), 1, loops);
+    return Math.clamp(parallelism / STEPS_PER_LOOP, 1, loops);
   }
 
   @Override
