@@ -71,13 +71,25 @@ The relay and the recording gateway ran side by side at one paced rate, so that 
 | Not built | Why |
 |---|---|
 | Encoding on the workers | The main loop takes 3 to 4 µs a request, so it is full only at about 250,000 a second. The work would move and not shrink. |
+| More than eight workers, or fewer | At 80 µs a request, eight should take 100,000 a second. In a run on 32 cores, 8, 4 and 2 workers gave the same rate for 300 to 379, 293 and 232 µs a request. But its host took over half the processor time away, so that decides nothing. The commit "Try the gateway's designs by switches" has the trial. |
 | Snapshots as deltas | Writing all of a record's numbers is 4% of the gateway's samples. The server's cost for a large snapshot would stay. |
 | A recent snapshot of another session in place of the first probe | It pays only where next to nothing commits. |
 
 ## Pile-ups
 
 With 2,000 open writers two probes take 700 µs. A limit on a snapshot's size alone would end a capture for a moment's queue that costs nothing. So `PileUp` counts the IDs of snapshots with over 1,000,
-allows a third of a core for them, and ends all probing once a second's work is owed.
+allows a third of a core for them, and ends all probing once they have taken more for 15 s. Beside 2,000 prepared transactions, 16 readers then went from 1,000 reads a second to 13,000.
+
+**A wrong guess:** at first a second's work was enough. That refused a capture of `hot-row` with 6,000 sessions at 25,000 requests a second, which connect to cold gateways all at once.
+With the guard off, on 32 cores, one run each:
+
+| | Requests a second | p50, ms | p99, ms | Open writers |
+|---|---|---|---|---|
+| Direct, 10 s | 24,800 | 0.58 | 23.5 | up to 6 |
+| Recording on cold gateways, 20 s | 23,800 | 40 | 576 | over 1,000 for about 6 s, and then under 11 |
+| Recording, the next 15 s | 24,900 | 1.03 | 26.8 | 128 at first, and then under 11 |
+
+So such a queue clears by itself, and only one that lasts may end a capture. Warm gateways add 3 ms to p99, against an aim of 1. Cold ones do harm for ten seconds: a start rehearses only on sessions that are open already.
 
 ## A failed write's block
 
