@@ -505,7 +505,7 @@ final class Execution {
 
   /** As {@link Probes#snapshot}. It adds the parts whose last answers may be out of date. */
   void probe(Piece piece, int parts, List<byte[]> tables, Consumer<Probes.Reading> found) {
-    if (Lab.off('l')) parts |= 7; boolean mayBeFirst = diary.transaction.needsFirstProbe() || !shape.isOnRows();
+    boolean mayBeFirst = diary.transaction.needsFirstProbe() || !shape.isOnRows();
     if (tap.recording.hazards.pooled() && diary.transaction.needsFirstProbe()) {
       tap.probes.process(failed(piece), tap::noteProcess);
     }

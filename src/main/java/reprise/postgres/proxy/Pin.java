@@ -90,14 +90,14 @@ final class Pin {
       first = earlier.first;
       binds = earlier.binds;
       bindingMicros = earlier.bindingMicros;
-    } else if (query != null && (query.byKey() || !Lab.off('b')) && canStartOver(query)) {
+    } else if (query != null && canStartOver(query)) {
       timed = !query.byKey() && !execution.shape.brevity().allowsRun();
       tables = timed ? List.of() : query.tables();
     }
     mayRunAhead = !tables.isEmpty();
     planned = tap.recording.planned;
     tap.binding = this;
-    if (mayRunAhead && execution.plansOnce() && (Lab.off('P') || !Lab.off('p') && tap.recording.commits.isHigh())) {
+    if (mayRunAhead && execution.plansOnce() && tap.recording.commits.isHigh()) {
       // A commit would most likely land while it is planned, so that goes ahead of the probes.
       first = first == 0 ? tap.recording.commits.finished() : first;
       tap.pipe.send(bind.frame(), execution.relay(bind, _ -> {}));
@@ -219,7 +219,7 @@ final class Pin {
     Snapshot bound = reading.snapshot();
     boolean pinned = before == null || before.finished() == bound.finished();
     long micros = before == null ? 0 : bound.clock() - before.clock();
-    bindingMicros += micros; Lab.tries++; if(!pinned) Lab.misses++; pinned |= Lab.off('m');
+    bindingMicros += micros;
     if (before != null) {
       first = first == 0 ? before.finished() : first;
       exchange.endedWhileBinding = (int) (before.finished() - first);

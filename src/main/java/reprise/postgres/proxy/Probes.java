@@ -273,7 +273,7 @@ final class Probes {
   /** It fills {@code reads} for {@link #afterDraws}. */
   void beforeDraws(
       List<Long> sequences, long[] reads, Consumer<Frame> failed, Consumer<Timing> found) {
-    if (sequences.size() <= FEW_SEQUENCES && !Lab.off('d')) {
+    if (sequences.size() <= FEW_SEQUENCES) {
       askEach(
           ProbeQuery.BEFORE_DRAW,
           sequences,
@@ -293,7 +293,7 @@ final class Probes {
 
   void afterDraws(
       List<Long> sequences, long[] reads, Consumer<Frame> failed, BiConsumer<Long, Drawn> found) {
-    if (sequences.size() <= FEW_SEQUENCES && !Lab.off('d')) {
+    if (sequences.size() <= FEW_SEQUENCES) {
       askEach(
           ProbeQuery.AFTER_DRAW,
           sequences,

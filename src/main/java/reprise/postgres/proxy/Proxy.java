@@ -157,7 +157,7 @@ public final class Proxy implements FrontDoor.Service {
     arrival.wire().handTo(silent);
     arrival.wire().pause();
     arrival.wire().allowHalfClose();
-    Worker worker = Collections.min(loads.entrySet().stream().limit(Lab.off('2') ? 2 : Lab.off('3') ? 3 : Lab.off('4') ? 4 : 8).toList(), Map.Entry.comparingByValue()).getKey();
+    Worker worker = Collections.min(loads.entrySet(), Map.Entry.comparingByValue()).getKey();
     loads.merge(worker, 1, Integer::sum);
     Runnable ended =
         () -> {

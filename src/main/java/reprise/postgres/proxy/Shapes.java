@@ -205,7 +205,7 @@ final class Shapes {
 
   /** Small texts that differ only in comments share a key. A backslash may hide a string's end. */
   static String keyOf(String text) {
-    return Lab.off('k') || Weight.isLarge(text) || text.indexOf('\\') >= 0 ? text : SqlShape.key(text);
+    return Weight.isLarge(text) || text.indexOf('\\') >= 0 ? text : SqlShape.key(text);
   }
 
   boolean knows(String key) {

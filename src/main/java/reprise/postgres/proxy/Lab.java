@@ -1,3 +1,0 @@
-package reprise.postgres.proxy;
-final class Lab { static volatile String s=""; static long tries,misses; static boolean off(char c){return s.indexOf(c)>=0;}
-static { Thread.ofPlatform().daemon().start(()->{ while(true) try { Thread.sleep(100); s=java.nio.file.Files.readString(java.nio.file.Path.of("/tmp/trial-flags")); java.nio.file.Files.writeString(java.nio.file.Path.of("/tmp/trial-counts"),tries+" "+misses);} catch(Exception e){} }); } }
