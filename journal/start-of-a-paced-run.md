@@ -10,10 +10,12 @@ Lateness was listed by half seconds, for 22,000 requests of hot-row from 1,000 s
 | The p99 of 420 to 650 ms was not that of requests. All sessions left at once, and their disconnects were up to 1.1 s late. No half second with requests had a p99 over 133 ms. | Lateness counts only requests. This changes the measure, and makes nothing faster. |
 | Sessions that were open when the capture began all logged in at its first moment, so their first requests waited. | The logins that a gate holds at the start run at once, and the clock waits for them. The graph still keeps them within production's peak. |
 | Gateways heard of the clock's start with the next heartbeat, up to 50 ms later. | The first request is due 100 ms after the start. |
-| The first requests loaded and linked the replay's classes, and ran interpreted. | A gateway first sends 2,000 queries of a constant through the same code. Its gain alone could not be told from the noise. |
+| The first requests loaded and linked the replay's classes, and ran interpreted. | A gateway first sends 2,000 queries of a constant through the same code. On an overloaded machine, first replays of `shop` had a p99 of 216 and 639 ms with it, and 512 and 819 without. That proves no gain. |
 
 With these, the first five seconds of a first replay had a p99 of 1 to 5 ms in each half second, but for 15 ms in the first. The next three seconds had 30 to 130 ms, on warm nodes too.
 That is when each of the 1,000 server processes runs its first statements, on cores that the nodes share.
+
+The graph's own floor is low. With a server that took no time, the p99 would be 0.5 ms for this capture and 0 for `shop`.
 
 ## Other ways to warm up
 
