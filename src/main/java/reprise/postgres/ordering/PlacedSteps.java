@@ -22,6 +22,15 @@ record PlacedSteps(Placement placement) {
     return !placement.fitsAtStart() && earlier().stream().anyMatch(it -> tries(it) || binds(it));
   }
 
+  /** Whether a lock keeps a write behind a commit that it did not see. */
+  boolean runsPastItsSnapshot() {
+    return placement.sealed
+        && !placement.fitsAtStart()
+        && !endsAtLastSpot()
+        && !placement.action.bindsItsSnapshot
+        && placement.action.claims.isEmpty();
+  }
+
   /** Call this where the statement ends. */
   Output.Place lastPlace(Output output) {
     return placement.fitsAtStart()

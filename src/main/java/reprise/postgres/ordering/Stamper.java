@@ -143,7 +143,7 @@ final class Stamper {
     Action action = placement.action;
     var steps = new PlacedSteps(placement);
     Output.Place place = steps.lastPlace(output);
-    Step last = run(action, placement.raced, placement);
+    Step last = run(action, placement.raced || steps.runsPastItsSnapshot(), placement);
     steps.fillEarlier(placement.fitsAtStart() ? opening(action, last) : last);
     placement.onceSettled(
         () -> {

@@ -170,6 +170,17 @@ class OrderingTest {
     assertThat(rollback).isGreaterThan(insert).isLessThan(endOfTransaction(requests, insert));
   }
 
+  /** Its trigger read a table before one commit, and the next may have freed its row. */
+  @Test
+  void aWriteThatGoesBehindACommitWhichItDidNotSeeHasRaced() throws IOException {
+    List<Request> requests = requests("write-behind-an-unseen-commit.zip");
+    Request write =
+        requests.get(
+            last(Listing.ofRequests(requests), ".*INSERT INTO b .*\\[3, 1, 4, 3, 's1', 4, 0].*"));
+    assertThat(Directions.decode(write.call().context()).edits).isNotEmpty();
+    assertThat(Directions.decode(write.call().context()).race).isNotEqualTo(Directions.Race.NONE);
+  }
+
   private static List<String> allOutput() throws IOException {
     var lines = new ArrayList<String>();
     Base64.Encoder text = Base64.getEncoder();
