@@ -34,6 +34,8 @@ A comparison cannot get near twice the plain statement, since a savepoint and tw
 **A wrong guess.** A trigger's step may be conditional, and giving it the row's old time seemed harmless. A test that dropped the condition was `consistent`. So such a
 statement that may reach a change makes the run at best `inconclusive`, as a mended one does.
 
+An upsert whose `DO UPDATE … WHERE` passes a row over gave that row the default of the next, which was a false regression. Such a write is now mended.
+
 A `timestamp` column shows local time. Handing that back would hide a changed time zone, so the stop finds the one moment in the transaction that some zone prints so.
 
 The tests of mending wrote `clock_timestamp()`. They now write `coalesce(clock_timestamp())`, which is still mended.

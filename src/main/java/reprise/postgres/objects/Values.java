@@ -409,7 +409,9 @@ public final class Values {
   private List<String> returned(Effects.Generated value) {
     Table table = value.table();
     Catalog.Relation root = table == null ? null : target(table).orElse(null);
-    boolean skipped = effects.skipsConflicts && call.outcome.rowCount() != effects.listedRows;
+    boolean drops =
+        effects.skipsConflicts || (effects.ownWrite != null && effects.ownWrite.dropsRows);
+    boolean skipped = drops && call.outcome.rowCount() != effects.listedRows;
     if (root == null
         || skipped
         || mayHaveUnfetchedRows()

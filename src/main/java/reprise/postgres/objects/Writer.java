@@ -186,7 +186,7 @@ public final class Writer {
   /** All that a statement made for a column, if its row changes show each. Otherwise none. */
   List<String> inserted(Table table, Effects.Generated value, Effects effects, Exchange call) {
     boolean droppedNone =
-        !effects.mayDropRows.contains(table)
+        !mayDropRows(effects, table)
             || (effects.listedRows > 0
                 && effects.listedRows == call.outcome.rowCount()
                 && effects.accesses.stream().anyMatch(it -> it.own() && it.table() == table));
@@ -268,7 +268,14 @@ public final class Writer {
   private static boolean storesEach(Effects effects, Table table, Effects.Generated value) {
     return ownsEach(effects, value)
         && (effects.count(table, Effects.Mode.INSERT) == 0
-            || (!effects.mayDropRows.contains(table) && !effects.given.contains(value)));
+            || (!mayDropRows(effects, table) && !effects.given.contains(value)));
+  }
+
+  private static boolean mayDropRows(Effects effects, Table table) {
+    OwnWrite own = effects.ownWrite;
+    return (own != null && own.table == table)
+        ? own.dropsRows
+        : effects.mayDropRows.contains(table);
   }
 
   /** Whether no other column or code of a statement can take such a value. */

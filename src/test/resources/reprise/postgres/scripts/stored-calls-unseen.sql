@@ -16,6 +16,7 @@ UPDATE parcel SET at = clock_timestamp()
 INSERT INTO parcel VALUES (gen_random_uuid(), 1) ON CONFLICT (tag) DO UPDATE SET code = excluded.id
 INSERT INTO parcel (tag) VALUES (2) ON CONFLICT (tag) DO UPDATE SET code = to_json(excluded)
 INSERT INTO parcel VALUES (gen_random_uuid(), 3), (gen_random_uuid(), 301) ON CONFLICT (tag) DO NOTHING
+INSERT INTO parcel (tag) VALUES (4), (302) ON CONFLICT (tag) DO UPDATE SET code = 'again' WHERE parcel.tag < 0
 SELECT * FROM parcel, late ORDER BY tag
 \expect quiet
 \counts final_state="equal"
