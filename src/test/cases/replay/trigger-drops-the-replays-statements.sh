@@ -1,5 +1,5 @@
 # A client makes a trigger that runs DEALLOCATE ALL, and inserts rows. Right: the replay on an unchanged server has no mismatch.
-# Cause: the test gateway prepares statements of its own, and does not know that the trigger drops them.
+# Cause: the test gateway prepares statements of its own, and did not know that the trigger drops them.
 . "$CASES_LIB"
 servers
 setup -c 'CREATE TABLE t (id serial)'

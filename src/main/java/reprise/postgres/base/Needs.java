@@ -23,6 +23,7 @@ import reprise.vault.Vault;
  * @param chanceChannels those whose payloads may differ by chance, each with the texts of the
  *     statements in doubt that notify on it. An empty name may be any.
  * @param changesSchema whether a request may alter a definition that is not temporary
+ * @param deallocates whether a request has code that may drop prepared statements
  */
 public record Needs(
     int connections,
@@ -35,7 +36,8 @@ public record Needs(
     Map<String, Set<String>> chanceChannels,
     ChanceSummary chance,
     Boolean changesSchema,
-    Causes causes) {
+    Causes causes,
+    Boolean deallocates) {
   public static final String KEY = "postgres/needs";
   public static final Codec<Needs> CODEC = Codec.json(Needs.class);
 
@@ -91,6 +93,7 @@ public record Needs(
     chanceChannels = Objects.requireNonNullElse(chanceChannels, Map.of());
     chance = Objects.requireNonNullElse(chance, ChanceSummary.UNKNOWN);
     changesSchema = Objects.requireNonNullElse(changesSchema, true);
+    deallocates = Objects.requireNonNullElse(deallocates, changesSchema);
     causes = Objects.requireNonNullElse(causes, Causes.anyOf(racedTables, racesFollowPlans));
   }
 

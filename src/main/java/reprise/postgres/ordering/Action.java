@@ -18,6 +18,7 @@ import reprise.postgres.objects.LockedRows;
 import reprise.postgres.objects.Mends;
 import reprise.postgres.objects.NewestRows;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Hints;
 import reprise.postgres.replay.Directions;
 import reprise.postgres.replay.UnnamedPortals;
 import reprise.postgres.server.Raised;
@@ -219,6 +220,15 @@ final class Action {
       return sql.has("full") ? Ledger.Unseen.CHANGES_CATALOG : null;
     }
     return sql.isAny(0, KEEPS_ROWS) ? Ledger.Unseen.CHANGES_CATALOG : Ledger.Unseen.WRITES_ROWS;
+  }
+
+  boolean hasCodeThatDeallocates() {
+    return (verb == Verb.SCHEMA
+            || footprint.effects.isOpaque()
+            || footprint.effects.command().is(0, "do"))
+        && (Hints.saysDeallocate(call.statement.text())
+            || call.arguments.stream()
+                .anyMatch(it -> it != null && Hints.saysDeallocate(new String(it, US_ASCII))));
   }
 
   boolean mayDrop() {

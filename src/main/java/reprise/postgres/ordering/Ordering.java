@@ -92,6 +92,7 @@ public final class Ordering {
   private int connections;
   private boolean asItself;
   private boolean changesSchema;
+  private boolean deallocates;
   private Usage usage = Usage.NONE;
 
   /**
@@ -199,7 +200,8 @@ public final class Ordering {
             doubts.channels.statements,
             doubts.chance.summary(),
             changesSchema,
-            causes);
+            causes,
+            deallocates);
     LongUnaryOperator ids = output.ids();
     return new Summary(
         doubts.caveats(),
@@ -219,6 +221,7 @@ public final class Ordering {
     Client client = transaction.client;
     asItself |= transaction.dependsOnUser && client.state.user().isEmpty();
     for (Action action : transaction.actions) {
+      deallocates |= action.hasCodeThatDeallocates();
       changesSchema |=
           action.footprint.effects.isExclusive() || action.footprint.effects.isOpaque();
     }

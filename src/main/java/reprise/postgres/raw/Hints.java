@@ -38,10 +38,14 @@ public record Hints(
 
   private static final Set<String> ENDS = Tokens.words("commit rollback spi_commit spi_rollback");
 
+  public static boolean saysDeallocate(String code) {
+    return code.toLowerCase(Locale.ROOT).contains("deallocate");
+  }
+
   /** Whether code may drop prepared statements, itself or in one of those routines. */
   public static boolean mayDeallocate(String code, Set<String> deallocating) {
     String text = code.toLowerCase(Locale.ROOT);
-    return text.contains("deallocate")
+    return saysDeallocate(text)
         || (text.contains("execute") && GivenCommands.arePartlyRunByBodyIn(code))
         || deallocating.stream().anyMatch(name -> text.contains(name.toLowerCase(Locale.ROOT)));
   }

@@ -60,6 +60,7 @@ public final class Attempt implements ReplayBackend.Sessions {
    * @param unchanged whether the run restored the base itself, on production's version and settings
    * @param onControl whether the database is on the control server
    * @param resumable whether the run can go on from a cut, once its server has crashed
+   * @param deallocates whether code may drop prepared statements, which no reply would show
    * @param slice null in a whole replay's first attempt
    */
   record Ticket(
@@ -87,6 +88,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       Boolean unordered,
       Boolean onControl,
       Boolean resumable,
+      Boolean deallocates,
       @Nullable Slice slice) {
     /** A run that an earlier release began lacks some. */
     Ticket {
@@ -103,6 +105,7 @@ public final class Attempt implements ReplayBackend.Sessions {
       unchanged = Objects.requireNonNullElse(unchanged, false);
       unordered = Objects.requireNonNullElse(unordered, false);
       onControl = Objects.requireNonNullElse(onControl, false);
+      deallocates = Objects.requireNonNullElse(deallocates, false);
       resumable = Objects.requireNonNullElse(resumable, false);
       unlike = Objects.requireNonNullElse(unlike, List.of());
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);

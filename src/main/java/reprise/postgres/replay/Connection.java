@@ -49,6 +49,9 @@ final class Connection implements Wire.Handler {
   /** Hears of an end that the replay has not asked for. */
   Consumer<Failure> onLoss = _ -> {};
 
+  /** Whether those of the replay's own statements that take arguments stay prepared. */
+  boolean keepsOwnStatements;
+
   final UnnamedPortals portals = new UnnamedPortals();
 
   /** The step that batches are being sent for. Other loops read it. */
@@ -92,7 +95,7 @@ final class Connection implements Wire.Handler {
   void send(Sql sql, List<String> arguments, Pipe.Listener listener) {
     var values = new ArrayList<byte @Nullable []>();
     arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
-    String name = parse(sql, List.of(), !arguments.isEmpty(), listener).name;
+    String name = parse(sql, List.of(), keepsOwnStatements && !arguments.isEmpty(), listener).name;
     pipe.send(new Frontend.Bind("", name, List.of(), values, List.of()), listener);
     pipe.send(EXECUTE, listener);
   }

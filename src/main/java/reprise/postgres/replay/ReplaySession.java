@@ -322,6 +322,7 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenCompose(
             link -> {
               connection = link;
+              link.keepsOwnStatements = !attempt.ticket.deallocates();
               link.onLoss = attempt::noteLoss;
               if (closed) {
                 link.close();

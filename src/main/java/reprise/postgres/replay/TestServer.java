@@ -33,6 +33,7 @@ import reprise.postgres.base.Remotes;
 import reprise.postgres.base.Restore;
 import reprise.postgres.objects.Catalog;
 import reprise.postgres.objects.Schema;
+import reprise.postgres.raw.Hints;
 import reprise.postgres.rows.RowUse;
 import reprise.postgres.server.Database;
 import reprise.postgres.server.OffLoop;
@@ -319,6 +320,8 @@ public final class TestServer implements TestDatabase {
         asked.restore()
             && !isControl
             && loop.call(() -> new Runs(env, vault).hasNote(asked.wholeRun(), Runs.HAS_CUTS)),
+        needs.deallocates()
+            || catalog.routines().stream().anyMatch(it -> Hints.saysDeallocate(it.body())),
         slice);
   }
 
