@@ -1,5 +1,6 @@
 # A clone that was recovered to the printed time, while production kept writing, replays as consistent, and again from a new copy.
 # A change that only the final rows show is a regression, and a crash of the clone's server loses no unlogged rows.
+# The adopted clone also serves after pg_upgrade.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_clones.sh"
 archiving_servers; accounts; backup; busy
 start_without_copy; work; calm
@@ -15,3 +16,5 @@ pg "$OLD/pg_ctl" -s -D "$W/test" -m immediate stop; start_server "$OLD" test "$T
 change -c "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'"
 expect regressions
 jq -e '.mismatches == 0 and .final_state == "different"' "$W/run.json" >/dev/null || fail "the final state did not show it"
+upgrade
+expect consistent

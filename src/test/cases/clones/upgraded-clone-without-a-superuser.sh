@@ -10,11 +10,7 @@ start_without_copy; calm
 GW=${GW/postgres@/shop@} TGW=${TGW/postgres@/admin@}
 work; stop
 recover time "$(recover_to time)"
-pg "$OLD/pg_ctl" -s -D "$W/test" stop
-mv "$W/test" "$W/older"; NEW=$P18
-pg "$NEW/initdb" -A trust -N -E UTF8 --locale=C --no-data-checksums -D "$W/test" >/dev/null
-pg "$NEW/pg_upgrade" -N --link -b "$OLD" -d "$W/older" -D "$W/test" -p "$TP" -P "$TP" >"$W/upgrade.log" || fail "set-up: $(tail -3 "$W/upgrade.log")"
-start_server "$NEW" test "$TP"
+upgrade
 refused 'GRANT SET ON PARAMETER'
 q "$CLONE" -c 'GRANT SET ON PARAMETER session_replication_role TO admin'
 adopt

@@ -10,10 +10,13 @@ late=$(now) right=$(recover_to lsn)
 refused 'no physical clone'
 unpack; pg touch "$W/test/standby.signal"; start_server "$OLD" test "$TP"
 refused 'is a standby'
-recover lsn "$early"; use_ids 500
+recover lsn "$early" 'archive_mode = on'; use_ids 500
 refused 'ended too early'
-recover lsn "$late"
+harmless() { [ "$(q "$CLONE" -c 'SHOW archive_command')" = true ]; }
+eventually harmless || fail "the early clone still archives"
+recover lsn "$late" 'archive_mode = on'
 refused "after the capture's end"
+! grep -q archive_command "$W/test/postgresql.auto.conf" || fail "a server that may be production's successor was changed"
 recover lsn "$right"; q "$CLONE" -c 'DELETE FROM account WHERE id = 2'
 counted() { [ "$(q "$CLONE" -c "SELECT n_tup_del FROM pg_stat_user_tables WHERE relname = 'account'")" = 1 ]; }
 await counted

@@ -56,16 +56,22 @@ public final class Adoption {
   /**
    * Proves that the server is a clone from the capture's time, and at once makes it harmless.
    *
+   * @param productionAnswers whether production has just shown itself to be another server
    * @param progress takes the name of each stage
    */
   public static Adoption begin(
-      OffLoop loop, Vault vault, Database server, Manifest capture, Consumer<String> progress) {
+      OffLoop loop, Vault vault, Database server, Manifest capture, boolean productionAnswers, Consumer<String> progress) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     RecoveryPoint point = beginning.recovery();
     if (point == null) {
       throw Failure.refused(
           capture.name()
               + " was started without --no-copy, and so has its own rows: just replay it");
+    }
+    CloneCheck.requirePromoted(server);
+    if (productionAnswers && CloneCheck.endedTooEarly(server, point, capture.opening().database())) {
+      new Quarantine(server).impose();
+      throw point.refuse("the recovery of " + server.url() + " ended too early");
     }
     CloneCheck.requireOrigin(server, point, RecoveryLimit.read(loop, vault, capture.folder()));
     progress.accept("making the clone harmless");
@@ -191,8 +197,7 @@ public final class Adoption {
     progress.accept("verifying the clone");
     var check = new CloneCheck(clone, point);
     check.requireReadable();
-    String system = clone.text("SELECT system_identifier || '/' FROM pg_control_system()");
-    check.requireUntouched(!capture.opening().database().startsWith(system));
+    check.requireUntouched(!CloneCheck.isOfSystem(clone, capture.opening().database()));
     int count = new ClonePosition(clone, history, point).find();
     check.requireSameFiles(history, count);
     long position = topUp.positionAfter(count);

@@ -33,19 +33,37 @@ record CloneCheck(Database database, RecoveryPoint point) {
    * Production, its standbys and any server that has taken its place all have the stop's signature.
    */
   static void requireOrigin(Database server, RecoveryPoint point, RecoveryLimit limit) {
+    if (limit.signature().isIn(server)) {
+      throw point.refuse(server.url() + " has production's commits from after the capture's end. It may have taken production's place, so it is left live: if it is your clone, stop it");
+    }
+    if (!point.signature().isIn(server)) {
+      throw point.refuse(
+          server.url() + " is no physical clone of production, or its recovery ended too early");
+    }
+  }
+
+  static void requirePromoted(Database server) {
     if (server.text("SELECT pg_is_in_recovery()::text").equals("true")) {
       throw Failure.refused(
           server.url()
               + " is a standby, or is still recovering. Leave production's standbys alone. A clone"
               + " must have ended its recovery, as with recovery_target_action = promote");
     }
-    if (limit.signature().isIn(server)) {
-      throw point.refuse(server.url() + " has production's commits from after the capture's end");
-    }
-    if (!point.signature().isIn(server)) {
-      throw point.refuse(
-          server.url() + " is no physical clone of production, or its recovery ended too early");
-    }
+  }
+
+  /**
+   * Whether the server is a copy of production's files that ends before the point, and was started
+   * after it. One that has run for longer may have another use, such as staging.
+   */
+  static boolean endedTooEarly(Database server, RecoveryPoint point, String captured) {
+    return isOfSystem(server, captured)
+        && server.number("SELECT extract(epoch FROM pg_postmaster_start_time())::bigint") >= point.time().getEpochSecond()
+        && point.signature().isLackedBy(server);
+  }
+
+  /** False after pg_upgrade. {@code captured} is the identity of production's server. */
+  static boolean isOfSystem(Database server, String captured) {
+    return captured.startsWith(server.text("SELECT system_identifier || '/' FROM pg_control_system()"));
   }
 
   /** Refused unless all its rows can be read safely, and nobody else is at work on them. */
