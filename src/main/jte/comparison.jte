@@ -1,4 +1,5 @@
 @import java.util.List
+@import java.util.Objects
 @import reprise.report.*
 @param Comparison comparison
 @template.page(title = "Reprise: " + comparison.b().run() + " against " + comparison.a().run(), body = @`
@@ -7,6 +8,18 @@
   <p>Run <b>${comparison.b().run()}</b> (B) against run <b>${comparison.a().run()}</b> (A): ${comparison.headline()}</p>
   <p class="note">${comparison.overall()}</p>
 </header>
+@if(!comparison.changes().isEmpty())
+  <table class="figures">
+    <tr><th class="text">What differed</th><th class="text">A</th><th class="text">B</th></tr>
+    @for(var it : comparison.changes())
+      <tr>
+        <td class="text">${it.what()}</td>
+        <td class="text">${Objects.toString(it.a(), "none")}</td>
+        <td class="text">${Objects.toString(it.b(), "none")}</td>
+      </tr>
+    @endfor
+  </table>
+@endif
 <table class="figures">
   <tr><th class="text">Run</th><th class="text">Capture</th><th class="text">Pace</th><th>Verdict</th><th>Requests</th><th>Mismatches</th><th>Took</th><th>Limit</th></tr>
   @for(Comparison.Side side : List.of(comparison.a(), comparison.b()))

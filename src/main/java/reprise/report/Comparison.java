@@ -1,12 +1,14 @@
 package reprise.report;
 
 import java.util.List;
+import reprise.run.Environment;
 import reprise.run.RunResult.Verdict;
 
 /**
  * Run B's speed against run A's. A ratio above 1 means that B is slower.
  *
  * @param version of this format
+ * @param changes what differed between the servers of the two sides' first runs
  * @param overallRatio that of the typical statement
  * @param overallTailRatio that of the typical statement's 99th percentile
  * @param overallTotalRatio that of the typical statement's total time
@@ -25,6 +27,7 @@ public record Comparison(
     int version,
     Side a,
     Side b,
+    List<Environment.Difference> changes,
     double overallRatio,
     double overallTailRatio,
     double overallTotalRatio,

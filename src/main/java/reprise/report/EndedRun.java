@@ -8,6 +8,7 @@ import reprise.model.Sensitive;
 import reprise.plan.read.PathDescription;
 import reprise.report.Comparison.Measure;
 import reprise.run.Counts;
+import reprise.run.Environment;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Timings;
@@ -67,9 +68,19 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
         PathMakeup.of(path));
   }
 
-  /** The first run of each side stands for it, except in the latencies. */
+  /** For runs on servers that are alike. */
   static Comparison compare(
       List<EndedRun> a, List<EndedRun> b, double noisePercent, Decoder decoder) {
+    return compare(a, b, List.of(), noisePercent, decoder);
+  }
+
+  /** The first run of each side stands for it, except in the latencies. */
+  static Comparison compare(
+      List<EndedRun> a,
+      List<EndedRun> b,
+      List<Environment.Difference> differences,
+      double noisePercent,
+      Decoder decoder) {
     var changes = new Changes(shapes(a), shapes(b), noisePercent, decoder::label);
     double overall = changes.overallRatio(Measure.TYPICAL);
     boolean sameRun = a.getFirst().info.equals(b.getFirst().info) && a.size() + b.size() == 2;
@@ -77,6 +88,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
         Comparison.VERSION,
         a.getFirst().side(a.size()),
         b.getFirst().side(b.size()),
+        differences,
         overall,
         changes.overallRatio(Measure.TAIL),
         changes.overallRatio(Measure.TOTAL),

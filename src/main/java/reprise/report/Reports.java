@@ -24,6 +24,7 @@ import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
 import reprise.report.Tracing.Traced;
+import reprise.run.Environment;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
@@ -195,9 +196,26 @@ public final class Reports {
             both -> {
               TimedAlike.require(
                   both.stream().flatMap(List::stream).map(EndedRun::info).toList(), onPostgres);
-              return env.offload(
-                  () -> save(EndedRun.compare(both.get(0), both.get(1), noisePercent, decoder)));
+              return differences(both.get(0).getFirst().info(), both.get(1).getFirst().info())
+                  .thenCompose(
+                      differences ->
+                          env.offload(
+                              () ->
+                                  save(
+                                      EndedRun.compare(
+                                          both.get(0),
+                                          both.get(1),
+                                          differences,
+                                          noisePercent,
+                                          decoder))));
             });
+  }
+
+  private CompletableFuture<List<Environment.Difference>> differences(RunInfo a, RunInfo b) {
+    return runs.environment(a.run())
+        .thenCombine(
+            runs.environment(b.run()),
+            (ofA, ofB) -> ofA.flatMap(it -> ofB.map(it::differences)).orElse(List.of()));
   }
 
   private CompletableFuture<List<EndedRun>> ended(List<String> names) {

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.plan.read.Trace;
+import reprise.run.Environment;
 
 /** Reports as plain lines. Captured text cannot move the cursor or start a line of its own. */
 public final class TerminalText {
@@ -133,6 +135,7 @@ public final class TerminalText {
         comparison.b().run(),
         comparison.a().run(),
         comparison.headline());
+    differences(out, comparison.changes());
     line(out, "%s", comparison.overall());
     changes(out, "Slower", comparison.slower());
     changes(out, "Faster", comparison.faster());
@@ -148,6 +151,16 @@ public final class TerminalText {
           Words.label(it.statement(), WIDTH));
     }
     return out.toString();
+  }
+
+  private static void differences(StringBuilder out, List<Environment.Difference> all) {
+    if (!all.isEmpty()) {
+      line(out, "What differed, from A to B:");
+    }
+    for (Environment.Difference it : all) {
+      String values = Objects.toString(it.a(), "none") + " -> " + Objects.toString(it.b(), "none");
+      line(out, "  %s: %s", Words.visible(it.what()), Words.visible(values));
+    }
   }
 
   private static void changes(StringBuilder out, String title, List<Comparison.Change> changes) {

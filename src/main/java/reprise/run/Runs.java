@@ -23,6 +23,7 @@ import reprise.model.Failure;
 import reprise.model.Hashes;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /** The runs in the vault. */
@@ -40,6 +41,7 @@ public final class Runs {
   private static final Codec<RunInfo> INFO = Codec.json(RunInfo.class);
   private static final DateTimeFormatter STAMP =
       DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final String ENVIRONMENT = RunFolder.NOTES + "environment/";
   private static final int TRIES_AT_ONCE = 32;
 
   private final Env env;
@@ -195,6 +197,21 @@ public final class Runs {
         .whole()
         .last(RunFolder.ACCEPTED, StatementName.LIST)
         .thenApply(names -> Set.copyOf(names.orElse(List.of())));
+  }
+
+  /** That of a slice counts for its whole run. */
+  public CompletableFuture<Done> saveEnvironment(String run, Environment environment) {
+    return folder(run)
+        .whole()
+        .put(ENVIRONMENT + hashOf(environment.toString()), Environment.CODEC, environment);
+  }
+
+  /**
+   * One of them, if the run had several servers. Empty on the store, and for an earlier release's
+   * run.
+   */
+  public CompletableFuture<Optional<Environment>> environment(String run) {
+    return Refusals.orElse(folder(run).last(ENVIRONMENT, Environment.CODEC), Optional.empty());
   }
 
   /** Saves a fact that a back end has found out about a run. No name may begin with another. */

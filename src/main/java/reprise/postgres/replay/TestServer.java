@@ -47,6 +47,7 @@ import reprise.replay.Repeatability;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.run.Baselines;
+import reprise.run.Environment;
 import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.runtime.Cluster;
@@ -278,6 +279,10 @@ public final class TestServer implements TestDatabase {
     }
     new Positions(database, run).checkStart(asRestored);
     Disturbances.begin(database);
+    if (!isControl) {
+      Environment environment = ServerEnvironment.of(asRestored);
+      loop.call(() -> new Runs(env, vault).saveEnvironment(run, environment));
+    }
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
     List<Deviation> changes =

@@ -60,7 +60,12 @@ public final class Adoption {
    * @param progress takes the name of each stage
    */
   public static Adoption begin(
-      OffLoop loop, Vault vault, Database server, Manifest capture, boolean productionAnswers, Consumer<String> progress) {
+      OffLoop loop,
+      Vault vault,
+      Database server,
+      Manifest capture,
+      boolean productionAnswers,
+      Consumer<String> progress) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     RecoveryPoint point = beginning.recovery();
     if (point == null) {
@@ -69,7 +74,8 @@ public final class Adoption {
               + " was started without --no-copy, and so has its own rows: just replay it");
     }
     CloneCheck.requirePromoted(server);
-    if (productionAnswers && CloneCheck.endedTooEarly(server, point, capture.opening().database())) {
+    if (productionAnswers
+        && CloneCheck.endedTooEarly(server, point, capture.opening().database())) {
       new Quarantine(server).impose();
       throw point.refuse("the recovery of " + server.url() + " ended too early");
     }

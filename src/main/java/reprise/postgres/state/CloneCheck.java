@@ -34,7 +34,10 @@ record CloneCheck(Database database, RecoveryPoint point) {
    */
   static void requireOrigin(Database server, RecoveryPoint point, RecoveryLimit limit) {
     if (limit.signature().isIn(server)) {
-      throw point.refuse(server.url() + " has production's commits from after the capture's end. It may have taken production's place, so it is left live: if it is your clone, stop it");
+      throw point.refuse(
+          server.url()
+              + " has production's commits from after the capture's end. It may have taken"
+              + " production's place, so it is left live: if it is your clone, stop it");
     }
     if (!point.signature().isIn(server)) {
       throw point.refuse(
@@ -57,13 +60,15 @@ record CloneCheck(Database database, RecoveryPoint point) {
    */
   static boolean endedTooEarly(Database server, RecoveryPoint point, String captured) {
     return isOfSystem(server, captured)
-        && server.number("SELECT extract(epoch FROM pg_postmaster_start_time())::bigint") >= point.time().getEpochSecond()
+        && server.number("SELECT extract(epoch FROM pg_postmaster_start_time())::bigint")
+            >= point.time().getEpochSecond()
         && point.signature().isLackedBy(server);
   }
 
   /** False after pg_upgrade. {@code captured} is the identity of production's server. */
   static boolean isOfSystem(Database server, String captured) {
-    return captured.startsWith(server.text("SELECT system_identifier || '/' FROM pg_control_system()"));
+    return captured.startsWith(
+        server.text("SELECT system_identifier || '/' FROM pg_control_system()"));
   }
 
   /** Refused unless all its rows can be read safely, and nobody else is at work on them. */
