@@ -180,3 +180,12 @@ Six of 3,113 tests failed:
 A model that wrote none of those test changes read them. It found that my first change to the script had dropped its verdict, which is back.
 
 Afterwards the failed tests passed, with about 120 entries of the queue that those changes could touch. The whole suite was not run again.
+
+### On a quiet host
+
+At fc9ba85, in a fresh clone, 3,258 tests took 38 minutes and 59,400 s of processor time. The host took under 1% away. The first four minutes, in which tests have cores of their own, left two fifths of the machine idle. Two tests failed:
+
+| Test | Cause | Mended by |
+|---|---|---|
+| `ForwardingSessionsTest` | Two new methods were not passed on. It takes a second, so the queue runs it last, and nobody had run it. | The product. |
+| `status-blames-a-starved-node` | It gives a node the idle priority, and means to starve it for 6 s. Other tests on that core go on starving it, past the 15 s that `status` waits. | Cores of its own, like every test with a time limit. A model that did not write the change found it no weaker. |

@@ -1,8 +1,10 @@
 package reprise.replay.gate;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import reprise.capture.ChangeWriter;
+import reprise.model.Failure;
 import reprise.plan.format.Step;
 import reprise.replay.ReplayBackend;
 
@@ -22,6 +24,16 @@ abstract class ForwardingSessions implements ReplayBackend.Sessions {
   @Override
   public void follow(LongSupplier frontier) {
     database.follow(frontier);
+  }
+
+  @Override
+  public boolean startsAtCut() {
+    return database.startsAtCut();
+  }
+
+  @Override
+  public Optional<Failure> loss() {
+    return database.loss();
   }
 
   @Override
