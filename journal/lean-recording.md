@@ -61,7 +61,16 @@ The relay and the recording gateway ran side by side at one paced rate, so that 
 | `tpcb-like`, prepared, two runs | 125 + 55, 112 + 52 | 190 + 134, 182 + 129 | 1.80, 1.90 |
 | `tpcb-like`, simple | 151 + 51 | 239 + 140 | 1.87 |
 
-**So the aim of 1.5 is missed.** What stands in between:
+On 32 cores, bb743b3 and a8694d5 took three turns at `bench/postgres cost --rounds 1 --seconds 5 --clients 32`. The host took time from the older build's second run.
+
+| Share of the direct rate | Before | Now | A gateway that does not record | Aim |
+|---|---|---|---|---|
+| `select-only` | 53; 44; 52% | 57; 54; 56% | 73; 69; 73% | 75% |
+| `tpcb-like` | 59; 69; 60% | 64; 64; 65% | 76; 71; 73% | 72% |
+
+Those clients wait for each answer, so the hop alone takes all that the aims allow. `shop` keeps 39 to 44%, against an aim of 65%.
+
+**So these aims are missed, and that of 1.5.** What stands in between:
 
 - Two probes are the least that prove a snapshot. Each is a whole run of the executor, whatever it reads.
 - Decoding and following the log take 14 µs of the server for each request of `shop`, and 8 of the gateway.
