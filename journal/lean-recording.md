@@ -35,6 +35,9 @@ Two faults of the old rerun came to light, which joins would have made common:
 - A migration that waited for the first try's lock comes ahead of the second. Its Bind then failed with 0A000, which a simple query can never get directly. The statement is now parsed again, and a missed try's columns are dropped too.
 - A try that missed and then failed lost the rows ahead of its error. Up to 64 KiB of them are now kept.
 
+**A mistake, found by an independent model's reading.** To look each table up only once, the probe took its name as a `regclass`, which fails for a name that is no table. `IS DISTINCT FROM t.unit` passed for one, so a client could get the probe's error.
+The probe uses `to_regclass` again, and first asks whether a named schema is open to the user. The figures here are from before that fix, which adds a look-up for each table.
+
 ## Misses
 
 A query is bound again if any transaction ends between its probes. For a statement with literals, its planning lay between them. From 1,000 commits a second it is now bound twice, and only the second Bind,

@@ -258,6 +258,32 @@ class ProbesIT {
     rig.cluster.run("capture", "abort", capture).expect(0);
   }
 
+  /** A kept plan needs no right to its table's schema, and a column may have a table's name. */
+  @Test
+  void theCheckOfAReadsTablesNeverFails() throws Exception {
+    rig.reset(
+        """
+        CREATE SCHEMA closed; CREATE TABLE closed.unit (id int PRIMARY KEY); INSERT INTO closed.unit VALUES (1);
+        CREATE TABLE t (id int PRIMARY KEY, unit int); INSERT INTO t VALUES (1, 2);
+        GRANT SELECT ON closed.unit TO pg_monitor
+        """);
+    String capture = rig.start();
+    try (Connection direct = rig.production.connect();
+        Connection recorded = rig.connect()) {
+      for (Connection client : List.of(direct, recorded)) {
+        assertThat(run(client, "SELECT id FROM t WHERE id = 1 AND id IS DISTINCT FROM t.unit"))
+            .containsExactly(1);
+        client.unwrap(PGConnection.class).setPrepareThreshold(1);
+        run(client, "SELECT set_config('search_path', 'pg_catalog', false)");
+        String read = "SELECT id FROM closed.unit WHERE id = 1";
+        assertThat(run(client, read)).containsExactly(1);
+        execute(client, "SET ROLE pg_monitor");
+        assertThat(run(client, read)).containsExactly(1);
+      }
+    }
+    rig.cluster.run("capture", "abort", capture).expect(0);
+  }
+
   private static void insertAndCount(Connection client, long rows) throws SQLException {
     execute(client, "INSERT INTO t DEFAULT VALUES");
     assertThat(run(client, "SELECT count(*) FROM t")).containsExactly(rows);

@@ -477,7 +477,7 @@ final class Execution {
         SnapshotProbe.TIMEOUT
             | SnapshotProbe.LOG
             | (shape.mayReturnWrittenRows() ? SnapshotProbe.STYLE : 0),
-        List.of(),
+        null,
         reading -> {
           if (pin != null) {
             pin.ended(reading);
@@ -500,11 +500,11 @@ final class Execution {
   }
 
   private void probe(Piece piece, Consumer<Probes.Reading> found) {
-    probe(piece, 0, List.of(), found);
+    probe(piece, 0, null, found);
   }
 
   /** As {@link Probes#snapshot}. It adds the parts whose last answers may be out of date. */
-  void probe(Piece piece, int parts, List<byte[]> tables, Consumer<Probes.Reading> found) {
+  void probe(Piece piece, int parts, @Nullable PlainQuery query, Consumer<Probes.Reading> found) {
     boolean mayBeFirst = diary.transaction.needsFirstProbe() || !shape.isOnRows();
     if (tap.recording.hazards.pooled() && diary.transaction.needsFirstProbe()) {
       tap.probes.process(failed(piece), tap::noteProcess);
@@ -515,7 +515,7 @@ final class Execution {
         parts
             | (mayBeFirst ? SnapshotProbe.TRANSACTION : 0)
             | (mayBeFirst || tap.mayTimeOut() ? SnapshotProbe.TIMEOUT : 0),
-        tables,
+        query,
         failed(piece),
         reading -> {
           requireSameTransaction(diary.transaction.note(reading, start));

@@ -45,7 +45,7 @@ final class Pin {
 
   private long droppedBytes;
   private @Nullable Piece execute;
-  private List<byte[]> tables = List.of();
+  private @Nullable PlainQuery brief;
   private boolean mayRunAhead;
   private boolean ranAhead;
   private boolean missed;
@@ -85,16 +85,16 @@ final class Pin {
     PlainQuery query = execution.shape.plain();
     tap.repeated = null;
     if (earlier != null) {
-      tables = earlier.tables;
+      brief = earlier.brief;
       losesParseLocks = earlier.losesParseLocks;
       first = earlier.first;
       binds = earlier.binds;
       bindingMicros = earlier.bindingMicros;
     } else if (query != null && canStartOver(query)) {
       timed = !query.byKey() && !execution.shape.brevity().allowsRun();
-      tables = timed ? List.of() : query.tables();
+      brief = timed ? null : query;
     }
-    mayRunAhead = !tables.isEmpty();
+    mayRunAhead = brief != null;
     planned = tap.recording.planned;
     tap.binding = this;
     if (mayRunAhead && execution.plansOnce() && tap.recording.commits.isHigh()) {
@@ -208,7 +208,7 @@ final class Pin {
   private void bind(Piece piece) {
     execution.probeBefore(piece);
     tap.pipe.send(piece.frame(), execution.relay(piece, _ -> {}));
-    execution.probe(piece, 0, mayRunAhead ? tables : List.of(), this::judge);
+    execution.probe(piece, 0, mayRunAhead ? brief : null, this::judge);
     if (!mayRunAhead) {
       tap.pipe.flush();
     }

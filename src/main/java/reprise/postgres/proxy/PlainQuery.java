@@ -3,7 +3,9 @@ package reprise.postgres.proxy;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,10 +20,11 @@ import reprise.sqltext.Token;
  * must agree.
  *
  * @param tables as it spells them
+ * @param schemas that of each table, or none if it names no schema
  * @param names those of its tables and functions
  * @param byKey true if it reads one row by a unique key, and so is brief
  */
-record PlainQuery(List<byte[]> tables, List<String> names, boolean byKey) {
+record PlainQuery(List<byte[]> tables, List<byte[]> schemas, List<String> names, boolean byKey) {
   static final int MOST_TABLES = 6;
   static final Set<String> FUNCTIONS =
       Tokens.words(
@@ -59,7 +62,10 @@ record PlainQuery(List<byte[]> tables, List<String> names, boolean byKey) {
     var known = new HashSet<String>();
     for (int table : tables) {
       Set<String> its = columns.get(query.name(table));
-      if (its == null || query.is(table + 1, "(") || query.is(table + 1, ".")) {
+      if (its == null
+          || query.is(table + 1, "(")
+          || query.is(table + 1, ".")
+          || (query.is(table - 1, ".") && query.name(table - 2).isEmpty())) {
         return null;
       }
       names.add(query.name(table));
@@ -75,20 +81,33 @@ record PlainQuery(List<byte[]> tables, List<String> names, boolean byKey) {
         names.add(query.name(i));
       }
     }
-    List<String> spelt = tables.stream().map(it -> spelling(query, it)).distinct().toList();
+    var spelt = new LinkedHashMap<String, String>();
+    tables.forEach(
+        it ->
+            spelt.put(
+                spelling(query, it),
+                query.is(it - 1, ".") ? query.get(it - 2).text() : "pg_catalog"));
+    boolean qualified = tables.stream().anyMatch(it -> query.is(it - 1, "."));
     return spelt.isEmpty() || spelt.size() > MOST_TABLES
         ? null
         : new PlainQuery(
-            spelt.stream().map(it -> it.getBytes(US_ASCII)).toList(),
+            bytes(spelt.keySet()),
+            qualified ? bytes(spelt.values()) : List.of(),
             List.copyOf(names),
             tables.size() == 1 && isByKey(query, query.name(tables.getFirst()), hints));
+  }
+
+  private static List<byte[]> bytes(Collection<String> names) {
+    return names.stream().map(it -> it.getBytes(US_ASCII)).toList();
   }
 
   /** The index of each source of rows, past its schema. */
   private static List<Integer> tablesIn(Tokens query) {
     var found = new ArrayList<Integer>();
     for (int i = 0; i < query.size(); i++) {
-      if (query.is(i, "join") || query.is(i, "from")) {
+      if ((query.is(i, "join") || query.is(i, "from"))
+          && !query.isComparison(i)
+          && !query.isLabel(i)) {
         int lead = i;
         do {
           found.add(lead + (query.is(lead + 2, ".") ? 3 : 1));

@@ -121,17 +121,24 @@ final class Probes {
     prepare(SnapshotProbe.of(0, 1), listener(failed, _ -> {}));
   }
 
-  /** {@code parts} are those of a {@link SnapshotProbe}, and {@code tables} names to ask about. */
+  /**
+   * {@code parts} are those of a {@link SnapshotProbe}, and {@code query} one whose tables it asks
+   * about.
+   */
   void snapshot(
       Recording recording,
       int parts,
-      List<byte[]> tables,
+      @Nullable PlainQuery query,
       Consumer<Frame> failed,
       Consumer<Reading> found) {
     long floor = recording.clock.earliest(recording.env.nanoTime());
+    List<byte[]> tables = query == null ? List.of() : query.tables();
+    List<byte[]> schemas = query == null ? List.of() : query.schemas();
+    var names = new ArrayList<byte @Nullable []>(tables);
+    names.addAll(schemas);
     run(
-        SnapshotProbe.of(parts, tables.size()),
-        new ArrayList<byte @Nullable []>(tables),
+        SnapshotProbe.of(parts | (schemas.isEmpty() ? 0 : SnapshotProbe.SCHEMAS), tables.size()),
+        names,
         listener(
             failed,
             row -> {

@@ -21,14 +21,20 @@ final class SnapshotProbe {
   /** The settings under which a value's text is not exact. */
   static final int STYLE = 8;
 
-  static final int ALL = TRANSACTION | TIMEOUT | LOG | STYLE;
+  /** Each table's schema follows the tables. To look into one that is closed would be an error. */
+  static final int SCHEMAS = 16;
+
+  static final int ALL = TRANSACTION | TIMEOUT | LOG | STYLE | SCHEMAS;
 
   private static final AtomicReferenceArray<ProbeStatement> MADE =
       new AtomicReferenceArray<>((ALL + 1) * (PlainQuery.MOST_TABLES + 1));
 
   private SnapshotProbe() {}
 
-  /** With tables, a last column says whether each name stands for one that runs no policy. */
+  /**
+   * With tables, a last column says whether each name stands for one that runs no policy. No name
+   * can make it fail.
+   */
   static ProbeStatement of(int parts, int tables) {
     int number = parts + (ALL + 1) * tables;
     ProbeStatement made = MADE.get(number);
@@ -65,13 +71,17 @@ final class SnapshotProbe {
     }
     var checks = new ArrayList<String>();
     for (int table = 1; table <= tables; table++) {
-      checks.add(
+      String check =
           """
           (pg_catalog.pg_relation_filenode(%1$s) IS NOT NULL
             OR pg_catalog.pg_partition_root(%1$s) IS NOT NULL)
           AND NOT pg_catalog.row_security_active(%1$s::pg_catalog.oid)
           """
-              .formatted("$" + table + "::pg_catalog.regclass"));
+              .formatted("pg_catalog.to_regclass($" + table + ")");
+      String open =
+          "pg_catalog.has_schema_privilege(pg_catalog.to_regnamespace($%s)::pg_catalog.oid, 'USAGE')"
+              .formatted(tables + table);
+      checks.add((parts & SCHEMAS) == 0 ? check : "CASE WHEN " + open + " THEN " + check + " END");
     }
     if (tables > 0) {
       columns.add(String.join(" AND ", checks));

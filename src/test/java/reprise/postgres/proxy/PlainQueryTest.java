@@ -64,6 +64,7 @@ class PlainQueryTest {
           """
           t     | SELECT count(*), coalesce(sum(v * 2), 0) FROM t WHERE a = ANY ($1)
           t s.w | SELECT x.v, n FROM t x LEFT JOIN s.w ON (w.n = x.id) ORDER BY a, b
+          t     | SELECT v FROM t WHERE v IS NOT DISTINCT FROM w
           t w   | SELECT v FROM t, w WHERE a IN (1, 2) AND b = CAST($1 AS int)
           t w   | SELECT v FROM t WHERE EXISTS (SELECT 1 FROM w WHERE n = v)
                 | SELECT v FROM t JOIN w ON n = v, a_view
