@@ -34,3 +34,8 @@ A new way of an accepted statement is shown, and does not change the verdict.
 
 With the run, as a blob of its own. In the run's immutable options it could not be given at `--resume`, which is when someone who used `--until` has first
 seen the list. The file that a run writes is never overwritten: `report RUN` would bring back the lines that a reviewer had deleted in place.
+
+## Judging a run again
+
+Accepting a list took a second replay, which can be hours. `report --accept` now needs none. A result notes whether undecidable requests were all that was against it, and only then can a list make it `consistent`.
+Reading that from the reason's words was rejected: a missed cause would pass a run. Storing the new verdict was rejected too, since a clean run also lifts doubts from later ones.

@@ -54,6 +54,7 @@ What is left in `depot` are takes that overlap the job which bypasses the gatewa
 - A scan meets each lock at its own moment. If holders come and go within one scan and leave their rows eligible, no place fits: 25 of 7,680 takes, where 16 workers do nothing else.
 - A replay frees a failed statement's locks where it began. A deadlock's victim held them for a second longer, so the takes that skipped its rows meanwhile are undecidable.
   Generated workloads with queues on a few hot keys have this: of 17 seeds, none had a mismatch, 7 had no undecidable request, and the worst had 68 in 1,882.
-- Without row changes, a count is all that tells a write's places apart, so its race keeps its aftermath.
+- Without row changes, a count is all that tells a write's places apart, so its race keeps its aftermath. So does that of a write which is not mended. In one of 35 generated runs, two updates of a
+  primary key put 1,635 later steps in doubt. That is the likely reason why its planted change was only `inconclusive`.
 - `depot`'s path is 8.7% of its requests, and 3.2% without the queue: a take reads the whole table, and each commit there writes it. Takes need no order against commits that delete
   claimed jobs, nor against inserts that sort behind their rows, nor against later takes. Only all three together would shorten it, and that was not tried.

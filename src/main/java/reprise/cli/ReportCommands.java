@@ -1,6 +1,8 @@
 package reprise.cli;
 
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -10,6 +12,7 @@ import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
+import reprise.run.AcceptFile;
 import reprise.vault.Vaults;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.ObjectWriter;
@@ -82,11 +85,25 @@ final class ReportCommands {
     @Parameters(paramLabel = "RUN", description = "The run's name, as `runs` shows it.")
     String run;
 
+    // Saves a second replay. Off, since only a person can say which differences are expected. See
+    // journal/accepting-statements.md.
+    @Option(
+        names = "--accept",
+        paramLabel = "FILE",
+        description = "Judge the run again as if it had accepted these undecidable statements.")
+    @Nullable Path acceptFile;
+
     @Override
     CompletableFuture<Reply> run(Context context) {
-      return reports(context)
-          .write(run, !noValues, context.progress())
-          .thenApply(written -> reply(0, written));
+      return write(context, run).thenApply(written -> reply(0, written));
+    }
+
+    private CompletableFuture<? extends Reports.Written<?>> write(Context context, String name) {
+      Reports reports = reports(context);
+      return acceptFile == null
+          ? reports.write(name, !noValues, context.progress())
+          : reports.write(
+              name, Set.copyOf(AcceptFile.read(acceptFile)), !noValues, context.progress());
     }
   }
 

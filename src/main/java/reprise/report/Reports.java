@@ -25,6 +25,9 @@ import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
 import reprise.report.Tracing.Traced;
 import reprise.run.Environment;
+import java.util.Set;
+import reprise.run.Acceptance;
+import reprise.run.StatementName;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
@@ -69,14 +72,40 @@ public final class Reports {
    * saved.
    */
   public CompletableFuture<Written<Report>> write(String run, boolean values, Progress progress) {
-    return ended(run)
+    return write(ended(run), runs.accepted(run), values, progress);
+  }
+
+  /** The same, as if the run had accepted these statements. What is stored of it stays as it is. */
+  public CompletableFuture<Written<Report>> write(
+      String run, Set<StatementName> accepted, boolean values, Progress progress) {
+    CompletableFuture<EndedRun> judged =
+        ended(run)
+            .thenCompose(
+                ended ->
+                    runs.undecidableGroups(run)
+                        .thenApply(groups -> new Undecidable(groups, List.of()).countOf(accepted))
+                        .thenCompose(
+                            count ->
+                                ended(
+                                    ended.info(),
+                                    Acceptance.judgeAgain(
+                                        ended.result(), ended.info().allowUndecidable(), count))));
+    return write(judged, completedFuture(accepted), values, progress);
+  }
+
+  private CompletableFuture<Written<Report>> write(
+      CompletableFuture<EndedRun> run,
+      CompletableFuture<Set<StatementName>> accepted,
+      boolean values,
+      Progress progress) {
+    return run
         .thenCompose(
             ended ->
                 capture(ended.info())
                     .thenCompose(
                         capture ->
                             decoder(values, ended.info(), capture)
-                                .thenCompose(decoder -> report(ended, capture, decoder, progress))))
+                                .thenCompose(decoder -> accepted.thenCompose(names -> report(ended, names, capture, decoder, progress)))))
         .thenCompose(report -> env.offload(() -> save(report)));
   }
 
@@ -86,14 +115,14 @@ public final class Reports {
   }
 
   private CompletableFuture<Report> report(
-      EndedRun run, Manifest capture, Decoder decoder, Progress progress) {
+      EndedRun run, Set<StatementName> accepted, Manifest capture, Decoder decoder, Progress progress) {
     return plans
         .describePath(run.info().plan(), capture)
         .thenCompose(
             path ->
                 tally(run, capture, decoder, progress)
                     .thenCombine(
-                        undecidable(run, capture, decoder),
+                        undecidable(run, accepted, capture, decoder),
                         (tally, undecidable) ->
                             run.report(caveats(capture), tally, undecidable, path, decoder)));
   }
@@ -227,15 +256,16 @@ public final class Reports {
   }
 
   private CompletableFuture<EndedRun> ended(RunInfo info) {
-    CompletableFuture<Long> path =
-        onPostgres ? plans.criticalPath(info.plan()) : completedFuture(0L);
     return runs.result(info.run())
         .thenApply(result -> result.orElseThrow(() -> unfinished(info)))
-        .thenCompose(
-            result ->
-                runs.timings(info.run())
-                    .thenCombine(
-                        path, (timings, steps) -> new EndedRun(info, result, timings, steps)));
+        .thenCompose(result -> ended(info, result));
+  }
+
+  private CompletableFuture<EndedRun> ended(RunInfo info, RunResult result) {
+    CompletableFuture<Long> path =
+        onPostgres ? plans.criticalPath(info.plan()) : completedFuture(0L);
+    return runs.timings(info.run())
+        .thenCombine(path, (timings, steps) -> new EndedRun(info, result, timings, steps));
   }
 
   private static Failure unfinished(RunInfo info) {
@@ -275,14 +305,13 @@ public final class Reports {
   }
 
   private CompletableFuture<UndecidableList> undecidable(
-      EndedRun run, Manifest capture, Decoder decoder) {
+      EndedRun run, Set<StatementName> accepted, Manifest capture, Decoder decoder) {
     RunResult result = run.result();
     String name =
         result.finished() ? "undecidable" : "undecidable-after-" + result.counts().requests();
     Path file = folder.resolve(run.info().run()).resolve(name + ".txt");
-    return runs.accepted(run.info().run())
-        .thenApply(accepted -> new UndecidableList(decoder, accepted, file))
-        .thenCompose(list -> fill(list, run.info(), capture).thenApply(_ -> list));
+    var list = new UndecidableList(decoder, accepted, file);
+    return fill(list, run.info(), capture).thenApply(_ -> list);
   }
 
   /** A group holds no text, so its first request is looked up in the capture. */

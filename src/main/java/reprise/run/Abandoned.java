@@ -99,6 +99,7 @@ final class Abandoned {
         result.takeovers(),
         result.attempts(),
         result.resumable(),
-        result.checked());
+        result.checked(),
+        null);
   }
 }

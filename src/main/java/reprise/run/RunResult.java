@@ -2,6 +2,7 @@ package reprise.run;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a run ended.
@@ -15,6 +16,8 @@ import java.util.Objects;
  * @param attempts 1, plus the restarts after losing a gateway or the sequencer
  * @param resumable whether it stopped early and can go on
  * @param checked whether the control's step is over, with or without a control server
+ * @param noteIfAccepted its reason as a consistent run, if only undecidable requests can keep it
+ *     from being one. Otherwise null, as in a result from an earlier release.
  */
 public record RunResult(
     Verdict verdict,
@@ -28,7 +31,8 @@ public record RunResult(
     int takeovers,
     int attempts,
     Boolean resumable,
-    Boolean checked) {
+    Boolean checked,
+    @Nullable String noteIfAccepted) {
   /** A result from an earlier release does not say if it is resumable, or checked. */
   public RunResult {
     resumable = Objects.requireNonNullElse(resumable, finalState == FinalState.UNKNOWN);
@@ -59,7 +63,8 @@ public record RunResult(
         takeovers,
         attempts,
         resumable,
-        false);
+        false,
+        null);
   }
 
   /** False if the run stopped before its end. */
@@ -68,9 +73,17 @@ public record RunResult(
   }
 
   public RunResult withReason(String other) {
+    return with(verdict, other, noteIfAccepted);
+  }
+
+  public RunResult withNoteIfAccepted(@Nullable String note) {
+    return with(verdict, reason, note);
+  }
+
+  RunResult with(Verdict otherVerdict, String otherReason, @Nullable String note) {
     return new RunResult(
-        verdict,
-        other,
+        otherVerdict,
+        otherReason,
         captured,
         counts,
         finalState,
@@ -80,7 +93,8 @@ public record RunResult(
         takeovers,
         attempts,
         resumable,
-        checked);
+        checked,
+        note);
   }
 
   /** The answer, and its exit code. */

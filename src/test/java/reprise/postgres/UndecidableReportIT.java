@@ -123,6 +123,16 @@ class UndecidableReportIT {
     rig.cluster.run("report", first.get("run").asString()).expect(0);
     assertThat(list).content().contains("random()").doesNotContain("clock");
 
+    String run = first.get("run").asString();
+    JsonNode again = rig.cluster.json("report", run, "--accept", list.toString());
+    assertThat(again.get("verdict").asString()).isEqualTo("inconclusive");
+    assertThat(again.get("reason").asString()).startsWith("1 request");
+    again = rig.cluster.json("report", run, "--accept", whole.toString());
+    assertThat(again.get("verdict").asString()).isEqualTo("consistent");
+    assertThat(again.findValues("accepted")).extracting(JsonNode::asBoolean).containsExactly(true, true);
+    assertThat(rig.cluster.json("report", run).get("verdict").asString()).isEqualTo("inconclusive");
+    rig.cluster.run("report", run, "--accept", folder.resolve("none").toString()).expect(2);
+
     String later = application("7, 1, 8");
     JsonNode partly = rig.replay(later, "--accept", list.toString()).expect(4).json();
     assertThat(partly.get("reason").asString()).startsWith("1 request");

@@ -193,11 +193,11 @@ final class Revision {
   /** The note replaces that of a command which was killed before it reported. */
   private static RunResult revised(
       RunResult first, Verdict verdict, Counts counts, String reason, String note) {
-    String own = reason.split(NOTE, 2)[0].strip();
-    String stop = own.isEmpty() ? "" : own.endsWith(".") ? " " : ". ";
+    String ifAccepted = first.noteIfAccepted();
+    boolean stays = verdict == first.verdict() && counts.equals(first.counts());
     return new RunResult(
         verdict,
-        own + stop + NOTE + note,
+        withNote(reason, note),
         first.captured(),
         counts,
         first.finalState(),
@@ -207,6 +207,12 @@ final class Revision {
         first.takeovers(),
         first.attempts(),
         first.resumable(),
-        true);
+        true,
+        (stays && ifAccepted != null) ? withNote(ifAccepted, note) : null);
+  }
+
+  private static String withNote(String reason, String note) {
+    String own = reason.split(NOTE, 2)[0].strip();
+    return own + (own.isEmpty() ? "" : own.endsWith(".") ? " " : ". ") + NOTE + note;
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -13,6 +12,7 @@ import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Touch;
 import reprise.replay.TestDatabase;
+import reprise.run.Acceptance;
 import reprise.run.Checkpoint;
 import reprise.run.Counts;
 import reprise.run.Finding;
@@ -98,6 +98,8 @@ public final class Verdicts {
                 state.untested())
             .filter(why -> !why.isEmpty())
             .collect(Collectors.joining("; "));
+    boolean acceptable =
+        state.untested().isEmpty() && unsure(info, counts, counts.undecidable(), differing).isEmpty();
     return result(
         unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
         unsure.isEmpty() || state.note().isEmpty()
@@ -107,7 +109,7 @@ public final class Verdicts {
         standing,
         finalState,
         differing,
-        false);
+        false).withNoteIfAccepted(acceptable ? state.note() : null);
   }
 
   /** Whether a difference that a finished run has shown can prove a regression. */
@@ -166,16 +168,7 @@ public final class Verdicts {
           ? "the stretch has no request to compare"
           : "the capture has no request to compare. Did the clients use the production gateways?";
     }
-    long notAccepted = counts.undecidable() - accepted;
-    double percent = 100.0 * notAccepted / counts.requests();
-    return percent <= info.allowUndecidable()
-        ? ""
-        : String.format(
-            Locale.ROOT,
-            "%,d %s undecidable and not accepted (%.3g%%); --accept takes a list of statements",
-            notAccepted,
-            notAccepted == 1 ? "request is" : "requests are",
-            percent);
+    return Acceptance.objection(info.allowUndecidable(), counts, accepted);
   }
 
   private static RunResult result(

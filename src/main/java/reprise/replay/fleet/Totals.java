@@ -150,6 +150,7 @@ final class Totals {
         whole
             ? judge(accepted)
             : new Judgement(Verdict.INCONCLUSIVE, "the run did not finish: " + stopped);
+    boolean acceptable = whole && judge(counts.undecidable()).verdict == Verdict.CONSISTENT;
     List<String> differing =
         all().flatMap(one -> one.differingTables().stream()).distinct().sorted().toList();
     return new RunResult(
@@ -163,7 +164,7 @@ final class Totals {
         all().mapToLong(RunResult::longestStallMs).reduce(longestStallMs, Math::max),
         all().mapToInt(RunResult::takeovers).sum(),
         1 + repeated + all().mapToInt(one -> one.attempts() - 1).sum(),
-        !whole);
+        !whole).withNoteIfAccepted(acceptable ? judge(counts.undecidable()).reason : null);
   }
 
   /**
