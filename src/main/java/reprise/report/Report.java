@@ -150,7 +150,8 @@ public record Report(
   public String acceptAdvice() {
     return undecidableStatements.stream().allMatch(UndecidableStatement::accepted)
         ? ""
-        : "To accept them, review this list and give it to `report --accept` or `reprise replay --accept`: "
+        : "To accept them, review this list and give it to `report --accept` or `reprise replay"
+              + " --accept`: "
             + undecidableList;
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,13 +25,12 @@ import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
 import reprise.report.Tracing.Traced;
-import reprise.run.Environment;
-import java.util.Set;
 import reprise.run.Acceptance;
-import reprise.run.StatementName;
+import reprise.run.Environment;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.StatementName;
 import reprise.run.Undecidable;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -98,14 +98,17 @@ public final class Reports {
       CompletableFuture<Set<StatementName>> accepted,
       boolean values,
       Progress progress) {
-    return run
-        .thenCompose(
+    return run.thenCompose(
             ended ->
                 capture(ended.info())
                     .thenCompose(
                         capture ->
                             decoder(values, ended.info(), capture)
-                                .thenCompose(decoder -> accepted.thenCompose(names -> report(ended, names, capture, decoder, progress)))))
+                                .thenCompose(
+                                    decoder ->
+                                        accepted.thenCompose(
+                                            names ->
+                                                report(ended, names, capture, decoder, progress)))))
         .thenCompose(report -> env.offload(() -> save(report)));
   }
 
@@ -115,7 +118,11 @@ public final class Reports {
   }
 
   private CompletableFuture<Report> report(
-      EndedRun run, Set<StatementName> accepted, Manifest capture, Decoder decoder, Progress progress) {
+      EndedRun run,
+      Set<StatementName> accepted,
+      Manifest capture,
+      Decoder decoder,
+      Progress progress) {
     return plans
         .describePath(run.info().plan(), capture)
         .thenCompose(

@@ -37,7 +37,8 @@ public final class Acceptance {
               .replaceFirst(objection.isEmpty() ? "" : objection + "$1");
       boolean hasNoCause =
           result.verdict() == Verdict.INCONCLUSIVE && (reason.isEmpty() || reason.startsWith("."));
-      return result.withReason(hasNoCause ? "only a new replay can judge this run again" + reason : reason);
+      return result.withReason(
+          hasNoCause ? "only a new replay can judge this run again" + reason : reason);
     }
     return objection.isEmpty()
         ? result.with(Verdict.CONSISTENT, note, note)

@@ -129,7 +129,9 @@ class UndecidableReportIT {
     assertThat(again.get("reason").asString()).startsWith("1 request");
     again = rig.cluster.json("report", run, "--accept", whole.toString());
     assertThat(again.get("verdict").asString()).isEqualTo("consistent");
-    assertThat(again.findValues("accepted")).extracting(JsonNode::asBoolean).containsExactly(true, true);
+    assertThat(again.findValues("accepted"))
+        .extracting(JsonNode::asBoolean)
+        .containsExactly(true, true);
     assertThat(rig.cluster.json("report", run).get("verdict").asString()).isEqualTo("inconclusive");
     rig.cluster.run("report", run, "--accept", folder.resolve("none").toString()).expect(2);
 

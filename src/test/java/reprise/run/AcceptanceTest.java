@@ -12,7 +12,8 @@ class AcceptanceTest {
 
   @Test
   void aListDecidesARunThatHasNothingElseAgainstIt() {
-    RunResult stored = result(Verdict.INCONCLUSIVE, OBJECTION + ". A note.").withNoteIfAccepted("A note.");
+    RunResult stored =
+        result(Verdict.INCONCLUSIVE, OBJECTION + ". A note.").withNoteIfAccepted("A note.");
     RunResult first = Runs.RESULT.decode(Runs.RESULT.encode(stored));
     RunResult accepted = Acceptance.judgeAgain(first, 0, 2);
     assertThat(accepted.verdict()).isEqualTo(Verdict.CONSISTENT);
@@ -39,6 +40,16 @@ class AcceptanceTest {
 
   private static RunResult result(Verdict verdict, String reason) {
     return new RunResult(
-        verdict, reason, 100, TWO_UNDECIDABLE, RunResult.FinalState.EQUAL, List.of(), 1, 0, 0, 1, false);
+        verdict,
+        reason,
+        100,
+        TWO_UNDECIDABLE,
+        RunResult.FinalState.EQUAL,
+        List.of(),
+        1,
+        0,
+        0,
+        1,
+        false);
   }
 }

@@ -346,7 +346,7 @@ public final class Effects {
   }
 
   /** Whether it may give up an insert unseen, and leaves nothing behind but rows that it writes. */
-  boolean onlyTriesToInsert() {
+  public boolean onlyTriesToInsert() {
     return loose
         && !(opaque || exclusive || changesSession || usesAdvisoryLocks())
         && accesses.stream().noneMatch(it -> it.mode == Mode.LOCK)

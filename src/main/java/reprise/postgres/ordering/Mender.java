@@ -81,7 +81,10 @@ final class Mender {
             step.directions.flags.add(Directions.Flag.COUNTS_WRITES);
           }
           if (action.contained
-              ? reasons.isEmpty() && !generates && footprint.effects.maySubcommit()
+              ? reasons.isEmpty()
+                  && !generates
+                  && footprint.effects.maySubcommit()
+                  && footprint.effects.onlyTriesToInsert()
               : action.insertedNothing && reasons.equals(Set.of(Doubt.RACED))) {
             step.directions.flags.add(Directions.Flag.GAVE_UP_INSERT);
           }

@@ -97,7 +97,9 @@ final class Mending {
           new MendFindings.Mended(
               link.owner.position(),
               String.join(", ", directions.writtenTables),
-              steady && (found != Found.WRONG || race() == Directions.Race.NONE),
+              steady
+                  && !isExcusedCount()
+                  && (found != Found.WRONG || race() == Directions.Race.NONE),
               attempt.ticket.untested().reach().from(text).orElse(""),
               found == Found.UNCOMPARED ? difference : "");
       String json = RowFunctions.bytea(Json.MAPPER.writeValueAsBytes(mended));
@@ -124,14 +126,16 @@ final class Mending {
   /** A statement whose writes were replaced proves nothing by its result. */
   private Outcome excuse(Outcome judged, Outcome expected) {
     boolean isExcused = judged.isUndecided() || judged.sameResultAs(expected);
-    boolean isAlike =
-        found == Found.SAME
-            || (found == Found.OTHER_ROWS && directions.is(Directions.Flag.GAVE_UP_INSERT));
+    boolean isAlike = found == Found.SAME || isExcusedCount();
     if (isAlike || !isExcused || judged.answered().failed()) {
       return judged;
     }
     String words = found == Found.UNCOMPARED ? "its writes could not be compared: " : "";
     return judged.answered().mended(words + difference).undecided();
+  }
+
+  private boolean isExcusedCount() {
+    return found == Found.OTHER_ROWS && directions.is(Directions.Flag.GAVE_UP_INSERT);
   }
 
   private void take(Frame frame) {

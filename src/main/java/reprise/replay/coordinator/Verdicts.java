@@ -99,17 +99,19 @@ public final class Verdicts {
             .filter(why -> !why.isEmpty())
             .collect(Collectors.joining("; "));
     boolean acceptable =
-        state.untested().isEmpty() && unsure(info, counts, counts.undecidable(), differing).isEmpty();
+        state.untested().isEmpty()
+            && unsure(info, counts, counts.undecidable(), differing).isEmpty();
     return result(
-        unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
-        unsure.isEmpty() || state.note().isEmpty()
-            ? unsure + state.note()
-            : unsure + ". " + state.note(),
-        capture,
-        standing,
-        finalState,
-        differing,
-        false).withNoteIfAccepted(acceptable ? state.note() : null);
+            unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
+            unsure.isEmpty() || state.note().isEmpty()
+                ? unsure + state.note()
+                : unsure + ". " + state.note(),
+            capture,
+            standing,
+            finalState,
+            differing,
+            false)
+        .withNoteIfAccepted(acceptable ? state.note() : null);
   }
 
   /** Whether a difference that a finished run has shown can prove a regression. */

@@ -154,17 +154,20 @@ final class Totals {
     List<String> differing =
         all().flatMap(one -> one.differingTables().stream()).distinct().sorted().toList();
     return new RunResult(
-        judgement.verdict,
-        judgement.reason,
-        capture.requests(),
-        counts,
-        !whole ? FinalState.UNKNOWN : differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT,
-        whole ? differing : List.of(),
-        (double) elapsedMillis / 1000,
-        all().mapToLong(RunResult::longestStallMs).reduce(longestStallMs, Math::max),
-        all().mapToInt(RunResult::takeovers).sum(),
-        1 + repeated + all().mapToInt(one -> one.attempts() - 1).sum(),
-        !whole).withNoteIfAccepted(acceptable ? judge(counts.undecidable()).reason : null);
+            judgement.verdict,
+            judgement.reason,
+            capture.requests(),
+            counts,
+            !whole
+                ? FinalState.UNKNOWN
+                : differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT,
+            whole ? differing : List.of(),
+            (double) elapsedMillis / 1000,
+            all().mapToLong(RunResult::longestStallMs).reduce(longestStallMs, Math::max),
+            all().mapToInt(RunResult::takeovers).sum(),
+            1 + repeated + all().mapToInt(one -> one.attempts() - 1).sum(),
+            !whole)
+        .withNoteIfAccepted(acceptable ? judge(counts.undecidable()).reason : null);
   }
 
   /**
