@@ -15,10 +15,6 @@ import java.util.regex.Pattern;
 /** Rewrites the plain inserts and updates of a script, so that each also writes the clock. */
 final class ClockColumns {
   private static final String COLUMN = "clocked";
-
-  /** A bare call would mostly need no mending. */
-  private static final String CLOCK = "coalesce(clock_timestamp())";
-
   private static final String NAME = "\"?(\\w+)\"?";
   private static final Pattern TABLE = Pattern.compile("CREATE TABLE " + NAME + " \\(");
   private static final Pattern UPDATE = Pattern.compile("UPDATE " + NAME + "(?: \\w+)? SET ");
@@ -27,10 +23,13 @@ final class ClockColumns {
           "INSERT INTO " + NAME + " (?:\\(([^()]*)\\) )?(VALUES \\(|SELECT (?!DISTINCT))");
   private static final Pattern END_OF_LIST = Pattern.compile("[);]| FROM | WHERE | RETURNING ");
 
+  private final String clock;
   private final Map<String, List<String>> columns = new HashMap<>();
   private final Set<String> written = new TreeSet<>();
 
-  ClockColumns(String schema) {
+  /** A {@code bare} call mostly gets production's value, and any other is mended. */
+  ClockColumns(String schema, boolean bare) {
+    clock = bare ? "clock_timestamp()" : "coalesce(clock_timestamp())";
     for (MatchResult table : TABLE.matcher(schema).results().toList()) {
       columns.put(
           table.group(1),
@@ -57,7 +56,7 @@ final class ClockColumns {
     for (MatchResult update : UPDATE.matcher(text.toString()).results().toList().reversed()) {
       if (columns.containsKey(update.group(1))) {
         written.add(update.group(1));
-        text.insert(update.end(), COLUMN + " = " + CLOCK + ", ");
+        text.insert(update.end(), COLUMN + " = " + clock + ", ");
       }
     }
     return text.toString();
@@ -73,7 +72,7 @@ final class ClockColumns {
     written.add(table);
     int row = insert.end();
     while (true) {
-      text.insert(row, CLOCK + ", ");
+      text.insert(row, clock + ", ");
       row += String.join(",", items(text.toString(), row)).length();
       if (!text.substring(row).startsWith("), (")) {
         break;

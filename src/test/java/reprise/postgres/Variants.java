@@ -25,7 +25,9 @@ final class Variants {
     CLOCK,
     /** Each transaction that writes goes past the gateways. It needs row changes. */
     DIRECT,
-    NO_SUPERUSER
+    NO_SUPERUSER,
+    /** As {@link #CLOCK}, by a call whose value a replay hands out. It needs row changes. */
+    BARE_CLOCK
   }
 
   private static final Pattern WRITE =
@@ -95,8 +97,15 @@ final class Variants {
     }
     sections.addAll(script.all("schema"));
     sections.addAll(script.all("clients"));
-    if (modes.contains(Mode.CLOCK)) {
-      var clock = new ClockColumns(script.text("schema"));
+    boolean bare = modes.contains(Mode.BARE_CLOCK);
+    if (bare
+        && (modes.contains(Mode.CLOCK)
+            || modes.contains(Mode.DIRECT)
+            || !options.contains(Option.ROW_CHANGES))) {
+      return false;
+    }
+    if (bare || modes.contains(Mode.CLOCK)) {
+      var clock = new ClockColumns(script.text("schema"), bare);
       if (!rewriteClients(lines -> lines.stream().map(clock::rewrite).toList())) {
         return false;
       }
