@@ -13,6 +13,7 @@ import reprise.postgres.syntax.Code;
 import reprise.postgres.syntax.Command;
 import reprise.postgres.syntax.Command.Locking;
 import reprise.postgres.syntax.Expr;
+import reprise.postgres.text.NewLargeObject;
 import reprise.postgres.text.Outside;
 import reprise.postgres.text.QueryRunners;
 import reprise.postgres.text.Sums;
@@ -139,6 +140,7 @@ final class Analysis {
     repeats.judge();
     effects.badRows.judge(effects.accesses.size());
     choices.openUnless(!effects.anyRows || !(effects.changesRows() || effects.changesSession));
+    effects.returnsNewLargeObject = NewLargeObject.callIn(sql) >= 0;
     effects.ownWrite = OwnWrite.of(schema, own, effects);
     if (own != null && knownCalls.isEmpty()) {
       effects.storedCalls =

@@ -264,6 +264,7 @@ public final class Effects {
   /** How many rows its own INSERT lists. */
   int listedRows;
 
+  boolean returnsNewLargeObject;
   @Nullable OwnWrite ownWrite;
   @Nullable StoredCalls storedCalls;
 

@@ -25,7 +25,7 @@ import reprise.postgres.text.FreshCalls;
  * that out, and they put nothing in doubt. See journal/cheap-steps.md.
  */
 public final class StoredCalls {
-  private static final String NO_RELATION = "-";
+  static final String NO_RELATION = "-";
   private static final String CALLS = "calls";
   private static final String CLOCK = "clock";
 

@@ -72,6 +72,9 @@ public final class Values {
     this.writer = writer;
     this.effects = effects;
     this.call = call;
+    if (effects.returnsNewLargeObject && !call.outcome.failed()) {
+      given.add(new Given(StoredCalls.NO_RELATION, "object", column(0)));
+    }
     // Sequences come first, since their values may be the keys by which other values are found.
     effects.generated.stream()
         .sorted(Comparator.comparing(value -> value.sequence().isEmpty()))

@@ -59,6 +59,7 @@ public final class Repeatable {
     Tokens sql = Tokens.of(text);
     var out = new StringBuilder();
     int copied = 0;
+    int newLargeObject = isCode ? -1 : NewLargeObject.callIn(sql);
     for (int i = 0; i < sql.size(); i++) {
       Token token = sql.get(i);
       int first = i;
@@ -90,6 +91,7 @@ public final class Repeatable {
                     KEYWORD_TYPES.get(token.name()),
                     sql.slice(i + 1, last + 1).canonical());
       } else if (readsClock(sql, i)
+          || i == newLargeObject
           || (isCode && FreshCalls.CLOCKS.contains(sql.name(i)) && sql.is(i + 1, "(", ")"))
           || (sql.is(i, "nextval", "(") && !sql.namesRelation(i))
           || database.mayChangeUserByName(sql, i)

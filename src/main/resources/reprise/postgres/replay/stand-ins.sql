@@ -91,6 +91,19 @@ BEGIN
   RETURN given;
 END $$;
 
+-- A new large object gets production's OID, by which later requests name it.
+CREATE OR REPLACE FUNCTION reprise.lo_create(oid) RETURNS oid LANGUAGE sql STRICT AS $$
+  SELECT pg_catalog.lo_create(coalesce(reprise.take('-', 'object')::pg_catalog.oid, $1))
+$$;
+
+CREATE OR REPLACE FUNCTION reprise.lo_from_bytea(oid, bytea) RETURNS oid LANGUAGE sql STRICT AS $$
+  SELECT pg_catalog.lo_from_bytea(coalesce(reprise.take('-', 'object')::pg_catalog.oid, $1), $2)
+$$;
+
+CREATE OR REPLACE FUNCTION reprise.lo_creat(int) RETURNS oid LANGUAGE sql STRICT AS $$
+  SELECT coalesce(pg_catalog.lo_create(reprise.take('-', 'object')::pg_catalog.oid), pg_catalog.lo_creat($1))
+$$;
+
 -- The running clocks of the database's code. They stand still for a statement whose trigger stores one.
 DO $$
 DECLARE
