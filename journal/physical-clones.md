@@ -36,11 +36,14 @@ A promoted clone gives the IDs that it lacks to its own transactions, and `pg_up
 | The system identifier, and the timeline's history file | `pg_upgrade` loses both, and only a superuser can read the file. |
 | A marker row on production | Reprise writes nothing there. |
 | Top up by upserts, so that the position does not matter | It doubles rows that have no key, and cannot tell a clone from inside the window. |
-| **A random pattern of 33 empty commits and rollbacks** | Chosen for the origin. The commit log survives `pg_upgrade`, any user may read it, and a clone's own transactions do not have the pattern. The stop leaves a second one, which only production, its standbys, its successors and late clones have. |
+| **A random pattern of 33 empty commits and rollbacks** | Chosen for the origin. The commit log survives `pg_upgrade`, any user may read it, and a clone's own transactions do not have the pattern. The stop leaves a second one, which production and all that followed it until then have. |
 | **The last commit that has left a row** | Chosen for the position. One scan takes a row for each recent `xmin`. A match proves that commit, and that no lower ID was used again. Later commits that only delete are proved by their keys' absence. |
 
 That scan also shows rows that someone wrote after the recovery, unless IDs have wrapped around. The statistics' counters, which a recovery resets, show deletes too, until a crash or `pg_upgrade`.
 An edit that both miss can look like a regression. Only a digest of production would find it.
+
+A clone that is too early was made harmless for a while, if it had production's system identifier and had been started since the point. That was taken back in review: an old staging copy looks the same
+after a restart, and would have lost its subscriptions and its archive. A refused server is now never changed before its origin is proved.
 
 ## The final state
 

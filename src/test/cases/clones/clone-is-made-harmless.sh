@@ -16,12 +16,18 @@ CREATE FOREIGN TABLE far (id int) SERVER other OPTIONS (table_name 'rate');
 CREATE EXTENSION pg_cron;
 SELECT cron.schedule('0 0 31 2 *', 'INSERT INTO far VALUES (9)');
 SQL
-backup; start_without_copy; work; stop
+backup; cluster
+# The top-up turns the job on again.
+echo 'UPDATE cron.job SET active = true' >"$W/job.sql"
+"$OLD/pgbench" -n -R 100 -T 400 -f "$W/job.sql" "$DIRECT" >/dev/null 2>&1 &
+writers=$!
+start_without_copy; calm; work; stop
 recover lsn "$(recover_to lsn)" 'archive_mode = on'
 adopt
 live=$(q "$CLONE" -c "SELECT subname FROM pg_subscription UNION ALL SELECT srvname FROM pg_user_mappings
   UNION ALL SELECT command FROM cron.job WHERE active UNION ALL SELECT name FROM pg_settings WHERE name = 'archive_command' AND setting ~ 'archive'")
 [ -z "$live" ] || fail "the clone still has: $live"
+adopt
 expect consistent
 for url in "$CLONE" "$TGW"; do
   ! q "$url" -c 'SET default_transaction_read_only = off' -c 'INSERT INTO far VALUES (1)' 2>/dev/null || fail "a foreign table still works"

@@ -12,11 +12,19 @@ unpack; pg touch "$W/test/standby.signal"; start_server "$OLD" test "$TP"
 refused 'is a standby'
 recover lsn "$early" 'archive_mode = on'; use_ids 500
 refused 'ended too early'
-harmless() { [ "$(q "$CLONE" -c 'SHOW archive_command')" = true ]; }
-eventually harmless || fail "the early clone still archives"
+unchanged() { ! grep -q archive_command "$W/test/postgresql.auto.conf" || fail "a server that may have another use was changed"; }
+unchanged
 recover lsn "$late" 'archive_mode = on'
 refused "after the capture's end"
-! grep -q archive_command "$W/test/postgresql.auto.conf" || fail "a server that may be production's successor was changed"
+unchanged
+recover lsn "$right" 'archive_mode = on' 'max_logical_replication_workers = 0'
+q "$CLONE" -c 'SELECT pg_sleep(400)' 2>/dev/null &
+await finds "$SERVER" "pg_stat_activity WHERE wait_event = 'PgSleep'"
+refused 'has a session of postgres'
+q "$SERVER" -c "SELECT pg_terminate_backend(pid, 120000) FROM pg_stat_activity WHERE wait_event = 'PgSleep'" >/dev/null
+q "$CLONE" -c "CREATE SUBSCRIPTION later CONNECTION '$DIRECT' PUBLICATION any_one WITH (connect = false)" -c 'ALTER SUBSCRIPTION later ENABLE' 2>/dev/null
+refused 'subscription later is newer'
+unchanged
 recover lsn "$right"; q "$CLONE" -c 'DELETE FROM account WHERE id = 2'
 counted() { [ "$(q "$CLONE" -c "SELECT n_tup_del FROM pg_stat_user_tables WHERE relname = 'account'")" = 1 ]; }
 await counted

@@ -3,7 +3,6 @@ package reprise.postgres.base;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 import reprise.postgres.server.Database;
 
 /**
@@ -29,14 +28,6 @@ public record Signature(List<Long> committed, List<Long> aborted) {
   public boolean isIn(Database clone) {
     return statuses(clone, committed).stream().allMatch("committed"::equals)
         && statuses(clone, aborted).stream().allMatch("aborted"::equals);
-  }
-
-  /** False if the server may only have forgotten it. */
-  public boolean isLackedBy(Database server) {
-    return !isIn(server)
-        && (server.number("SELECT pg_snapshot_xmax(pg_current_snapshot())") <= lastXid()
-            || Stream.of(committed, aborted)
-                .noneMatch(xids -> statuses(server, xids).contains("")));
   }
 
   /** A copy that has the signature has given no ID up to this to a transaction of its own. */

@@ -51,7 +51,6 @@ public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster
                   vault,
                   server,
                   capture,
-                  cluster.has(Node.Side.PRODUCTION),
                   stage -> loop.env().execute(() -> progress.update(stage, 0, 0, "")));
           String name = Objects.requireNonNullElse(database, adoption.usualName());
           BaseState state = adoption.run(templates, name, trusted, !inPlace);

@@ -56,16 +56,10 @@ public final class Adoption {
   /**
    * Proves that the server is a clone from the capture's time, and at once makes it harmless.
    *
-   * @param productionAnswers whether production has just shown itself to be another server
    * @param progress takes the name of each stage
    */
   public static Adoption begin(
-      OffLoop loop,
-      Vault vault,
-      Database server,
-      Manifest capture,
-      boolean productionAnswers,
-      Consumer<String> progress) {
+      OffLoop loop, Vault vault, Database server, Manifest capture, Consumer<String> progress) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     RecoveryPoint point = beginning.recovery();
     if (point == null) {
@@ -73,13 +67,8 @@ public final class Adoption {
           capture.name()
               + " was started without --no-copy, and so has its own rows: just replay it");
     }
-    CloneCheck.requirePromoted(server);
-    if (productionAnswers
-        && CloneCheck.endedTooEarly(server, point, capture.opening().database())) {
-      new Quarantine(server).impose();
-      throw point.refuse("the recovery of " + server.url() + " ended too early");
-    }
     CloneCheck.requireOrigin(server, point, RecoveryLimit.read(loop, vault, capture.folder()));
+    CloneCheck.requireUnused(server, point);
     progress.accept("making the clone harmless");
     new Quarantine(server).impose();
     return new Adoption(loop, vault, server, capture, beginning, progress);
@@ -203,7 +192,8 @@ public final class Adoption {
     progress.accept("verifying the clone");
     var check = new CloneCheck(clone, point);
     check.requireReadable();
-    check.requireUntouched(!CloneCheck.isOfSystem(clone, capture.opening().database()));
+    String system = clone.text("SELECT system_identifier || '/' FROM pg_control_system()");
+    check.requireUntouched(!capture.opening().database().startsWith(system));
     int count = new ClonePosition(clone, history, point).find();
     check.requireSameFiles(history, count);
     long position = topUp.positionAfter(count);
@@ -221,6 +211,8 @@ public final class Adoption {
     } catch (Failure failure) {
       throw failure.kind == Failure.Kind.FAILED ? point.refuse(Failure.describe(failure)) : failure;
     }
+    // Those commits may have added a job, or turned one on.
+    new Quarantine(server).impose();
     Unlogged.restore(clone, beginning, Archive.of(loop, vault, capture));
     var state =
         new BaseState(

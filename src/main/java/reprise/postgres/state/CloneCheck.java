@@ -14,11 +14,19 @@ import reprise.postgres.server.Database;
 
 /** Refuses a database that is no clone of production from a capture's time. It only reads. */
 record CloneCheck(Database database, RecoveryPoint point) {
-  private static final String OTHER_SESSIONS =
+  private static final String LEFT_LIVE =
+      ". Its subscriptions, jobs and archiving were left running, so stop it if it is your clone";
+
+  private static final String CLIENTS =
       """
-      SELECT usename FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend'
-        AND NOT starts_with(application_name, 'reprise') AND pid <> pg_backend_pid()
+      SELECT usename FROM pg_stat_activity WHERE datname = ? AND backend_type = 'client backend'
+        AND application_name !~ '^(reprise|pg_cron|pgAgent|pg_timetable)'
       """;
+
+  /** Only a superuser may read that column. */
+  private static final String LATER_SUBSCRIPTIONS =
+      "SELECT subname FROM pg_subscription WHERE subenabled AND age(xmin) BETWEEN 0 AND"
+          + " age(?::text::xid8::xid)";
 
   /** A recovery begins these counts anew. An extension's own jobs may have run since. */
   private static final String WRITTEN =
@@ -30,45 +38,26 @@ record CloneCheck(Database database, RecoveryPoint point) {
           + Digests.USERS_OWN;
 
   /**
-   * Production, its standbys and any server that has taken its place all have the stop's signature.
+   * Production has the stop's signature, and so has any server that followed it until then. One
+   * that lacks the start's may be an older copy with another use.
    */
   static void requireOrigin(Database server, RecoveryPoint point, RecoveryLimit limit) {
-    if (limit.signature().isIn(server)) {
-      throw point.refuse(
-          server.url()
-              + " has production's commits from after the capture's end. It may have taken"
-              + " production's place, so it is left live: if it is your clone, stop it");
-    }
-    if (!point.signature().isIn(server)) {
-      throw point.refuse(
-          server.url() + " is no physical clone of production, or its recovery ended too early");
-    }
-  }
-
-  static void requirePromoted(Database server) {
     if (server.text("SELECT pg_is_in_recovery()::text").equals("true")) {
       throw Failure.refused(
           server.url()
               + " is a standby, or is still recovering. Leave production's standbys alone. A clone"
               + " must have ended its recovery, as with recovery_target_action = promote");
     }
-  }
-
-  /**
-   * Whether the server is a copy of production's files that ends before the point, and was started
-   * after it. One that has run for longer may have another use, such as staging.
-   */
-  static boolean endedTooEarly(Database server, RecoveryPoint point, String captured) {
-    return isOfSystem(server, captured)
-        && server.number("SELECT extract(epoch FROM pg_postmaster_start_time())::bigint")
-            >= point.time().getEpochSecond()
-        && point.signature().isLackedBy(server);
-  }
-
-  /** False after pg_upgrade. {@code captured} is the identity of production's server. */
-  static boolean isOfSystem(Database server, String captured) {
-    return captured.startsWith(
-        server.text("SELECT system_identifier || '/' FROM pg_control_system()"));
+    if (limit.signature().isIn(server)) {
+      throw point.refuse(
+          server.url() + " has production's commits from after the capture's end" + LEFT_LIVE);
+    }
+    if (!point.signature().isIn(server)) {
+      throw point.refuse(
+          server.url()
+              + " is no physical clone of production, or its recovery ended too early"
+              + LEFT_LIVE);
+    }
   }
 
   /** Refused unless all its rows can be read safely, and nobody else is at work on them. */
@@ -87,11 +76,31 @@ record CloneCheck(Database database, RecoveryPoint point) {
                       + " "
                       + code);
             });
-    List<String> others = database.column(OTHER_SESSIONS);
-    if (!others.isEmpty()) {
+    requireNoClients(database, database.url().database());
+  }
+
+  /**
+   * A standby that was promoted inside the window, or made a logical replica, is a clone in use.
+   */
+  static void requireUnused(Database server, RecoveryPoint point) {
+    requireNoClients(server, point.database());
+    List<String> later =
+        server.isSuperuser()
+            ? server.column(LATER_SUBSCRIPTIONS, point.signature().lastXid())
+            : List.of();
+    if (!later.isEmpty()) {
       throw Failure.refused(
-          "%s has a session of %s: end it, and keep others off the clone"
-              .formatted(database.url(), others.getFirst()));
+          "%s may be a replica in use, since its subscription %s is newer than the capture. If it is your clone, disable that"
+              .formatted(server.url(), later.getFirst()));
+    }
+  }
+
+  private static void requireNoClients(Database server, String name) {
+    List<String> users = server.column(CLIENTS, name);
+    if (!users.isEmpty()) {
+      throw Failure.refused(
+          "%s has a session of %s. If it is your clone, end that, and keep others off it"
+              .formatted(server.url().withDatabase(name), users.getFirst()));
     }
   }
 

@@ -1,6 +1,7 @@
 package reprise.postgres.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ record Quarantine(Database server) {
           ('_timescaledb_config', 'bgw_job', 'scheduled'), ('timetable', 'chain', 'live')) AS lists (space, list, switch)
         JOIN pg_namespace n ON nspname = space JOIN pg_class c ON relnamespace = n.oid AND relname = list
         JOIN pg_attribute ON attrelid = c.oid AND attname = switch
+          AND (space <> 'cron' OR EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_cron'))
       WHERE space <> 'cron' OR pg_has_role(relowner, 'USAGE')
         OR EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_cron scheduler')
           AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'cron.launch_active_jobs' AND setting = 'off')
@@ -59,10 +61,7 @@ record Quarantine(Database server) {
   void impose() {
     server.pairs(ABSENT_STANDBYS).forEach((name, source) -> set(name, "", source));
     server.pairs(ARCHIVING).forEach(this::stopArchiving);
-    for (String name :
-        server.column(
-            "SELECT datname FROM pg_database WHERE datallowconn AND has_database_privilege(oid,"
-                + " 'CONNECT')")) {
+    for (String name : server.column("SELECT datname FROM pg_database WHERE datallowconn")) {
       try (Database database =
           Database.ifAnswering(
                   server.url().withDatabase(name),
@@ -71,12 +70,7 @@ record Quarantine(Database server) {
         if (database != null) {
           database.execute("SET default_transaction_read_only = off");
           run(database, database.column(SUBSCRIPTIONS));
-          // Any user could have made such a table, and given it a trigger.
-          database
-              .pairs(JOBS)
-              .forEach(
-                  (command, owner) ->
-                      run(command, it -> OwnersRights.execute(database, owner, it)));
+          stopJobs(database);
         }
       }
     }
@@ -86,6 +80,17 @@ record Quarantine(Database server) {
           "the clone would take changes away from production: disable its subscription "
               + left.getFirst());
     }
+  }
+
+  /** A scheduler's trigger tells it of the change, unless that has been cut off by now. */
+  private static void stopJobs(Database database) {
+    Map<String, String> owners = database.pairs(JOBS);
+    if (!owners.isEmpty() && !database.text("SELECT to_regnamespace('reprise')").isEmpty()) {
+      database.execute("SET session_replication_role = replica");
+    }
+    // Any user could have made such a table, and given it a trigger.
+    owners.forEach(
+        (command, owner) -> run(command, it -> OwnersRights.execute(database, owner, it)));
   }
 
   /** Drops the logins to foreign servers, with their passwords. */

@@ -45,7 +45,14 @@ public final class Templates {
 
   /** An earlier clone becomes the user's again. */
   void adopt(Database server, String name, Manifest capture) {
-    adopted(server, capture).ifPresent(earlier -> NewDatabase.comment(server, earlier, ""));
+    adopted(server, capture)
+        .ifPresent(
+            earlier -> {
+              NewDatabase.comment(server, earlier, "");
+              server.execute(
+                  "ALTER DATABASE %s RESET default_transaction_read_only"
+                      .formatted(Database.quote(earlier)));
+            });
     seal(server, name, adoptedMark(capture));
   }
 
