@@ -1,7 +1,6 @@
 # Other programs take nearly all of a node's processor time for six seconds, and `status` calls it unresponsive.
 # Right: `status` waits and says `running`. A paused node is still `unresponsive`.
 # Cause: each node got 2 s to answer, whatever its process was doing.
-# Cores: 2, exclusive
 . "$CASES_LIB"
 store
 agent=$(node agent-1 pid) core=$(taskset -pc $$ | grep -o '[0-9]*$')

@@ -104,14 +104,27 @@ final class StatusCommand extends BaseCommand {
     if (pid == null && processes.isStopped(node)) {
       return completedFuture(line(deployment, node, State.STOPPED, null, dir, ""));
     }
-    Duration patience = pid == null || NodeProcesses.isPaused(pid) ? PATIENCE : BUSY_PATIENCE;
+    boolean runs = pid != null && !NodeProcesses.isPaused(pid);
+    Duration patience = runs ? BUSY_PATIENCE : PATIENCE;
     var client = new RpcClient(env, node.control());
-    return client
-        .call(NodeStatus.METHOD, Done.DONE, patience)
-        .thenCombine(
-            detail(client, patience),
-            (status, detail) ->
-                line(deployment, node, State.RUNNING, status.pid(), status.dir(), detail))
+    // The longer wait outlasts a handshake's limit.
+    var answer =
+        runs
+            ? client.callPatiently(NodeStatus.METHOD, Done.DONE, patience)
+            : client.call(NodeStatus.METHOD, Done.DONE, patience);
+    return answer
+        .thenCompose(
+            status ->
+                detail(client, patience)
+                    .thenApply(
+                        detail ->
+                            line(
+                                deployment,
+                                node,
+                                State.RUNNING,
+                                status.pid(),
+                                status.dir(),
+                                detail)))
         .exceptionally(
             error -> {
               State state =
