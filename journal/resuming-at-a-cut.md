@@ -19,6 +19,16 @@ That doubt was a wrong guess at enough. Ending one session of `depot` in mid-tra
 Taking findings back would forget real ones. Now a gateway reports a lost connection at once, and the coordinator holds any news with a difference until every gateway has answered a later heartbeat with none lost.
 News with no difference pass at once, so a run that matches pays nothing.
 
+## The lost attempt's rows
+
+A model-made review of the docs found that a wrong write which nobody read gave `regressions` undisturbed, and `consistent` with a note after one lost connection.
+
+| Option | Result |
+|---|---|
+| Call every resumed run `inconclusive` | Nothing would be left of resuming. |
+| Replay the requests before the cut again | It loses the hours that resuming is to save. |
+| **Compare the lost database with the cut, without the rows that later commits touch** | It costs two scans. A wrong row that is written again within 4 million requests still goes unseen. |
+
 ## Which statement crashed the server
 
 The server's log names it, but a replay cannot read that. Every running request loses its connection at once, so the first error names a bystander as often as not.

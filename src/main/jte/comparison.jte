@@ -5,7 +5,7 @@
 @template.page(title = "Reprise: " + comparison.b().run() + " against " + comparison.a().run(), body = @`
 <header class="${Words.lower(comparison.verdict(0))}">
   <h1>${switch (comparison.verdict(0)) { case REGRESSIONS -> "slower"; case CONSISTENT -> "no slower"; default -> "inconclusive"; }}</h1>
-  <p>Run <b>${comparison.b().run()}</b> (B) against run <b>${comparison.a().run()}</b> (A): ${comparison.headline()}</p>
+  <p>Run <b>${comparison.b().title()}</b> (B) against run <b>${comparison.a().title()}</b> (A): ${comparison.headline()}</p>
   <p class="note">${comparison.overall()}</p>
 </header>
 @if(!comparison.changes().isEmpty())
@@ -24,7 +24,7 @@
   <tr><th class="text">Run</th><th class="text">Capture</th><th class="text">Pace</th><th>Verdict</th><th>Requests</th><th>Mismatches</th><th>Took</th><th>Limit</th></tr>
   @for(Comparison.Side side : List.of(comparison.a(), comparison.b()))
     <tr>
-      <td class="text">${side.run()}</td>
+      <td class="text">${side.title()}</td>
       <td class="text">${side.capture()}</td>
       <td class="text">${side.pace()}</td>
       <td>${Words.lower(side.verdict())}</td>

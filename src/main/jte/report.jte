@@ -6,7 +6,7 @@
   <h1>${Words.lower(report.verdict())}</h1>
   <p>${report.headline()}</p>
   <p class="note">
-    Run <b>${report.run()}</b> of capture <b>${report.capture()}</b>, ${report.pace()}, took ${Words.duration(report.seconds() * 1e6)} from ${report.started().truncatedTo(ChronoUnit.SECONDS).toString()}.
+    Run <b>${report.title()}</b> of capture <b>${report.capture()}</b>, ${report.pace()}, took ${Words.duration(report.seconds() * 1e6)} from ${report.started().truncatedTo(ChronoUnit.SECONDS).toString()}.
     @if(!report.fault().isEmpty())Planted fault: <b>${report.fault()}</b>.@endif
     @if(!report.values())Values are left out.@endif
   </p>

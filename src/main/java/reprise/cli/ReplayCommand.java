@@ -59,6 +59,11 @@ final class ReplayCommand extends ClusterCommand {
 
   @Mixin ReplayOptions options = new ReplayOptions();
 
+  /**
+   * Whether it is one of many that run for their timings, and so need no caveats and no control.
+   */
+  boolean onlyTimed;
+
   private CompletableFuture<?> planStored = Futures.done();
 
   @Override
@@ -83,7 +88,9 @@ final class ReplayCommand extends ClusterCommand {
               return OpenDoubts.of(new Runs(env, vault), capture)
                   .thenCompose(
                       doubts -> {
-                        nameCaveats(capture, doubts);
+                        if (!onlyTimed) {
+                          nameCaveats(capture, doubts);
+                        }
                         return reserveAndRun(context, vault, capture, replays, fleet);
                       });
             })
@@ -263,6 +270,7 @@ final class ReplayCommand extends ClusterCommand {
 
   private CompletableFuture<Reply> checkAndReport(Session in, String run, RunResult result) {
     return ReplayCommands.control(in.context, in.vault, options.trust)
+        .filter(_ -> !onlyTimed)
         .map(
             control -> {
               in.context.onInterrupt(control::interrupt);
@@ -270,7 +278,7 @@ final class ReplayCommand extends ClusterCommand {
             })
         .orElseGet(
             () ->
-                in.context.cluster().usesPostgres()
+                in.context.cluster().usesPostgres() && !onlyTimed
                     ? Control.noteAbsence(new Runs(in.context.env(), in.vault), run, result)
                     : completedFuture(result))
         .thenCompose(

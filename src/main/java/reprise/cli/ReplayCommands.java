@@ -43,6 +43,7 @@ final class ReplayCommands {
           Restore.class,
           AdoptCommand.class,
           ReplayCommand.class,
+          HeadroomCommand.class,
           Pause.class,
           Unpause.class,
           Cancel.class,
@@ -188,6 +189,7 @@ final class ReplayCommands {
 
     record Row(
         String run,
+        @Nullable String label,
         String capture,
         @Nullable Slice stretch,
         int slices,
@@ -198,6 +200,7 @@ final class ReplayCommands {
         Optional<RunStatus> live = running.filter(status -> status.run().equals(info.run()));
         return new Row(
             info.run(),
+            info.label(),
             info.capture(),
             info.slice(),
             info.slices(),
@@ -214,7 +217,8 @@ final class ReplayCommands {
       String line() {
         return LAYOUT.formatted(run, verdict, mismatches, capture)
             + (stretch == null ? "" : ", requests " + stretch.from() + " to " + stretch.until())
-            + (slices == 0 ? "" : ", in " + Words.count(slices, "slice", "slices"));
+            + (slices == 0 ? "" : ", in " + Words.count(slices, "slice", "slices"))
+            + (label == null ? "" : ": " + label);
       }
     }
 

@@ -13,13 +13,17 @@ import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.plan.format.Plan;
 import reprise.replay.fleet.Fleet;
+import reprise.report.Words;
 import reprise.run.RunInfo;
+import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.runtime.Cluster;
 import reprise.store.kv.PlantedFault;
 
 /** The options of {@code replay}, and which of them go together. */
 final class ReplayOptions {
+  private static final int LONGEST_LABEL = 200;
+
   // Flat out gives the verdict soonest: hot-row ran at 400,000 requests a second, where production
   // had 25,000. Off, since latencies are then not those of production's load. Use max when only the
   // results matter. See journal/beside-the-sequencer.md.
@@ -127,6 +131,13 @@ final class ReplayOptions {
       description = "Finish the capture's last run, with the options that it began with.")
   boolean resume;
 
+  @Option(
+      names = "--label",
+      paramLabel = "TEXT",
+      description =
+          "Name the run in lists and reports. Commands that read a run also take its label.")
+  @Nullable String label;
+
   @Mixin ReplayCommands.Trust trust = new ReplayCommands.Trust();
 
   long stopAfter() {
@@ -155,7 +166,21 @@ final class ReplayOptions {
     }
   }
 
+  private void checkLabel() {
+    if (label != null
+        && (label.isBlank()
+            || label.length() > LONGEST_LABEL
+            || label.codePoints().anyMatch(Words::isHidden)
+            || Runs.isName(label))) {
+      throw Failure.badInput(
+          "--label takes one line of 1 to "
+              + LONGEST_LABEL
+              + " visible characters, unlike a run's name");
+    }
+  }
+
   void check(Cluster cluster) {
+    checkLabel();
     speedFactor();
     checkSlices();
     if (!(allowUndecidable >= 0 && allowUndecidable <= 100)) {
@@ -217,6 +242,7 @@ final class ReplayOptions {
         (speed != null && speedFactor() != info.speed())
             || (!fault.isEmpty() && !fault.equals(info.fault()))
             || (allowUndecidable != 0 && allowUndecidable != info.allowUndecidable())
+            || (label != null && !label.equals(info.label()))
             || (unordered && !info.unordered())
             || (asyncCommit && !info.asyncCommit())
             || (skipIdle && !info.skipIdle())
@@ -253,6 +279,7 @@ final class ReplayOptions {
             unordered,
             fault,
             allowUndecidable)
-        .withAsyncCommit(asyncCommit);
+        .withAsyncCommit(asyncCommit)
+        .withLabel(label);
   }
 }

@@ -12,6 +12,7 @@ import reprise.run.Slice;
 /** What {@code replay --json} prints. */
 record ReplaySummary(
     @Nullable String run,
+    @Nullable String label,
     Verdict verdict,
     String reason,
     @Nullable Slice stretch,
@@ -35,6 +36,7 @@ record ReplaySummary(
     Counts counts = result.counts();
     return new ReplaySummary(
         run,
+        written.content().label(),
         result.verdict(),
         Sensitive.shownIf(Output.isTerminal(), result.reason()),
         written.content().stretch(),
@@ -57,6 +59,7 @@ record ReplaySummary(
 
   static ReplaySummary refused(String reason) {
     return new ReplaySummary(
+        null,
         null,
         Verdict.REFUSED,
         reason,

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -13,6 +14,8 @@ import reprise.model.Json;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
 import reprise.run.AcceptFile;
+import reprise.run.Runs;
+import reprise.runtime.Futures;
 import reprise.vault.Vaults;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.ObjectWriter;
@@ -38,6 +41,22 @@ final class ReportCommands {
           context.env(), context.cluster(), Vaults.connect(context.env(), context.cluster()));
     }
 
+    /** The run with that name or label. */
+    static CompletableFuture<String> named(Context context, String text) {
+      return new Runs(context.env(), Vaults.connect(context.env(), context.cluster()))
+          .labelled(text)
+          .thenApply(run -> run.orElse(text));
+    }
+
+    /** The same for several that are joined by commas. One label may have commas itself. */
+    static CompletableFuture<List<String>> allNamed(Context context, String text) {
+      return named(context, text)
+          .thenCompose(
+              run ->
+                  Futures.all(
+                      Stream.of(run.split(",", -1)).map(it -> named(context, it)).toList()));
+    }
+
     static Reply reply(int exitCode, Reports.Written<?> written) {
       ObjectNode json = Json.MAPPER.valueToTree(written.content());
       json.put("report", written.html().toString());
@@ -47,16 +66,22 @@ final class ReportCommands {
 
   @Command(name = "mismatches", description = "Print every mismatch of a run, as JSON Lines.")
   static final class Mismatches extends ReadsRuns {
-    @Parameters(paramLabel = "RUN", description = "The run's name, as `runs` shows it.")
+    @Parameters(paramLabel = "RUN", description = "The run's name or label, as `runs` shows it.")
     String run;
 
     @Override
     CompletableFuture<Reply> run(Context context) {
       // Some terminals obey control characters beyond ASCII, which JSON lets through.
       ObjectWriter json = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
-      return reports(context)
-          .mismatches(
-              run, !noValues, line -> json.writeValueAsString(line) + "\n", context.out()::print)
+      return named(context, run)
+          .thenCompose(
+              name ->
+                  reports(context)
+                      .mismatches(
+                          name,
+                          !noValues,
+                          line -> json.writeValueAsString(line) + "\n",
+                          context.out()::print))
           .thenApply(_ -> Reply.STREAMED);
     }
   }
@@ -66,7 +91,7 @@ final class ReportCommands {
     @Parameters(
         index = "0",
         paramLabel = "RUN",
-        description = "The run's name, as `runs` shows it.")
+        description = "The run's name or label, as `runs` shows it.")
     String run;
 
     @Parameters(index = "1", paramLabel = "REQUEST", description = "The request's ID.")
@@ -74,15 +99,15 @@ final class ReportCommands {
 
     @Override
     CompletableFuture<Reply> run(Context context) {
-      return reports(context)
-          .explain(run, request, !noValues)
+      return named(context, run)
+          .thenCompose(name -> reports(context).explain(name, request, !noValues))
           .thenApply(found -> new Reply(0, found, TerminalText.of(found).stripTrailing()));
     }
   }
 
   @Command(name = "report", description = "Write a run's report as HTML, JSON and JUnit XML.")
   static final class Report extends ReadsRuns {
-    @Parameters(paramLabel = "RUN", description = "The run's name, as `runs` shows it.")
+    @Parameters(paramLabel = "RUN", description = "The run's name or label, as `runs` shows it.")
     String run;
 
     // Saves a second replay. Off, since only a person can say which differences are expected. See
@@ -95,7 +120,9 @@ final class ReportCommands {
 
     @Override
     CompletableFuture<Reply> run(Context context) {
-      return write(context, run).thenApply(written -> reply(0, written));
+      return named(context, run)
+          .thenCompose(name -> write(context, name))
+          .thenApply(written -> reply(0, written));
     }
 
     private CompletableFuture<? extends Reports.Written<?>> write(Context context, String name) {
@@ -142,8 +169,10 @@ final class ReportCommands {
       if (!(noise >= 0) || (threshold != null && !(threshold >= 0))) {
         throw Failure.badInput("--threshold and --noise take a percentage of 0 or more");
       }
-      return reports(context)
-          .compare(List.of(runA.split(",", -1)), List.of(runB.split(",", -1)), noise, !noValues)
+      return Futures.all(List.of(allNamed(context, runA), allNamed(context, runB)))
+          .thenCompose(
+              sides ->
+                  reports(context).compare(sides.getFirst(), sides.getLast(), noise, !noValues))
           .thenApply(
               written ->
                   reply(

@@ -61,6 +61,15 @@ public interface Slicer {
     /** The last cut whose earlier transactions have all ended by this request. */
     CompletableFuture<Cut> cutBelow(Manifest capture, long judged);
 
+    /**
+     * The tables in which a lost attempt left other rows than the next one begins with, as far as
+     * that can be told.
+     *
+     * @param furthest the lost one ran no later request
+     */
+    CompletableFuture<List<String>> differingInLost(
+        Manifest capture, String lost, String next, long furthest);
+
     /** What may explain a lost attempt's mismatches, apart from the loss itself. */
     CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt);
   }

@@ -1,6 +1,7 @@
 package reprise.report;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.run.Environment;
 import reprise.run.RunResult.Verdict;
 
@@ -58,6 +59,7 @@ public record Comparison(
   /** One of the two runs, or the first of {@code runs} whose latencies are pooled. */
   public record Side(
       String run,
+      @Nullable String label,
       int runs,
       String capture,
       String pace,
@@ -66,7 +68,11 @@ public record Comparison(
       long mismatches,
       double seconds,
       Speed.Limit limit,
-      List<Speed.Point> timeline) {}
+      List<Speed.Point> timeline) {
+    public String title() {
+      return Words.title(run, label);
+    }
+  }
 
   /**
    * A statement whose latency changed.

@@ -30,6 +30,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
     return new Report(
         Report.VERSION,
         info.run(),
+        info.label(),
         info.capture(),
         result.verdict(),
         Sensitive.shownIf(decoder.values(), result.reason()),
@@ -111,6 +112,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
   private Comparison.Side side(int runs) {
     return new Comparison.Side(
         info.run(),
+        info.label(),
         runs,
         info.capture(),
         pace(),

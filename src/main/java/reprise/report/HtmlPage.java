@@ -39,7 +39,7 @@ public final class HtmlPage {
   /** One run's line in the charts. */
   public record Series(String name, List<Speed.Point> points) {}
 
-  public static String json(List<Series> series) {
+  public static String json(List<?> series) {
     return Json.MAPPER.writeValueAsString(series);
   }
 

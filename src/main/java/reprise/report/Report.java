@@ -29,6 +29,7 @@ import reprise.run.Slice;
 public record Report(
     int version,
     String run,
+    @Nullable String label,
     String capture,
     Verdict verdict,
     String reason,
@@ -113,6 +114,10 @@ public record Report(
         .collect(Collectors.joining(" "));
   }
 
+  public String title() {
+    return Words.title(run, label);
+  }
+
   private String slicesNote() {
     return slices == 0
         ? ""
@@ -151,7 +156,7 @@ public record Report(
     return undecidableStatements.stream().allMatch(UndecidableStatement::accepted)
         ? ""
         : "To accept them, review this list and give it to `report --accept` or `reprise replay"
-              + " --accept`: "
+            + " --accept`: "
             + undecidableList;
   }
 

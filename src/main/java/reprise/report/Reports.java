@@ -254,6 +254,21 @@ public final class Reports {
             (ofA, ofB) -> ofA.flatMap(it -> ofB.map(it::differences)).orElse(List.of()));
   }
 
+  public CompletableFuture<Headroom.Trial> trial(String run) {
+    return ended(run).thenApply(Headroom.Trial::of);
+  }
+
+  /** It goes beside the report of the trial that ran flat out. */
+  public CompletableFuture<Written<Headroom>> headroom(Headroom headroom) {
+    return env.offload(
+        () -> {
+          Path html = folder.resolve(headroom.trials().getLast().run()).resolve("headroom.html");
+          PrivateFiles.write(html.resolveSibling("headroom.json"), json(headroom));
+          PrivateFiles.write(html, HtmlPage.render("headroom.jte", headroom));
+          return new Written<>(headroom, html, headroom.text());
+        });
+  }
+
   private CompletableFuture<List<EndedRun>> ended(List<String> names) {
     return Futures.all(names.stream().distinct().map(this::ended).toList());
   }

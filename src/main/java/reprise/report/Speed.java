@@ -28,7 +28,7 @@ public record Speed(
   static final int MAX_POINTS = 600;
 
   /** A paced run kept its pace if 99% of its requests were less late than this. */
-  private static final long ON_TIME_MICROS = 100_000;
+  static final long ON_TIME_MICROS = 100_000;
 
   private static final double MOST_OF_THE_RUN = 0.5;
 

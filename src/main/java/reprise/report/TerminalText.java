@@ -27,7 +27,7 @@ public final class TerminalText {
         out,
         "Run %s replayed %,d of %,d requests in %.1f s: %,d matched, %,d mismatched, %,d"
             + " undecidable, %,d interrupted.",
-        report.run(),
+        report.title(),
         report.requests(),
         report.captured(),
         report.seconds(),
@@ -132,8 +132,8 @@ public final class TerminalText {
     line(
         out,
         "Run %s against run %s: %s",
-        comparison.b().run(),
-        comparison.a().run(),
+        comparison.b().title(),
+        comparison.a().title(),
         comparison.headline());
     differences(out, comparison.changes());
     line(out, "%s", comparison.overall());

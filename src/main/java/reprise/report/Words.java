@@ -1,6 +1,7 @@
 package reprise.report;
 
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers and captured text as people read them. */
 public final class Words {
@@ -15,6 +16,11 @@ public final class Words {
 
   public static String count(long number, String one, String many) {
     return count(number) + " " + (number == 1 ? one : many);
+  }
+
+  /** A run's name, with its label if it has one. */
+  static String title(String run, @Nullable String label) {
+    return label == null ? run : run + " (" + label + ")";
   }
 
   public static String duration(double micros) {

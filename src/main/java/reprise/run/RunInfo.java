@@ -18,6 +18,7 @@ import reprise.plan.format.Plan;
  * @param cuts in a sliced run, where each slice begins and then where the last ends; else empty
  * @param timing rises whenever a release changes what a request's latency includes
  * @param seats how many slices run at once on each test database's server
+ * @param label what the user calls it
  */
 public record RunInfo(
     String run,
@@ -34,7 +35,8 @@ public record RunInfo(
     List<Long> cuts,
     Boolean asyncCommit,
     Integer timing,
-    Integer seats) {
+    Integer seats,
+    @Nullable String label) {
   /** From here on, a latency on the store has no gateway's hops. */
   public static final int TIMED_BESIDE_SEQUENCER = 2;
 
@@ -77,7 +79,8 @@ public record RunInfo(
         List.of(),
         false,
         TIMED_WITHOUT_MENDING,
-        1);
+        1,
+        null);
   }
 
   /** How many slices the run is cut into, or 0 if it is not sliced. */
@@ -111,7 +114,28 @@ public record RunInfo(
         cuts,
         asyncCommit,
         timing,
-        seats);
+        seats,
+        label);
+  }
+
+  public RunInfo withLabel(@Nullable String text) {
+    return new RunInfo(
+        run,
+        capture,
+        plan,
+        started,
+        restore,
+        speed,
+        skipIdle,
+        unordered,
+        fault,
+        allowUndecidable,
+        slice,
+        cuts,
+        asyncCommit,
+        timing,
+        seats,
+        text);
   }
 
   public RunInfo withAsyncCommit(boolean async) {
@@ -130,7 +154,8 @@ public record RunInfo(
         cuts,
         async,
         timing,
-        seats);
+        seats,
+        label);
   }
 
   public RunInfo withCuts(List<Long> positions) {
@@ -153,7 +178,8 @@ public record RunInfo(
         positions,
         asyncCommit,
         timing,
-        atOnce);
+        atOnce,
+        label);
   }
 
   /** A try at one of this run's slices. The undecidable share is judged over the whole run. */
@@ -174,7 +200,8 @@ public record RunInfo(
         List.of(),
         asyncCommit,
         timing,
-        seats);
+        seats,
+        label);
   }
 
   RunInfo startedAt(Instant when) {
@@ -193,6 +220,7 @@ public record RunInfo(
         cuts,
         asyncCommit,
         timing,
-        seats);
+        seats,
+        label);
   }
 }

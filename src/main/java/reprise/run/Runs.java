@@ -58,6 +58,24 @@ public final class Runs {
         Locale.ROOT, "%s-%012x", STAMP.format(started), env.random().nextLong(1L << 48));
   }
 
+  /** Whether the text has the form of a run's name, which no label may have. */
+  public static boolean isName(String text) {
+    return text.matches("\\d{8}-\\d{6}-.*");
+  }
+
+  /** The name of the latest run with that label. */
+  public CompletableFuture<Optional<String>> labelled(String label) {
+    return isName(label)
+        ? completedFuture(Optional.empty())
+        : list()
+            .thenApply(
+                all ->
+                    all.reversed().stream()
+                        .filter(it -> label.equals(it.label()))
+                        .map(RunInfo::run)
+                        .findFirst());
+  }
+
   /** Dates the run after every earlier one, so that a clock set back cannot hide it behind them. */
   public CompletableFuture<Done> create(RunInfo info) {
     if (folder(info.run()).isSlice()) {

@@ -25,3 +25,18 @@ for (const box of document.querySelectorAll(".charts")) {
     { label: "p99", of: millis("p99_micros"), dash: [4, 4] },
   ]);
 }
+
+// Draws latency against load, from the paced ones among the element's data-trials.
+for (const box of document.querySelectorAll(".load")) {
+  const trials = JSON.parse(box.dataset.trials).filter(trial => trial.speed > 0);
+  const millis = field => trials.map(trial => trial.latency[field] / 1000);
+  const axis = { grid: { stroke: "#eef1f5" }, stroke: "#5d6878" };
+  const line = { stroke: "#2563c9", width: 1.5, points: { show: true } };
+  const fromZero = { range: (_, low, high) => [0, high * 1.1 || 1] };
+  new uPlot({
+    title: "Latency in the database, ms", width: box.clientWidth, height: 300,
+    scales: { x: { time: false, ...fromZero }, y: fromZero },
+    axes: [{ ...axis, label: "times production's pace" }, { ...axis, size: 64 }],
+    series: [{ label: "speed" }, { ...line, label: "p50" }, { ...line, label: "p99", dash: [4, 4] }],
+  }, [trials.map(trial => trial.speed), millis("p50_micros"), millis("p99_micros")], box);
+}

@@ -166,14 +166,7 @@ class ResumingIT {
                 Rig.execute(holder, "COMMIT");
               }
             });
-    long before =
-        rig.cluster
-            .run("capture", "export", capture)
-            .out()
-            .lines()
-            .takeWhile(it -> !it.contains("marker"))
-            .count();
-    rig.replay(capture, "--until", "" + before).expect(4);
+    replayUpToMarker(capture);
 
     assertThat(
             onTestServer(
@@ -184,6 +177,45 @@ class ResumingIT {
 
     assertThat(rig.expectConsistent(rig.replay(capture, "--resume")).get("attempts").asInt())
         .isEqualTo(2);
+  }
+
+  /** Nobody reads the wrong row, and the lost attempt has gone on to write others after the cut. */
+  @Test
+  void aWrongWriteBeforeTheCutIsNotHidden() throws Exception {
+    rig.reset(
+        "CREATE TABLE marker (); CREATE TABLE log (n int); CREATE TABLE t (id int PRIMARY KEY, ok"
+            + " bool)");
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect();
+                  Connection open = rig.connect()) {
+                Rig.execute(client, "INSERT INTO t VALUES (1, 1 = NULL)");
+                Rig.execute(open, "BEGIN");
+                Rig.execute(open, "INSERT INTO log VALUES (1)");
+                Rig.execute(client, "INSERT INTO log VALUES (2)");
+                Rig.execute(client, "TABLE marker");
+                Rig.execute(open, "COMMIT");
+              }
+            });
+    setNullEquals("on");
+    replayUpToMarker(capture);
+    rig.test.crash();
+    rig.test.startAgain();
+
+    assertThat(rig.replay(capture, "--resume").expect(4).json().get("reason").asString())
+        .contains("other rows than production's in public.t:");
+  }
+
+  private static void replayUpToMarker(String capture) {
+    long marker =
+        rig.cluster
+            .run("capture", "export", capture)
+            .out()
+            .lines()
+            .takeWhile(it -> !it.contains("marker"))
+            .count();
+    rig.replay(capture, "--until", "" + marker).expect(4);
   }
 
   private static void awaitPoison() {

@@ -122,6 +122,28 @@ final class ServerSlicer implements Slicer.Resuming {
     return loop.env().offload(() -> open(capture).below(judged)).thenApply(cut -> cutAt(cut, cut));
   }
 
+  @Override
+  public CompletableFuture<List<String>> differingInLost(
+      Manifest capture, String lost, String next, long furthest) {
+    return server.onServer(
+        any -> {
+          Attempt.Ticket before = Attempt.Ticket.parse(lost);
+          Attempt.Ticket after = Attempt.Ticket.parse(next);
+          Cuts cuts = open(capture);
+          var rows =
+              new LostRows(
+                  cuts,
+                  Objects.requireNonNull(after.slice()).from(),
+                  Math.min(cuts.end, furthest + 1));
+          try (var old = new Database(any.url().withDatabase(before.database()));
+              var fresh = new Database(any.url().withDatabase(after.database()))) {
+            return rows.canBeCompared() && !old.text("SHOW synchronous_commit").equals("off")
+                ? rows.digestsOf(old, before).differences(rows.digestsOf(fresh, after))
+                : List.of();
+          }
+        });
+  }
+
   /** A crash is none, since no session of the attempt has run anything after one. */
   @Override
   public CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt) {
@@ -351,8 +373,8 @@ final class ServerSlicer implements Slicer.Resuming {
               String.format(
                   Locale.ROOT,
                   "After a fault of the test side, the run went on from production's rows at"
-                      + " request %d. So the rows that requests 1 to %d wrote were never compared,"
-                      + " except where they were read before then.",
+                      + " request %d. So the rows that requests 1 to %d wrote were never compared"
+                      + " in full.",
                   slice.from(),
                   slice.from() - 1));
     }

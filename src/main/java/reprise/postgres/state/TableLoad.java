@@ -1,5 +1,6 @@
 package reprise.postgres.state;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.TableDigests.Digest;
@@ -151,6 +153,46 @@ final class TableLoad {
         leaves ? RowEdit.join(storedNames, after, before, RowEdit.KEPT) : null);
   }
 
+  /** Adds to the rows that {@link #digestOfMarked} takes: each edit's old one, and its new one. */
+  void mark(Database session, List<RowEdit> edits) {
+    session.execute(
+        "CREATE TEMPORARY TABLE IF NOT EXISTS %s (unused text %s)"
+            .formatted(stage, each(telling(), ", k%1$d %3$s", "")));
+    session.copyIn(
+        "COPY " + stage + " FROM STDIN",
+        edits.stream()
+            .flatMap(
+                it ->
+                    key.isEmpty()
+                        ? Stream.ofNullable(it.cells())
+                        : Stream.concat(
+                            Stream.ofNullable(it.oldKey()), Stream.ofNullable(it.newKey())))
+            .distinct()
+            .map(line -> (line + "\n").getBytes(StandardCharsets.UTF_8)));
+  }
+
+  Digest digestOfMarked(Database session) {
+    String match =
+        unique
+            ? sameKey()
+            : "ROW(%s)::text COLLATE \"C\" = ROW(%s)::text"
+                .formatted(each(telling(), "t.%2$s", ", "), each(telling(), "s.k%1$d", ", "));
+    return Digests.ofColumns(
+        session,
+        "(SELECT * FROM ONLY %s AS t WHERE EXISTS (SELECT FROM %s AS s WHERE %s))"
+            .formatted(table, stage, match),
+        digested.stream().map(Column::name).toList());
+  }
+
+  /** The columns that tell its rows apart. */
+  private List<Column> telling() {
+    return key.isEmpty() ? stored : key;
+  }
+
+  private String sameKey() {
+    return each(key, "t.%2$s::%3$s OPERATOR(%4$s.=) s.k%1$d", " AND ");
+  }
+
   /** Returns what that adds to the digest. The session must have triggers and foreign keys off. */
   Digest write(Database session, NetChanges changes) {
     session.execute(
@@ -204,8 +246,7 @@ final class TableLoad {
       return "SELECT t.ctid AS place%s FROM ONLY %s AS t WHERE false".formatted(returned, table);
     } else if (unique) {
       return "DELETE FROM ONLY %s AS t USING %s AS s WHERE s.replaces AND %s RETURNING s.ctid AS place%s"
-          .formatted(
-              table, stage, each(key, "t.%2$s::%3$s OPERATOR(%4$s.=) s.k%1$d", " AND "), returned);
+          .formatted(table, stage, sameKey(), returned);
     }
     return "DELETE FROM ONLY %s AS t %s RETURNING t.ctid AS place%s"
         .formatted(

@@ -34,7 +34,7 @@ final class Attempt {
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(500);
 
   /** How far past the last checkpoint requests may run. It bounds what gateways and store keep. */
-  private static final long RUN_AHEAD = 4_000_000;
+  static final long RUN_AHEAD = 4_000_000;
 
   /** Where a new attempt is possible, a gateway whose port is closed is given up after this. */
   private static final Duration DEAD_PATIENCE = Duration.ofMillis(1500);

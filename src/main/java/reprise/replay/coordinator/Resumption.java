@@ -18,6 +18,7 @@ import reprise.model.Failure;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
 import reprise.model.Sensitive;
+import reprise.model.TableDigests;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
@@ -67,6 +68,7 @@ final class Resumption {
     if (lossesThere > MOST_LOSSES_IN_ONE_PLACE) {
       return completedFuture(new Ending.Stopped(lost.why(), true));
     }
+    long settled = ledger.settled();
     var slicer = (Slicer.Resuming) job.database().slicer();
     return job.checkInCharge()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
@@ -75,7 +77,13 @@ final class Resumption {
         .thenCompose(
             cut ->
                 rewind(slicer, cut.position())
-                    .thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost)))
+                    .thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost))
+                    .thenCompose(
+                        next ->
+                            (cut.position() - 1 <= settled
+                                    ? compareRows(slicer, next)
+                                    : Futures.done())
+                                .thenApply(_ -> next)))
         .thenCompose(drive);
   }
 
@@ -181,6 +189,33 @@ final class Resumption {
                 first > last.get()
                     ? Futures.done()
                     : runs.note(run, DOUBTED + first + "-" + last.get()));
+  }
+
+  /** A difference proves no regression, since a crash may lose commits that were not durable. */
+  private CompletableFuture<Done> compareRows(Slicer.Resuming slicer, String next) {
+    String lost = ledger.standing().attempt();
+    if (lost.isEmpty() || job.info().asyncCommit()) {
+      return Futures.done();
+    }
+    job.progress().update("comparing the lost attempt's rows", 0, 0, "");
+    long furthest = Math.min(ledger.compared(), job.info().plan().requests()) + Attempt.RUN_AHEAD;
+    return slicer
+        .differingInLost(job.capture(), lost, next, furthest)
+        .exceptionally(
+            error -> {
+              LOG.warn(
+                  "the lost attempt's rows are not compared: {}",
+                  Failure.expect(error).getMessage());
+              return List.of();
+            })
+        .thenCompose(
+            tables ->
+                tables.isEmpty()
+                    ? Futures.done()
+                    : runs.remark(
+                        job.info().run(),
+                        "an attempt that was lost had left other rows than production's in %s: replay again"
+                            .formatted(TableDigests.some(tables))));
   }
 
   private CompletableFuture<String> begin(TestDatabase atCut, Ending.Lost lost) {

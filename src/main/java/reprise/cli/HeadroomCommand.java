@@ -1,0 +1,158 @@
+package reprise.cli;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reprise.capture.Captures;
+import reprise.model.Failure;
+import reprise.plan.input.CaptureClock;
+import reprise.plan.input.CaptureClock.Period;
+import reprise.plan.input.RequestLookup;
+import reprise.replay.coordinator.Replays;
+import reprise.report.Headroom;
+import reprise.report.PaceSearch;
+import reprise.report.Reports;
+import reprise.run.RunResult;
+import reprise.run.RunResult.Verdict;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+
+@Command(
+    name = "headroom",
+    description = "Find how many times production's pace the test database keeps up.")
+final class HeadroomCommand extends ClusterCommand {
+  private static final Logger LOG = LoggerFactory.getLogger(HeadroomCommand.class);
+
+  @Parameters(paramLabel = "NAME", description = "The capture's name.")
+  String name;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "Replay the capture's busiest N seconds. Default: ${DEFAULT-VALUE}.")
+  int seconds = 60;
+
+  @Mixin ReplayCommands.Trust trust = new ReplayCommands.Trust();
+
+  private final List<Headroom.Trial> trials = new ArrayList<>();
+  private boolean interrupted;
+
+  /** What the trials replay. {@code whole} if that needs no cut. */
+  private record Load(Context context, Reports reports, Period period, boolean whole) {}
+
+  @Override
+  CompletableFuture<Reply> run(Context context) {
+    if (seconds < 1) {
+      throw Failure.badInput("--seconds takes a number from 1 up");
+    }
+    Vault vault = Vaults.connect(context.env(), context.cluster());
+    var captures = new Captures(context.env(), vault);
+    var reports = new Reports(context.env(), context.cluster(), vault);
+    return captures
+        .requireComplete(name)
+        .thenCompose(
+            capture -> {
+              Replays.checkReplayable(capture, context.cluster());
+              if (capture.requests() == 0) {
+                throw Failure.refused(name + " has no request to replay");
+              }
+              return RequestLookup.of(context.env(), captures, capture);
+            })
+        .thenCompose(CaptureClock::of)
+        .thenCompose(
+            clock -> {
+              var all = new Load(context, reports, clock.whole(), true);
+              Period busiest = clock.busiest(seconds);
+              return measure(
+                  busiest.equals(all.period) ? all : new Load(context, reports, busiest, false),
+                  all);
+            })
+        .thenCompose(reports::headroom)
+        .thenApply(
+            written ->
+                ReportCommands.ReadsRuns.reply(
+                    written.content().speed() > 0 ? 0 : Verdict.INCONCLUSIVE.exitCode, written));
+  }
+
+  /** The first trial runs flat out. That warms the nodes up, and shows where to look. */
+  private CompletableFuture<Headroom> measure(Load load, Load all) {
+    return replay(load, 0)
+        .thenCompose(
+            first -> {
+              if (first.verdict() == Verdict.REFUSED && !load.whole) {
+                LOG.warn(
+                    "trying the whole capture, since its busiest stretch is refused: {}",
+                    first.reason());
+                return measure(all, all);
+              }
+              var search = new PaceSearch(load.period.seconds(), first.seconds());
+              return keep(load, first)
+                  .thenRun(() -> load.context.onInterrupt(() -> interrupted = true))
+                  .thenCompose(_ -> Futures.repeat(() -> tryNext(load, search)))
+                  .thenApply(_ -> Headroom.of(name, first.stretch(), trials));
+            });
+  }
+
+  private CompletableFuture<Boolean> tryNext(Load load, PaceSearch search) {
+    OptionalDouble speed = search.next();
+    if (speed.isEmpty()) {
+      return completedFuture(false);
+    } else if (interrupted) {
+      throw Failure.failed("stopped before the highest pace was found");
+    }
+    return replay(load, speed.getAsDouble())
+        .thenCompose(ran -> keep(load, ran))
+        .thenApply(
+            trial -> {
+              LOG.warn(
+                  "at speed {}, the test database {}",
+                  Headroom.inWords(trial.speed()),
+                  trial.outcome());
+              search.note(trial.speed(), trial.keptUp());
+              return true;
+            });
+  }
+
+  private CompletableFuture<ReplaySummary> replay(Load load, double speed) {
+    var replay = new ReplayCommand();
+    replay.name = name;
+    replay.onlyTimed = true;
+    replay.options.trust = trust;
+    replay.options.speed = Headroom.inWords(speed);
+    replay.options.label = "headroom at " + Headroom.inWords(speed);
+    if (!load.whole) {
+      replay.options.from = load.period.from();
+      replay.options.until = load.period.until();
+    }
+    return replay.run(load.context).thenApply(reply -> (ReplaySummary) reply.json());
+  }
+
+  private CompletableFuture<Headroom.Trial> keep(Load load, ReplaySummary ran) {
+    if (ran.verdict() == Verdict.REFUSED) {
+      throw Failure.refused(ran.reason());
+    } else if (ran.finalState() == RunResult.FinalState.UNKNOWN) {
+      throw Failure.failed("in run " + ran.run() + ", " + ran.reason());
+    } else if (ran.attempts() > 1) {
+      throw Failure.failed(
+          "a fault of the test side spoiled the timings of run " + ran.run() + ": try again");
+    }
+    return load.reports
+        .trial(requireNonNull(ran.run()))
+        .thenApply(
+            trial -> {
+              trials.add(trial);
+              return trial;
+            });
+  }
+}

@@ -1,0 +1,128 @@
+package reprise.report;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import reprise.run.RunResult;
+import reprise.run.Slice;
+import reprise.run.Timings;
+
+/**
+ * How many times production's pace a test database keeps up: the content of {@code headroom.json}.
+ *
+ * @param stretch the part of the capture that was replayed, or null for all of it
+ * @param speed the highest that it kept, or 0 if it kept none
+ * @param limit that of the slowest paced trial above that one, or {@code pace} if it kept all
+ * @param trials by speed, with the one that ran flat out last
+ */
+public record Headroom(
+    String capture, @Nullable Slice stretch, double speed, Speed.Limit limit, List<Trial> trials) {
+  /**
+   * One replay.
+   *
+   * @param speed 0 for flat out
+   * @param lateMicros nine in ten requests were sent less late than this
+   * @param latency that of all requests, in the database
+   */
+  public record Trial(
+      String run,
+      double speed,
+      boolean keptUp,
+      long requestsPerSecond,
+      long lateMicros,
+      Speed.Latency latency,
+      Speed.Limit limit,
+      long mismatches) {
+    /** An overload makes requests ever later, whereas a cold start or a checkpoint delays few. */
+    private static final int ON_TIME_PERCENT = 90;
+
+    static Trial of(EndedRun run) {
+      Histogram all = Timings.histogram();
+      run.timings().shapes().forEach(shape -> all.add(shape.replay()));
+      long late = run.timings().behindSchedule().getValueAtPercentile(ON_TIME_PERCENT);
+      RunResult result = run.result();
+      return new Trial(
+          run.info().run(),
+          run.info().speed(),
+          run.info().speed() > 0 && late < Speed.ON_TIME_MICROS,
+          Math.round((double) result.counts().requests() / Math.max(0.001, result.seconds())),
+          late,
+          Speed.Latency.of(all),
+          run.limit(),
+          result.counts().mismatches());
+    }
+
+    public String outcome() {
+      return speed == 0 ? "" : keptUp ? "kept up" : "fell behind";
+    }
+  }
+
+  public static Headroom of(String capture, @Nullable Slice stretch, List<Trial> trials) {
+    List<Trial> sorted =
+        trials.stream()
+            .sorted(
+                Comparator.comparing((Trial it) -> it.speed == 0).thenComparingDouble(Trial::speed))
+            .toList();
+    double speed = sorted.stream().filter(Trial::keptUp).mapToDouble(Trial::speed).max().orElse(0);
+    Speed.Limit limit =
+        sorted.stream()
+            .filter(it -> it.speed > speed)
+            .map(Trial::limit)
+            .findFirst()
+            .orElse(Speed.Limit.PACE);
+    return new Headroom(capture, stretch, speed, limit, sorted);
+  }
+
+  /** As {@code --speed} takes it. */
+  public static String inWords(double speed) {
+    return speed == 0 ? "max" : BigDecimal.valueOf(speed).stripTrailingZeros().toPlainString();
+  }
+
+  public String headline() {
+    String part =
+        stretch == null
+            ? "all of " + capture
+            : "requests %d to %d of %s".formatted(stretch.from(), stretch.until(), capture);
+    return speed == 0
+        ? "The test database kept none of the paces that were tried, on " + part + "."
+        : "The test database keeps up %s times production's pace, on %s."
+            .formatted(inWords(speed), part);
+  }
+
+  public String explanation() {
+    Trial worst = Collections.max(trials, Comparator.comparingLong(Trial::mismatches));
+    return (limit == Speed.Limit.PACE
+            ? "It may keep up more: a faster replay of so short a stretch would show nothing."
+            : limit.sentence)
+        + (worst.mismatches == 0
+            ? ""
+            : " Some results were not production's: see `reprise report " + worst.run + "`.");
+  }
+
+  String text() {
+    String layout = "%8s  %12s  %9s  %9s  %9s  %s";
+    var lines =
+        new ArrayList<>(
+            List.of(
+                headline(),
+                explanation(),
+                "",
+                layout.formatted("SPEED", "REQUESTS/S", "P50", "P99", "P90 LATE", "")));
+    for (Trial it : trials) {
+      lines.add(
+          layout.formatted(
+              inWords(it.speed),
+              Words.count(it.requestsPerSecond),
+              Words.duration((double) it.latency.p50Micros()),
+              Words.duration((double) it.latency.p99Micros()),
+              it.speed == 0 ? "" : Words.duration((double) it.lateMicros),
+              it.outcome()));
+    }
+    return lines.stream().map(String::stripTrailing).collect(Collectors.joining("\n"));
+  }
+}

@@ -1,0 +1,40 @@
+package reprise.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PaceSearchTest {
+  @ParameterizedTest
+  @CsvSource({"0.3, 150", "1, 60", "3.7, 10", "3.7, 100", "2, 4", "90, 1"})
+  void itEndsWithinATenthBelowWhatTheServerKeeps(double most, double flatOutSeconds) {
+    List<Double> tried = speeds(new PaceSearch(60, flatOutSeconds), most);
+
+    assertThat(tried.stream().filter(it -> it <= most).max(Double::compare).orElseThrow())
+        .isBetween(most / 1.1, most);
+    assertThat(tried).doesNotHaveDuplicates().hasSizeLessThan(10).anyMatch(it -> it <= 1.1);
+  }
+
+  @Test
+  void noTrialIsTooShortToFallBehind() {
+    assertThat(speeds(new PaceSearch(10, 1), 1000)).containsExactly(5.0, 10.0, 20.0, 1.0);
+  }
+
+  @Test
+  void itGivesUpOnAServerThatIsAlwaysLate() {
+    assertThat(speeds(new PaceSearch(60, 15), 0)).containsExactly(2.0, 1.0, 0.5, 0.25);
+  }
+
+  private static List<Double> speeds(PaceSearch search, double most) {
+    var tried = new ArrayList<Double>();
+    while (search.next().isPresent()) {
+      tried.add(search.next().getAsDouble());
+      search.note(tried.getLast(), tried.getLast() <= most);
+    }
+    return tried;
+  }
+}
