@@ -1,5 +1,6 @@
 package reprise.postgres;
 
+import reprise.model.OutcomeBuilder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -350,6 +351,20 @@ class FootprintIT {
     var writer = new Writer(Survivors.none(own), 0, false, List.of());
     assertThat(names(new Footprint(own, own.effects(call.statement.text()), call, writer).reads))
         .isEqualTo("part");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE products SET stock = stock - 1, true",
+    "UPDATE products SET stock = stock - 1 WHERE sku = $1, false",
+    "UPDATE products SET price = 1, false"
+  })
+  void anotherRowsCheckMayFailAheadOfAConflict(String sql, boolean inDoubt) {
+    var call = new Exchange(Exchange.Type.STATEMENT, 1);
+    call.outcome = OutcomeBuilder.failed("40001", "", 0);
+    var writer = new Writer(Survivors.none(schema), 0, false, List.of());
+    var footprint = new Footprint(schema, schema.effects(sql), call, writer);
+    assertThat(footprint.doubts.contains(Doubt.ARBITRARY)).isEqualTo(inDoubt);
   }
 
   private static Footprint footprint(String sql) {
