@@ -1,6 +1,5 @@
 package reprise.postgres;
 
-import reprise.model.OutcomeBuilder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reprise.host.PostgresServer;
+import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.objects.Catalog;

@@ -3,6 +3,7 @@ package reprise.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,7 +95,12 @@ class ObjectsIT {
     try (Connection connection = RIG.connect()) {
       Rig.execute(connection, MARK + session);
       for (String sql : statements.split("; ", -1)) {
-        Rig.execute(connection, sql);
+        try {
+          Rig.execute(connection, sql);
+        } catch (SQLException e) {
+          // Some pairs break a constraint on purpose.
+          assertThat(e.getSQLState()).as(sql).isIn("23503", "23505");
+        }
       }
     }
   }
