@@ -188,4 +188,4 @@ At fc9ba85, in a fresh clone, 3,258 tests took 38 minutes and 59,400 s of proces
 | Test | Cause | Mended by |
 |---|---|---|
 | `ForwardingSessionsTest` | Two new methods were not passed on. It takes a second, so the queue runs it last, and nobody had run it. | The product. |
-| `status-blames-a-starved-node` | `status` meant to wait 15 s, but gave up when the handshake did, after 5. My first guess was that other tests went on starving the node, and I gave the case its own cores. Busy loops on its cores did not repeat the failure, and the failed run had been too short for that wait. | The product: `status` connects again. The case is unchanged. |
+| `status-blames-a-starved-node` | `status` meant to wait 15 s, but gave up when the handshake did, after 5. My first guess was that other tests went on starving the node, and I gave the case its own cores. Busy loops on its cores did not repeat the failure, and the failed run had been too short for that wait. | The product: `status` connects again. The case is unchanged. A copy that starves the node harder failed before and passed after. |
