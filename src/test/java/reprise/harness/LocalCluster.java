@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -209,9 +210,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Like kill -9. Returns once the process is gone. */
-  public void kill(String name) {
+  public Instant kill(String name) {
     Running.signal(pid(name), "KILL");
+    Instant signalled = Instant.now();
     awaitUntil(name + " is gone", () -> processes().pid(node(name)).isEmpty());
+    return signalled;
   }
 
   public void pause(String name) {

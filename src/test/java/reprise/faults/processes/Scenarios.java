@@ -69,8 +69,7 @@ final class Scenarios {
             "gap",
             load -> {
               awaitBlocks(load);
-              killed.set(Instant.now());
-              rig.cluster.kill(gateway);
+              killed.set(rig.cluster.kill(gateway));
               awaitCommits(load, 200);
               rig.bringBack(gateway);
               awaitBlocks(load);
