@@ -279,3 +279,16 @@ A model that wrote none of these changes read every changed test and the new run
 | Tests are pinned | **No.** Most nodes have two loops in place of eight or twelve. `ReplayFaultsIT`'s store did not poll, so that class now has twelve cores. |
 | Half of the cases lease a cluster | They no longer meet new nodes, or an `up` against their own server. We found none whose point that is, by a search of their text and not by reading each. |
 | A later change lets a marker quote the manual, and not only the known issues | Looser about where a bug is admitted, and four markers use that. Each marker is stricter about the failure, whose last line must now match. |
+
+## With narrow objects, clones and resuming
+
+A model that wrote none of these changes read each.
+
+| Change | As strict? |
+|---|---|
+| `productionGatewayIsLost` reads its clock after the kill's signal, and no longer before. It had failed once: the gateway confirmed a block in the 68 ms or more that the signal took to send. | Yes. No earlier time is sure to follow the gateway's death, and the bound on the gap's end is tighter. |
+| Tests that need a mended write wrap their clock or UUID in `coalesce`, since a bare one is now exact. | Yes. No expectation changed, and the `+bare-clock` variants cover the bare form. |
+| `obstacle-spares-earlier-cuts` and one test of `SlicesIT` use other obstacles, since a schema change is none. | Yes, but a stretch that ends behind an obstacle is now `inconclusive`, where it was refused. |
+| The guide's cases run `reprise roles`. | Their assertions are the same, but they no longer run the page's own text. |
+| `commit-behind-a-rollback.zip` lists no base rows, since it never held them and ordering now reads them. | Yes. Its streams are the same bytes. |
+| Two application cases assert the graph or the verdict, in place of a time. | **No.** Nothing in the suite shows that a gateway frees commits at a doubted report's Bind, or bounds a queue's idle time without row changes. The timed forms passed once each, by hand. |
