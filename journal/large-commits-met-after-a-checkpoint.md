@@ -13,4 +13,7 @@ A repeat can now be told that it is too large, if its own first sending took the
 
 **What remains.** In 1 of 14 runs since, at five times the load that the machine has cores for, one follower ran out of heap before any checkpoint. The others served on. The cause is not known.
 
+**More slack.** `large-commits-fill-a-full-store` later ran a node out of heap in a full run. The collector's log showed how close it always was. Rows beyond a quarter of the heap now count 1.75 times against a commit's room.
+In two runs each, the worst node's live heap fell from 227 and 220 MiB of 256 to 207 and 207, and its full collections from 109 and 105 to 23 and 26. So few runs cannot show that the failure is gone, and it stays a known issue.
+
 **Tests.** `LargeCommitsTest`, and `store/_large-commits-meet-a-checkpoint.sh` by hand.

@@ -55,7 +55,9 @@ final class LargeCommits {
       return false;
     }
     long taken = HeapShare.VERSIONS.of(env) + HeapShare.KEYS.of(env) + HeapShare.LOG.of(env);
-    long room = (env.heapBytes() - taken - rowHeapBytes) / COPIES;
+    // The fuller a heap, the harder it is to find space for a large array.
+    long slack = Math.max(0, rowHeapBytes - env.heapBytes() / 4) * 3 / 4;
+    long room = (env.heapBytes() - taken - rowHeapBytes - slack) / COPIES;
     long most = Math.min(env.heapBytes() / HEAP_PER_COMMIT_BYTE, room * ask.bytes / ask.weight());
     if (ask.bytes > most) {
       queue.remove(ask.transaction);
