@@ -1,7 +1,8 @@
 # The start of a paced run
 
-The target is a p99 lateness under 10 ms at 25,000 requests a second, also with 6,000 sessions. hot-row had 56 to 1,750 ms. **The target was not measured after these changes:**
-4 cores cannot carry that rate, and the one capture of 6,000 sessions on 32 cores had a gap.
+The target is a p99 lateness under 10 ms at 25,000 requests a second, also with 6,000 sessions. hot-row had 56 to 1,750 ms. **The target is missed.** On 32 cores of a busy host, 10 s of `shop` at that rate had 74, 53 and 45 ms.
+Where in those runs the late requests lay was not looked at. One suspect is the second gateway, which the flat-out run before them left cold. `depot` at half its peak had 13, 490 and 11 ms.
+6,000 sessions were not measured, since the one such capture had a gap.
 
 Lateness was listed by half seconds, for 22,000 requests of hot-row from 1,000 sessions at 2,500 a second, on 4 cores of a busy machine.
 

@@ -51,7 +51,7 @@ A gateway now takes a loop for every eight steps that the graph lets run at once
 
 ## The floors, and what is left
 
-- **`shop`** is near the server's own rate: 64 direct clients make 85,000 to 107,000 requests a second. A first replay with six loops made 59,000 to 70,000, so the target of 75,000 is missed there. Compiling costs the
+- **`shop`** is near the server's own rate: 64 direct clients make 85,000 to 107,000 requests a second. A first replay with six loops made 59,000 to 70,000. With the final rule, first replays of a million requests made 56,000, 70,000 and 71,000 on a busy host. So the target of 75,000 is missed. Compiling costs the
   gateway about 6 s of processor time, whatever the run's length.
 - **hot-row** costs a warm loop about 26 µs a request, half of it in the kernel, against 110 to 135 in the server. The Java half has no part over 5%. Whether a long run is now limited by the server was not measured.
   In a short one, each of 600 server processes meets most of 400 tables for the first time.
