@@ -64,3 +64,33 @@ a14b607 and c54d754 took three turns at `--seconds 8`. The host again took a thi
 
 The stop is about a tenth slower. Saving a round trip in each simple write gained nothing that shows, and recorded `depot` even fell towards its direct rate, of 11,000 to 12,400.
 Direct runs on both sides of the capture agree, so the first load was not just slow. My guess is that `depot` is past the peak of its contention curve at 64 sessions, so that delay ahead of the locks helps it. A sweep over sessions would tell.
+
+## After the speed work
+
+Old and new took three turns each on 32 cores. Narrow objects were timed alone there, on top of the other changes, whose own gains were counted on four cores and are in their entries.
+
+| `shop --seconds 10` | cfbc410: shapes, places, cheap steps and loops | 9c38d00: also narrow objects |
+|---|---|---|
+| Critical path | 16.2; 16.0; 16.1% | 2.0% |
+| Replay, requests/s | 9,580; 9,800; 9,917 | 59,412; 70,224; 65,973 |
+
+So everything that made a step cheaper gained only about 1.4 times while the graph was the limit. It shows now that the server is.
+
+| `--seconds 8` | a14b607 | fc9ba85 |
+|---|---|---|
+| Seconds that the cores waited for the host | 9; 83; 81 | **502**; 44; 49 |
+| `shop`, share while recording | 31; 30; 27% | 41; 39; 35% |
+| Its stop | 20.0; 16.9; 15.0 s | 8.3; 7.6; 8.2 s, for a third more requests |
+| Its replay, requests/s | 6,469; 6,879; 6,327 | 21,049; 53,150; 48,903 |
+| Its time to verdict | 66; 57; 55 s | 43; 25; 25 s |
+| `depot`, share while recording | 94; 100; 101% | 38; 79; 77% |
+| Its replay, in windows | 4.42; 4.79; 4.54 | 0.67, of a starved capture; 2.27; 2.28 |
+| Its undecidable requests | 4,485; 5,102; 4,578 | 0 |
+
+A replay of five seconds is largely warm-up. A capture of 30 s gave 55,859; 69,771; 70,884 a second.
+
+**One figure got worse:** recorded `depot` fell from 10,800 to 12,400 requests a second to about 10,000, though each costs less processor time. Locks set its rate, so either they are held longer, or the
+delay that eased its contention is gone. We have not found out which.
+
+**What stands between `shop` and its floor.** The server takes 160 µs for a replayed request, as it does for a direct one, and the nodes 91 to 111. At 70,000 a second that is 18 of 32 cores, and the same 64 sessions
+reach only 80,000 to 90,000 directly. So the rest is each session's round trip, and no longer the graph.

@@ -292,4 +292,4 @@ A model that wrote none of these changes read each.
 | The guide's cases run `reprise roles`. | Their assertions are the same, but they no longer run the page's own text. |
 | `commit-behind-a-rollback.zip` lists no base rows, since it never held them and ordering now reads them. | Yes. Its streams are the same bytes. |
 | Two application cases assert the graph or the verdict, in place of a time. | **No.** Nothing in the suite shows that a gateway frees commits at a doubted report's Bind, or bounds a queue's idle time without row changes. The timed forms passed once each, by hand. |
-| `dropped-rows-block-a-start` waits until each node has shortened its log, in place of sleeping 6 s. It had failed once, at a load of 200. | On what it asserts, yes: a store that makes no checkpoint still fails. It no longer needs one within 6 s. |
+| `dropped-rows-block-a-start` waits until each node has shortened its log, in place of sleeping 6 s. It had failed once, at a load of 200. | **No.** A store that makes no checkpoint still fails, but it no longer needs one within 6 s. The failure showed a real gap, which is now a known issue: until that checkpoint, a node needs its old heap to start. |
