@@ -9,8 +9,10 @@ import statistics
 import subprocess
 import tempfile
 import time
+import urllib.parse
 
 LAUNCHER = os.environ.get("REPRISE") or pathlib.Path(__file__).resolve().parent.parent / "reprise"
+POSTGRES = os.environ.get("POSTGRES", "/usr/lib/postgresql/*/bin")
 # PostgreSQL and PgBouncer refuse to run as root.
 UNPRIVILEGED = "setpriv --reuid=nobody --regid=65534 --clear-groups".split() if os.geteuid() == 0 else []
 SCHEMA = """
@@ -60,10 +62,40 @@ def cpu_seconds(processes):
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
+def pgbouncer(stack, folder, port, url, **settings):
+    """Starts one in front of that URL, and returns its own."""
+    config, behind = folder / f"pgbouncer-{port}.ini", urllib.parse.urlsplit(url)
+    (folder / "users").write_text('"postgres" ""\n')
+    config.write_text(
+        f"[databases]\npostgres = host={behind.hostname} port={behind.port}\n[pgbouncer]\nlisten_addr = 127.0.0.1\n"
+        f"listen_port = {port}\nunix_socket_dir =\nauth_type = trust\nauth_file = {folder}/users\n"
+        + "".join(f"{name} = {value}\n" for name, value in settings.items()))
+    return proxy(stack, port, *UNPRIVILEGED, shutil.which("pgbouncer") or "/usr/sbin/pgbouncer", "-q", config)[0]
+
+
+def relay(stack, folder, port, server, clients):
+    """Starts an HAProxy that only copies bytes, with as many threads as a gateway has workers. Returns its URL and process ID."""
+    config = folder / f"haproxy-{port}.cfg"
+    config.write_text(f"global\n nbthread {min(8, max(1, len(os.sched_getaffinity(0)) // 2))}\n maxconn {clients + 10}\n"
+                      f"listen relay\n mode tcp\n bind 127.0.0.1:{port}\n server behind 127.0.0.1:{server.port}\n")
+    return proxy(stack, port, shutil.which("haproxy") or "/usr/sbin/haproxy", "-q", "-db", "-f", config)
+
+
+def proxy(stack, port, *command):
+    process = stack.enter_context(subprocess.Popen(command))
+    stack.callback(process.kill)
+    own = f"postgresql://postgres@127.0.0.1:{port}/postgres"
+    while not run("psql", "-XAtc", "SELECT 1", own, exits=(0, 2)):
+        if process.poll() is not None:
+            raise SystemExit(f"{command} does not start")
+        time.sleep(0.1)
+    return own, process.pid
+
+
 class Server:
     def __init__(self, stack, folder, port, connections):
         self.port, self.data = port, folder / str(port)
-        initdb = (sorted(glob.glob("/usr/lib/postgresql/*/bin/initdb")) or [shutil.which("initdb")])[-1]
+        initdb = (sorted(glob.glob(f"{POSTGRES}/initdb")) or [shutil.which("initdb")])[-1]
         control = [*UNPRIVILEGED, pathlib.Path(initdb).with_name("pg_ctl"), "-D", self.data]
         if not self.data.exists():
             run(*UNPRIVILEGED, initdb, "-D", self.data, "-U", "postgres", "--auth=trust", "--locale=C", "-E", "UTF8")

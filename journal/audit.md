@@ -101,7 +101,7 @@ led to [a test with table locks](postgres-races.md#table-locks).
 | The mask took the `', '` in `'password', 'x'` for a password, which would break a view's syntax. | It needs a space, `=` or `:` before the value. |
 | `EXPLAIN ANALYZE EXECUTE` of a write touched nothing, and gave false mismatches. | It counts as dynamic SQL. |
 | Deallocated statements, temporary types and `set_config($1, …)` from before the start spoiled a replay. | Left out, in doubt, and copied. |
-| Three more differences for clients ([postgres-unused-binds.md](postgres-unused-binds.md) has one). | Fixed. Those that remain are in docs/postgres-production.md. |
+| Three more differences for clients ([postgres-unused-binds.md](postgres-unused-binds.md) has one). | Fixed. Those that remain are in docs/reference/postgres-production.md. |
 
 ## A third reading, of every main file
 

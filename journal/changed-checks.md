@@ -293,3 +293,42 @@ A model that wrote none of these changes read each.
 | `commit-behind-a-rollback.zip` lists no base rows, since it never held them and ordering now reads them. | Yes. Its streams are the same bytes. |
 | Two application cases assert the graph or the verdict, in place of a time. | **No.** Nothing in the suite shows that a gateway frees commits at a doubted report's Bind, or bounds a queue's idle time without row changes. The timed forms passed once each, by hand. |
 | `dropped-rows-block-a-start` waits until each node has shortened its log, in place of sleeping 6 s. It had failed once, at a load of 200. | **No.** A store that makes no checkpoint still fails, but it no longer needs one within 6 s. The failure showed a real gap, which is now a known issue: until that checkpoint, a node needs its old heap to start. |
+
+## From b4a0cc39 on
+
+A model that wrote none of these changes read each. Nobody else has read its own repairs.
+
+| Change | As strict? |
+|---|---|
+| `RowChangesIT` counts two or three slots in place of one, and finds the sender in `pg_stat_replication`. | Yes. The spare is the second, and its renewal the third. Each test still ends with none. |
+| `RowChangesIT` no longer alters a table directly, nor expects `status` to warn of it. | It was not. With row changes that is now a doubt, but this was the only test of the warning, which captures without them still need. A new test demands it there. The old one alters the table again, and demands no warning. |
+| `SlotIT` ends senders in mid-stream, and sums or takes the greatest over its slots. | Stricter. The old course remains, and now also forbids a commit that comes twice. |
+| `slices-blame-the-wal-level` also ends the guard. `clock-jump-drops-the-slot` and `paused-gateway-delays-a-shutdown` count only slots with a sender. | Yes. Only their set-up changed, and it still fails with no slot. |
+| `slots-gateway-cannot-be-drained` | Only its comment changed. It and `clock-jump-drops-the-slot` must now pass. |
+| `TransparencyIT` expects "committed inside" of a second capture. | Yes. A `CALL` alone must now make that gap. A capture with another gap no longer names this one. |
+| `FootprintIT` and `AnalysisIT` wrap `xmin` in `coalesce`, and `system-columns.sql` adds a computed use. | Yes. A bare `xmin` is now a row's version. The script still has one and allows a single undecidable request, and the two `row-version` cases demand that a change is caught. |
+| `SlicesIT` expects other words for a large object. | Yes. The exit code is the same, and the words are more exact. |
+| `ChangesTest` runs with and without pairs, and no longer counts unnamed requests. | Stricter. No bound moved, and `OutputsTest` has that count. |
+| `compare-says-why` scans four times the rows, with no parallel workers. | It was not. Its assertions are the same, but the slowdown to find is four times as large. The old size passed the one run that we finished, on overloaded cores. The case keeps its size, since it depends on the clock. `ChangesTest` now demands about the old slowdown, 25 times in 60 requests, from drawn times. |
+| `LayersTest` takes its layers as arguments, and covers the packages within `postgres` and `store`. | Stricter. The modules have the same order. |
+| `RowIndexTest` became `PartIndexTest`. `VisibilityHorizonsTest`, `WalDecoderIT`, `ProxyTest`, `ProxySessionTest`, `OutputsTest`, `DirectionsTest`, `StrictDatabase` and two scripts follow new signatures or words. | Yes. |
+
+## A slower machine
+
+On a 2.8 GHz Xeon, tests take 1.3 to 1.9 times their recorded durations. `abort-deletes-a-stopped-capture`, recorded at 315 s, met a case's limit of 400 s there
+after 435 s of processor time. No assertion had failed. Raising the limit would have loosened every case. A second reader checked these two changes instead.
+
+| Change | As strict? |
+|---|---|
+| Its forty races are two cases of twenty. Each delay still runs twice, with the same assertion. | For its promise, yes. But forty rounds now have 800 s in all, and no cluster sees more than twenty. |
+| Earlier releases are built before the queue starts. `logs-of-earlier-releases-open` had taken 352 s with its build. | Yes. Only that build leaves the limit, as in any second run. |
+
+## Since 48062bfb
+
+A model that wrote none of these changes read each beside its old form.
+
+| Change | As strict? |
+|---|---|
+| `killed-gateway-serves-unseen` must now pass, and checks both bounds of its gap. | Stricter. The first gap must also keep its end. |
+| Proposed: `RandomWorkloadIT`'s wide rounds in turns switch autovacuum off, after a vacuum made one request undecidable. | No, so it was dropped. The test would have avoided an open bug, which `order-of-rows-picks-the-error` stages. |
+| `gap-covers-the-transactions-that-it-cuts` overflows last. On overloaded cores that gap had outlasted its second transaction. | Yes. Its events and assertions are the same. |

@@ -51,4 +51,4 @@ No whole start was timed. A cursor that the function opens would save the cost b
 `--schema-only` would stop that, but drops the `REFRESH` entries, so `Dump` excludes sequences by pattern.
 Among 2,003 sequences the dump was the same and queried none, and took 2.2 s against 0.6, in one run on a busy machine.
 
-**Left.** docs/postgres-restore.md lists it. Two expected failures show a URL that cannot act as the owner, and `pg_dump`'s read of an extension's table.
+**Left.** docs/reference/postgres-restore.md lists it. Two expected failures show a URL that cannot act as the owner, and `pg_dump`'s read of an extension's table.

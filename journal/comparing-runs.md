@@ -337,3 +337,46 @@ Each option was counted on the recorded histograms of 270 identical and 154 slow
 
 Three old expectations need each run's course over time, which is no longer kept: a steady lone statement that is 20% slower, a machine that is overloaded 2 to 12 times in spells, and a first run that is 7 to 12 times slower.
 The first exits with 4, and the others list every statement as changed.
+
+## In pairs
+
+Runs now keep a sample of each statement's requests, chosen by a hash of the ID. That gives the same requests on both sides, and their order in time.
+
+We tuned on 60 replays of 1 to 5 s on PostgreSQL, on four cores of a busy machine: pgbench with two functions, flat out and paced, and one session with four statements. One function always loops, and the other in every second call.
+A slowed run made one loop a fifth longer. Runs were paired with those up to three places away, which gave 72 identical and 108 slowed pairs that are not independent.
+
+We had guessed that sampling error was the noise, and that pairs would remove it. It was not. The same loop took 380 or 720 µs, in spells, most likely as the host used the core's sibling. Between identical flat-out runs it moved by 12% (rms)
+against the other statements, with one stretch or with sixteen. Its fastest 15% moved by 14%. What helped was to take the drift from statements of a like latency.
+
+| Rule | False alarms of 72 | Found of 108 |
+|---|---|---|
+| The rule before, on histograms | 10 | 32 |
+| 10 stretches, with the plain median of the others (a script, as are the next three) | 11 | 47 |
+| 30 stretches | 10 | 54 |
+| 10 stretches, with the others weighted by how near their latency is | 7 | 69 |
+| 30 stretches, weighted | 5 | 83 |
+| **As built** | 6 | 75 |
+| As built, on histograms alone, as for an earlier release's runs | 10 | 74 |
+
+So the weights gain the finds, and the pairs save false alarms. Of the 54 slowdowns in every second call, the rule before found 3 and this one 30. Each function had the other as its like, which flatters the weights.
+
+- Weights alone would excuse a change that slows all long statements. So the weighted drift may exceed the plain one by at most 9%.
+- A median over the stretches, with its median deviation, flagged too many of 200 synthetic statements. It is now a trimmed mean.
+- Pairing old runs' percentiles at random added noise, and found 3 of the 18 paced slowdowns in every second call. By rank it finds 11.
+- **It is not simpler in code**, which grew from 458 lines to 720. One estimate now serves both halves, and the rule for lagging went, but tails and totals keep their own rules.
+- Halving the noise for a statement with 15% more buffers has only a unit test. None of these servers had `pg_stat_statements`.
+
+### Fresh runs
+
+The rule was frozen at "Offer no resume to a run that cannot go on", and counted with `bench/compare postgres` on 24 new clusters. That mix has one function, with no other statement of its length.
+Four series ran at once, each on 6 of 32 cores, beside `bench/headroom`.
+
+| Runs | False alarms | Found, all calls slower | Found, half of them |
+|---|---|---|---|
+| Paced, 6 s | 2 of 60 | 26 of 30 | 20 of 30 |
+| Flat out, 2 s | 7 of 84 | 21 of 42 | 18 of 42 |
+
+**Nine finds in ten is missed everywhere, and one false alarm in twenty flat out.** Seven of the nine alarms began with the function, and two with COMMIT. Where we saw it, the function's noise was 11 to 20%, against 7 to 15% for the steadiest statement.
+The rule before was not run on these. Its predecessor found 14 of 15 paced and 10 of 15 flat out, with 3 false alarms in 30, on other machines. So for a slowdown of all calls, these runs show no gain, and may hide a loss.
+
+The floor is that nothing in such a run shows what the machine did to a statement that only computes. A fixed loop on the test server, timed in each stretch, could. That was not tried.

@@ -74,7 +74,7 @@ of the above but the disk thread's polling and the rule for gateways, and carrie
 | New | 107,300 | 101,600 | 117,600 |
 
 The old code had made 100,000 on a quiet host, so most of this gain is that stolen time no longer turns polling off. We did not time
-the changes one by one. docs/performance.md has the smaller ratios of a quiet host, against `baseline`.
+the changes one by one. docs/reference/performance.md has the smaller ratios of a quiet host, against `baseline`.
 
 With polling on, the first 14 million requests of hot-row ran at a warm 363,000 a second with four gateways, 444,000 with six and
 431,000 with eight (2f43999, one run each). The default became six. The full capture then took 342 s. At 3b06f48 it took 384 s. We did

@@ -35,3 +35,26 @@ In `ordering/direct-setval-beside-two-plain-loads`, `regressions` became a run w
 **Cost.** Two more passes over the raw records, and an entry for each such run. Only a capture pays that has a load whose bound no probe gave, and whose keys no rows show. It was not timed.
 
 **Still open.** No probe counts the draws of a statement that failed or passed no gateway (`ordering/direct-setval-beside-direct-draws`).
+
+## Draws that nobody counted
+
+That case is closed from the other side. A `setval` takes a transaction ID and is always logged. So the trail marks each commit that changed a sequence, and if no gateway recorded one of them, no remembered bound proves a run.
+The values then come from the surviving rows, or are in doubt. Draws past the gateways may have the same effect, since the WAL does not tell them from a `setval`.
+
+A `setval` whose transaction rolls back is still missed. Counting rollbacks too would catch failed inserts, whose IDs no probe shows.
+
+## A `setval` that rolls back
+
+That gave `regressions` (`ordering/direct-setval-is-rolled-back`). So would one that commits from a savepoint, since its record has no transaction ID.
+
+| Option | Why not |
+|---|---|
+| Count every rollback that moved a sequence | One failed insert in 32 logs a draw, so ordinary captures would lose their proofs. |
+| Excuse a rollback for each recorded failure | Rollbacks to savepoints look the same, and an excuse can go to the wrong ID. |
+| Count only rollbacks that wrote no row | It misses the likeliest case, a script that loads rows, sets the sequence and fails. |
+| **Read the value in each of the sequence's records** | Chosen, as `SequenceMoves`. |
+
+"The WAL does not tell a `setval` from a draw" is true of one record, and wrong of two: each draw logs a value beyond the last. The first record is compared with the position that the start gave the gateways, plus the 32 values that may have been logged ahead.
+Each part keeps only the ends of a sequence's stretches in one direction. The stop sorts them by their place in the WAL, so parts may overlap.
+
+A client's own `setval` in a savepoint now counts as unrecorded too. That costs a load its proof, and the surviving rows then give its keys. Nothing was timed.

@@ -45,7 +45,7 @@ The last two rows are from the first release, with `bench/replay WORKLOAD 500000
 ## Replay at production's pace
 
 `bench/replay hot-row 3750000 --replay "--speed 1"` runs for 150 s on nodes that have just started. The figures are p99, p99.9 and the
-longest, from one run each. Today's code is [later on cold nodes](../docs/performance.md#losing-a-node). The medians are 1 µs, so there is no drift.
+longest, from one run each. Today's code is [later on cold nodes](../docs/reference/performance.md#losing-a-node). The medians are 1 µs, so there is no drift.
 
 | | From ready to sent (target: p99 under 2 ms) | Behind schedule (p99 under 10 ms) |
 |---|---|---|
@@ -114,7 +114,7 @@ stopped after 6 s, and after 20 s on another machine, so it has no share of wron
 |---|---|---|---|---|---|
 | One table and its key, 1.75 GB | Commit 69c59b6 | 20.2, 18.9 | 4.9, 5.3 | 21.2, 21.0 | 11.6, 9.3 |
 | | Now | 10.4, 11.6 | 6.5, 6.7 | 13.0, 12.8 | 6.7, 7.2 |
-| | Now, with eight [connections](../docs/postgres-production.md#connections) to production | 8.5, 8.0 | 5.3, 4.4 | 12.1, 12.2 | 8.1, 6.3 |
+| | Now, with eight [connections](../docs/reference/postgres-production.md#connections) to production | 8.5, 8.0 | 5.3, 4.4 | 12.1, 12.2 | 8.1, 6.3 |
 | `--partitions 5000`, with `max_locks_per_transaction = 256` | Commit 69c59b6 | 94 | 31 | 95 | 64 |
 | | Now | 21 | 6 | 54 | 15 |
 
@@ -143,7 +143,7 @@ These runs did not cover PostgreSQL's slices, row changes, mending or control se
 "Now" is work that commit eaa99d0 holds.
 
 These are three alternating runs of `bench/replay WORKLOAD REQUESTS` on newly started nodes, so they include the time in which the nodes compile their code. Nothing else ran
-on the machine, but its host was busy. A bare commit took 0.29 to 0.39 ms. The [floor](../docs/store-replay.md#how-near-a-replay-is-to-its-floor) is given for 0.35 ms.
+on the machine, but its host was busy. A bare commit took 0.29 to 0.39 ms. The [floor](../docs/reference/store-replay.md#how-near-a-replay-is-to-its-floor) is given for 0.35 ms.
 
 | Thousand requests/s | Release 4776682 | Now | For 180 million, **extrapolated** | Floor | Target |
 |---|---|---|---|---|---|
@@ -154,3 +154,17 @@ on the machine, but its host was busy. A bare commit took 0.29 to 0.39 ms. The [
 So hot-row is about 1.4 times as fast as in the last release, and the other two are unchanged. Each takes 15 to 35% less processor time in the replay loops. On a quieter host,
 5 million requests of hot-row ran at 394,000 to 409,000 a second. hot-table has not been timed on this release. On three machines, hot-write with small tables takes
 1.4 times its floor. [journal/gate-loops.md](gate-loops.md) and [journal/durable-commit.md](durable-commit.md) say where the time goes.
+
+## Slices on 16 machines at 32f8580
+
+The machines had 8 cores and were about 1 ms apart, with syncs of 0.1 to 0.4 ms.
+
+| From the seal to the report, on 16 machines, at 32f8580 | Target | Plan ready | First slice begins | Report | |
+|---|---|---|---|---|---|
+| hot-row | 120 s | 18 s | 27 s | 117 s | met, by less than runs differ |
+| hot-table | 120 s | 22 s | 29 s | 161 s | **missed** |
+| hot-write | 120 s | 25 s | 25 s | 188 s | **missed** |
+
+hot-table and hot-write have critical paths two and three times as long as hot-row's, and a database replays them at about 110,000 and 90,000 requests
+a second, against 170,000. The first slice waits for the search for the cuts and for the restores, which run beside the planning. It then takes 5 to 8 s longer than later ones,
+while the nodes compile their code. In the last 10 s some databases have nothing left to do.

@@ -16,6 +16,21 @@ The stop needed no change to its merge: [an earlier entry](lives-of-gateways.md)
 
 A life that fails to join serves as before, and its mark or its unsealed stream is the gap.
 
-**Left.** The gateway that holds the slot still cannot be drained without losing the row changes.
+**Later.** [The slot is handed over](row-changes-outlive-a-gateway.md) too. And a gateway that records introduces itself to its peers each second, since one may have been silent when it joined.
 
 **Tests.** `capture/gateways-join-a-recording` and `capture/joined-gateway-is-killed`.
+
+## A peer that wakes
+
+Until the next introduction, such a peer told the newcomer nothing: not of a new password, nor of code that makes probes unsafe. Now it asks each gateway that it has told for its peers, and tells those too, before its client's statement goes on.
+The order matters. A newcomer that is not yet on that list will get the news from that gateway as it joins.
+
+Faster introductions would only narrow the window. Reading the seats from the recorders would make clients wait for those. The cost is one more call to each peer for each announcement, and was not timed. `GatewayPeersTest` has it.
+
+## When all peers are silent
+
+A life tried to join once. If no peer answered, it served unrecorded until the stop, and its gap was the whole capture. It now tries every 7 s while the capture is open.
+Its gap runs from its first request to the join, and on through each transaction that was open then. Its older sessions are greeted as after any gap, a few at a time.
+
+Joining alone would need no peer, but a silent one may be recording, and its clients may have announced a `REVOKE` or a password that no survey shows yet.
+So a gateway whose peers all stay silent still does not record. `capture/gateway-joins-once-a-peer-wakes` has the rest.

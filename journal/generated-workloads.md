@@ -37,3 +37,8 @@ The planted change gave `regressions` in 60, and `inconclusive` in the others. A
 
 Earlier versions ran about 100 seeds, and found one fault: [a commit ahead of the rollback that it waited for](postgres-races.md#behind-a-rollback). They did not find the bug above in their 50 seeds before its fix.
 The hostile replay also took its own sessions for strangers when one waited for a lock, and ended where a real replay goes on.
+
+## Seed 1208
+
+It leaves one request undecidable in turns, and that is the right answer. One `UPDATE` meets two bad rows, so the order of its scan decides between 23514 and 23505. The rig demands too much there, and the seed still fails.
+Seeds 1058 and 100003 had been reported too, for an undecidable request and an inconclusive planted change. Each had neither in one more run.

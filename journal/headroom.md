@@ -20,3 +20,16 @@ A trial keeps up by its 90th percentile of lateness, and not by the report's 99t
 | 1 | 3.4 | `database` | 267 |
 
 The first overstates. Its trial lasted 0.55 s, in which 100 ms of lateness hides an overload of a fifth. With the default minute that would be 2%.
+
+## On an application, and on the store
+
+`bench/headroom --seconds 12` recorded shop at 3,000 requests a second. Reprise had 6 other cores. Each row is three new captures.
+
+| Server's cores | `speed` | `limit` |
+|---|---|---|
+| 2 | 1.92, 2.4, 2.58 | `database` |
+| 1 | 1.19, 1.23, 1.27 | `database` |
+
+On the store, one run of `hot-table` on four busy cores gave 2.14, or 52,600 requests a second. Its first, flat-out trial made only 14,700, on cold nodes.
+
+A trial of 0.6 s once reported 14 times production's rate at speed 23.6, since its start and end were counted. A paced trial's rate now comes from its schedule and its lateness, and the summary warns of a trial under 3 s.

@@ -17,3 +17,22 @@ A repeat can now be told that it is too large, if its own first sending took the
 In two runs each, the worst node's live heap fell from 227 and 220 MiB of 256 to 207 and 207, and its full collections from 109 and 105 to 23 and 26. So few runs cannot show that the failure is gone, and it stays a known issue.
 
 **Tests.** `LargeCommitsTest`, and `store/_large-commits-meet-a-checkpoint.sh` by hand.
+
+## What no share counted
+
+In a histogram nearly all of the heap was byte arrays: 176 MB on one node, and 162 and 163 on the others. Reading found four holders.
+
+| Holder | Now |
+|---|---|
+| Each link kept two buffers of up to 4 MiB, and a sequencer has five feeds. The lower limit above had put these commits at about that size. | Each keeps 1/1,024 of the heap, from 256 KiB to 4 MiB. |
+| `Batcher` kept its buffer for entries of up to 4 MiB, which had grown by doubling. | It keeps 1 MiB. |
+| `Segment` copied each entry once more to write it. | A large one is written from its own array. |
+| At a start, three shards and the ledger each read a large entry from the disk at once. | They take turns. |
+
+| One run each, with the quick compiler | Most MiB left by a full collection, under the commits | After the restart | Full collections, all nodes |
+|---|---|---|---|
+| Before | 194, 199, 203 | 178, 180, 204 | 56 |
+| The first three | 169, 185, 193 | 182, 183, 217 | 44 |
+| All four | 177, 182, 186 | 181, 181, 203 | 36 |
+
+So a node has about 17 MiB more to spare under the commits, and no gain shows after a restart. The failure itself was never reproduced, so it stays a known issue.

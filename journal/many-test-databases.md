@@ -30,7 +30,7 @@ being stored, it took in 105 MB/s and its machine was 60% busy. That will be the
 
 ## Where the time went
 
-All on the machines that docs/performance.md describes, with hot-row on 16 of them. One run each.
+All on the machines that docs/reference/performance.md describes, with hot-row on 16 of them. One run each.
 
 | Commit | Seal to report | What it showed |
 |---|---|---|

@@ -60,3 +60,28 @@ unlogged table that a crash would take. An advisory lock around the first restor
 A start and a stop no longer depend on the rows. On the test side, a copy takes 0.9 s a GB, and a replay still digests all rows at both of its ends, at about 6 s a GB and core.
 For 2 TB on 32 cores that is 30 minutes of copying and 13 of digests, if the disks keep up. `--in-place` on a disk snapshot removes the first. The floor of the second is the rows that were written:
 reaching it needs row changes from the test server too.
+
+## Edits that the counters have lost
+
+A delete before a crash, or an update after a wraparound and a crash, gave `regressions`.
+
+| Option | Why not, or how |
+|---|---|
+| Doubt every clone that has crashed or been upgraded | Each first test of an upgrade would be inconclusive. |
+| Compare with production's results and old rows | A wrong result looks the same whether the base or the server is at fault. |
+| Pages' LSNs, or the clone's WAL | They need a superuser. Vacuum moves the first, and `pg_upgrade` drops the second. |
+| **Account for transaction IDs** | Chosen. Any edit commits an ID above the last that is proved to be production's. A clone is verified if there is none, or if the counters cover them all. |
+
+The counters cover everything while the server still runs from its recovery, and everything since `pg_upgrade` while they show that program's own work on the catalog. Its first ID is found from `template0`'s row.
+We guessed a distance of 9, which missed one commit, and then 7, which doubted a clean clone. On 18 it is 8, and a case holds it from both sides.
+
+An unverified clone is still adopted, and can be `consistent`. Its differences are inconclusive until a whole run on that very clone has had none: a clean run of the capture on another clone must not count.
+
+The promise check's new job `states` then found a right clone in doubt. Its recovery had met no commit, and so left no time of one. The timeline's history now shows such a recovery, to a superuser. With that, all 24 cases hold.
+
+Still missed: a delete in a superuser's session that turned `track_counts` off, and edits in an earlier clone that this one was recovered from, if it made them before the capture's end.
+
+Both gave `regressions` when tried. The second is closed for a superuser: the timeline's history shows two promotions since the point, so the counters prove nothing (`clones/edit-in-an-earlier-clone-proves-nothing`).
+Other users see only the timeline's number, which also grows with each clone that shared the archive.
+
+The first is a limit (`clones/uncounted-delete-is-missed`). Its only trace in SQL is a transaction ID, and each automatic `ANALYZE` leaves one too.

@@ -78,5 +78,5 @@ already in the ordinary replay. A second write that skipped its check was not fo
 
 ## Replay
 
-[The figures](../docs/postgres-speed.md#tpc-c) show a flat-out replay about level with production, and two to six times as fast as before. The machine was oversubscribed throughout, and two replays of one
+[The figures](earlier-postgres-figures.md#tpc-c) show a flat-out replay about level with production, and two to six times as fast as before. The machine was oversubscribed throughout, and two replays of one
 capture took 20.3 and 9.7 s. So whether it reliably reaches production's rate is not shown. The path allows 38 requests at once, which is more than the cores.

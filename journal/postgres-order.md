@@ -73,7 +73,7 @@ every table with a generated default, and a kill during that pass loses them all
 ## What it costs
 
 `bench/postgres` ran first on 32 cores shared with other work (load average 55 to 95), and then at eb4d7f6 on an idle machine of the
-same size. [The manual](../docs/postgres-speed.md) has the method and the idle ranges.
+same size. [The manual](../docs/reference/postgres-speed.md) has the method and the idle ranges.
 
 | Statements a second: pgreplay, Reprise | Shared, range of two | Idle, median of three |
 |---|---|---|

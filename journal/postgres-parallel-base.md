@@ -3,7 +3,7 @@
 ## The problem
 
 One `pg_dump` and one `pg_restore` moved every row on one core, at about 90 MB/s, and a second pass took the digests. With 5,000 partitions and default settings, a start ran for 102 s and then failed with
-"out of shared memory": its digest locked every partition and index at once. That lock table is shared with production's clients. [The figures](../docs/postgres-speed.md#the-base) are in the docs.
+"out of shared memory": its digest locked every partition and index at once. That lock table is shared with production's clients. [The figures](earlier-postgres-figures.md#the-base) are in the docs.
 
 ## Options
 

@@ -44,7 +44,7 @@ None of these options was built.
 
 Either could have made more requests undecidable. So a model wrote the applications a third time, and each was captured and replayed by release 69c59b6 and
 by 18c3e6c. Each build made its own capture, on a busy machine, so the numbers of requests differ. Where the undecidable ones come at the start, compare counts and not shares.
-[docs/undecidable.md](../docs/undecidable.md#real-applications) has the method and the causes.
+[docs/reference/undecidable.md](../docs/reference/undecidable.md#real-applications) has the method and the causes.
 
 | Stack | Undecidable at 69c59b6 | Change caught | At 18c3e6c | Change caught |
 |---|---|---|---|---|

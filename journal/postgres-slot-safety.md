@@ -39,5 +39,5 @@ Only later commits, each of which wakes it, fill that room. `SlotIT` now makes t
 
 ## Turning it off
 
-`--no-row-changes` makes no slot. By the medians in `docs/postgres-speed.md`, row changes take 13% off the recording rate, on a machine too crowded to be sure of it. They stay
+`--no-row-changes` makes no slot. By the medians in `docs/reference/postgres-speed.md`, row changes take 13% off the recording rate, on a machine too crowded to be sure of it. They stay
 on by default, since without them a write past the gateways is a gap, and 28% of pg-boss's requests were undecidable.

@@ -72,3 +72,22 @@ libpq's `PQprepare` sends a Parse and a Sync. After a migration, the replay's fi
 The objection above was to a Describe at execution. Right behind the Parse the statement exists and its locks are held, and if the Parse fails the server skips both.
 Two exceptions were found by reading. A pooler may answer a Parse by itself. And a name is kept as UTF-8 text, so one in another encoding would go back with other bytes, and fail the client's transaction.
 Neither gets a Describe, and `replay/undescribed-statement-behind-a-pooler` is open. The cost is one message and its reply for each such Parse, and was not timed.
+
+## One parameter at a time
+
+Both open cases are closed.
+
+- `text/Operands` finds the column, routine or type beside each parameter. One that stands beside an unchanged name keeps production's type, and the server infers the others. A wrong guess in that direction
+  makes the statement undecidable, since the server is still asked apart. A parameter beside no name, as in a `UNION`'s list, is inferred as before.
+- Behind a pooler the capture lacks the types. But a lone Parse has had a step of its own since format 4, so the first option above had become cheap: the test server describes it there, and the session keeps those types.
+  Where it has no step, the error is judged instead (`replay/AgedTypes`). Trying other types until the values fit was rejected: four bytes fit several, and a wrong one would store a wrong row.
+
+Code that computes `DEALLOCATE` is alike: the replay prepares other statements than its client did. A session that runs unreadable code now parses the replay's own afresh from then on. Any other 26000 for one of the replay's own names, where production had none, now ends the run as inconclusive.
+It is caught on the connection, since it can strike any of the replay's own statements, also behind the client's (`replay/computed-deallocate-is-no-regression`).
+
+## A parameter beside no name
+
+Inferring it gave `regressions` if the statement named a changed column anywhere (`judging/aged-parameter-in-a-union`). The default was the wrong way round: a wrong "unchanged" costs an undecidable request, and a wrong "changed" a false verdict.
+So it now keeps production's type, and the server is asked apart. The item before it in a select list no longer counts as its operand. Matching a `UNION`'s columns by position was not built, since it would mend one construct of many.
+
+The price: where the change under test does retype such a parameter of an aged statement, the run is `inconclusive` and not `regressions`.

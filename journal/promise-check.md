@@ -41,7 +41,7 @@ These come from the project's brief, the README and docs/.
 | Two rows with one key make no false mismatch | 16 ways to see a key twice, each replayed unchanged and then under three other plans. A control with no such key stays `consistent`. |
 | `drain`, `down` and racing stops lose nothing | The capture's count lies between the requests that were surely and possibly in the window, and it replays as `consistent`. All stops print one verdict. |
 | A replaced store gateway repeats no session ID | It is drained, emptied and started 40 times in one capture, with one session in each life. The export must have them all, and replay as `consistent`. |
-| What is in the way is refused | A second capture, a taken name, a second replay, a `restore` or `delete` during one, and `--no-restore` on a used database give their exit codes. Two-phase commit and a `DO` that commits make a gap. |
+| What is in the way is refused | A second capture, a taken name, a second replay, a `restore` or `delete` during one, and `--no-restore` on a used database give their exit codes. Two-phase commit replays as `consistent`, and makes a gap if it has no `BEGIN`. So does a `DO` that commits, without row changes. |
 | The same input gives the same output | A shuffled export imports to the same graph, `generate` repeats itself, and `stale-read` and `phantom` give the same mismatches paced and flat out. |
 | `capture start` holds clients for at most a second | The longest statement while a transaction of 1.7 s is always open |
 | What reaches outside is not run again | Files that a `COPY` and a routine's `COPY … TO PROGRAM` wrote do not come back. Nine statements that change what production's databases share must leave the test server's as it was. |
@@ -50,6 +50,7 @@ These come from the project's brief, the README and docs/.
 
 Not checked:
 
+- `check`, `roles`, `headroom`, packs and the control server; prepared transactions and bypassing jobs' changes to the schema under faults;
 - speed and memory figures, `compare`'s findings, the reports' pages, and `import`, `generate` and `drain` in the storm;
 - torn writes within a block, a flipped byte outside a recorder's blobs and a store's log, and a full disk under PostgreSQL itself;
 - the scenes and the staged jobs on several machines, and first causes on PostgreSQL;
@@ -461,7 +462,7 @@ On commit 39e3e29, the store ran `lists` twice and `modes` three times, on 6 cor
 ## Power loss under slices and asynchronous commits
 
 The store's row cache, replay loops and commit decision were rewritten, and a sequencer could now hand its place over. No run of `modes` had met a power loss.
-A model that wrote none of the product ran the check again. [The guarantees](../docs/guarantees.md#from-outside) have the counted round, on 25eefce.
+A model that wrote none of the product ran the check again. [The guarantees](../docs/reference/guarantees.md#from-outside) have the counted round, on 25eefce.
 
 It first read the judge for trust in the product. Lost commits, isolation, order, final rows and the reads that must mismatch come from what clients and a reader saw.
 The export and the graph are the product's, and are held to the clients' record. Two things rest on the product's word: a sliced run's final rows, and which mismatches a
@@ -497,3 +498,86 @@ Not covered:
 - a torn block, since these machines write 4 KiB whole. A sync that is only a little late may pass too: the control had none at all;
 - large rows, checkpoints and a hand-over, none of which was staged;
 - commits after 25eefce, among them a change to elections after a hand-over (7590299).
+
+## Salvaging, joining, clones and resuming
+
+A model that wrote none of the product added the job `gaps`, and ran the check on five shared cores, two or three jobs at once. Each of its reads has a number, and
+logs its value on the test server. So a salvaged capture is held to its clients: each read outside the times that `missing` names must run once, with the value that its
+client got, and with row changes each commit must arrive. On the store an export shows the numbers, and only Reprise compares the values.
+
+The jobs marked * belong to a second model-written check, which is not in this repository. Faults count kills, pauses, cuts, drains and spoilt disks.
+
+| Build | Job, and seed | Faults | Confirmed commits, none lost | Result |
+|---|---|---|---|---|
+| c0bef3a1 | PostgreSQL `states`, 1 | 24 | | Kept, also with a killed sliced command |
+| | PostgreSQL's protocols*, 101 | 66 | 13,195 | Kept, with 76,605 answers compared message by message |
+| | Gateways that come and go*, on each back end, 101 | 37 | 32,224 | Kept |
+| | Short faults of the slot*, 101 | 40 | 62,715 | One false alarm |
+| Before d21cc731 | PostgreSQL `gaps`, 1 and 2 | 79 | | Findings 1 and 2 |
+| | Store `gaps`, 1 | 24 | 13,956 | Findings 3 and 4 |
+| | Long faults of the slot, and a flooded sender*, 102 | 25 | 54,392 | Kept. Another gateway read on within 7.8 s. |
+| | Store `lists`, 11 | 73 | 16,114 | Kept |
+| | `sql` with row changes, 17 | 64 | | Finding 5 |
+| 5eee8863 | `gaps` on each back end, 3: kills, an overflow, an adopted clone, and on the store an added gateway | 41 | 17,468 | Kept. All 8 plants were caught. |
+| | Store `modes`, 15 | 64 | 6,090 | Kept |
+| | PostgreSQL `lists` with row changes, 13 | 65 | 25,631 | One false alarm |
+| f4842db8 | PostgreSQL `lists`, 23 | 61 | 29,814 | Kept |
+| | `states` on a clone, 31 | 10 | | Kept in 10 of its 12 replays. It was stopped before the others ended. |
+| 1f4312f2 | `sql` with row changes, 17 | 65 | | Kept |
+| e18137be | PostgreSQL's protocols*, 42 | 70 | | Kept |
+| | PostgreSQL `gaps`, 36, stopped after an overflow and a cut | | | Finding 6 |
+
+| Finding | Outcome |
+|---|---|
+| 1. A gap began too late. In 5 of 6 captures with a killed gateway, the salvage lacked up to 7 transactions that were answered before its `from`. | Fixed |
+| 2. A gateway whose peer died while it joined served unrecorded from then on, and its gap covered the whole capture. | It now joins again. The race was met once, and is not staged. A silent peer prevented a join, and now only delays it. |
+| 3. The store's salvage lacked a read that was answered 4 ms before its `from`. | Fixed |
+| 4. A killed `capture salvage` left a capture that was `recording`, and could not be run again. | Fixed. The job now aims its kill there. |
+| 5. A false regression, with no fault. A `COPY` into partitions got other serial keys if another session drew meanwhile. Row changes list its rows by partition, and not in the order of the draws. | Fixed, with the case `row-changes/copy-into-partitions-draws-keys` |
+| 6. An overflow's gap on PostgreSQL begins too late as well. In 2 of 3 such captures, the salvage lacked the reads of one or two transactions that were answered up to 12 ms before its `from`. Their commits were applied, and the verdicts were right. | Fixed later, with the case `capture/gap-covers-the-transactions-that-it-cuts` |
+
+Nobody else has read these corrections.
+
+| Mistake of the check | Correction |
+|---|---|
+| It wanted a killed gateway's slot gone within 2 s, which is no longer promised. | It demands that row changes are kept and that another gateway reads on, and that the slots go within 48 s if none can. The job of short faults was not run again. |
+| It took a report's `EXPLAIN` for a second execution. | One without `ANALYZE` does not count. |
+| A planted difference was undecidable, in a read that the capture doubts. A calm replay gave the same. | The report must list each as a mismatch or as undecidable. |
+| It did not adopt its clone, and later read the template in place of the copy. | It does both. |
+
+Not covered: power loss, full disks, jumps of the clock, several machines, the control server, and a failover.
+
+## Twelve jobs on the code of d1bec2d2
+
+They ran once, after the last change to the code, the first three beside a full test run.
+
+| Job | Faults | Result |
+|---|---|---|
+| The store's `lists` | 71 | Kept |
+| PostgreSQL's protocols | 71 | Kept |
+| PostgreSQL `gaps`, four kinds of kill | 26 | **Failed.** One salvage of `kill_first` was `inconclusive`, with no mismatch and an equal final state. |
+| PostgreSQL `gaps`: overflows, unrecordable sessions, a crash and a cut | 16 | **Failed,** as in finding 6. An overflow's salvage lacked three reads outside its `missing`. |
+| Eight more: lists, SQL, modes, gaps and states | 283 | Kept |
+
+That undecidable request was an `UPDATE` that got 40001 in production, and a lock timeout in the replay. [A likely cause](waiter-behind-a-failing-waiter.md) has since been fixed.
+
+## Nineteen jobs on f5a5865d
+
+Each ran once, after the last change to the code. The same twelve ran side by side on an otherwise idle machine, with the same seeds. **All twelve were kept, under 467 faults.**
+Seven more then ran beside other work, with a limit of 700 s that was too short for four of them.
+
+| Job | Result |
+|---|---|
+| Store `memory`, and PostgreSQL `locks` | Kept, with 13 and 32 faults |
+| `cases` on PostgreSQL and on the store, and `outages` | Cut short. The 22, 9 and 3 cases that had ended were kept. |
+| PostgreSQL `scenes` | **Failed** on two promises |
+| Store `scenes` | Cut short. It had **failed** on the first of them. |
+
+Both look like mistakes of the check. That is the reading of one of the product's authors. Nobody else has checked it, and the check is unchanged, so `scenes` still fails.
+
+| Broken promise | What the record shows |
+|---|---|
+| A lost agent stalls others for under 2 s: 14.7 s were seen on PostgreSQL | The scene kills that agent between its own `pause` and `resume`, which were 15 s apart. The run reported 0.2 s, and was `consistent`. |
+| A lost part is refused: `restore` succeeded with a part of the base lost | An earlier restore had left a template, which needs no base. The next `replay` was refused, and named the lost block in place of that part. |
+
+`jumps` did not run, since it sets the machine's clock.

@@ -39,3 +39,9 @@ It is blamed after three losses, two of them alone, so a fault that strikes twic
 
 `ResumingIT`: a crashed server and a killed gateway give the counts of an undisturbed run in 3 attempts. A lost connection keeps 59 of 59 planted mismatches, with equal last rows.
 A statement whose process is killed each time is named, though another runs beside it.
+
+## Stretches, slices and changed databases
+
+A `--from` stretch now resumes too, and with it a clone from inside the window. The cut is kept inside the stretch. Every transaction before that cut has ended, so the stretch's end stays the same.
+
+Not built: a killed sliced command still starts its unfinished slices again, since it has lost the notifications that they heard. `--no-restore` would need a copy of the changed database before every run, which doubles its disk.

@@ -9,7 +9,7 @@ packets and unsynced writes are really lost?
 ## The machines
 
 AMD EPYC virtual machines with 4 GiB a core, joined by tunnels that use their own cores, on hosts shared with others. Each
-was set up from the archive as docs/operations.md says: `cluster.toml`, `reprise certs`, TLS, and `reprise up` on each.
+was set up from the archive as docs/guides/operations.md says: `cluster.toml`, `reprise certs`, TLS, and `reprise up` on each.
 
 | Measured when idle, 500 times | p50 | p99 |
 |---|---|---|
@@ -131,7 +131,7 @@ under the first mapping.
 
 | Fault | Cause | Fix |
 |---|---|---|
-| Default clients could not log in to PostgreSQL with TLS and SCRAM | Channel binding needs the server's certificate on the gateway, and the set-up steps did not say so. | A step in docs/operations.md |
+| Default clients could not log in to PostgreSQL with TLS and SCRAM | Channel binding needs the server's certificate on the gateway, and the set-up steps did not say so. | A step in docs/guides/operations.md |
 | A gateway paused for 7 s across `capture stop` cost the whole PostgreSQL capture | The stop gave up after one connection timeout. | It waits 30 s for a gateway that has not sealed (2047231). |
 | That gateway then recorded for ever, and every later `capture start` failed | Only the stop's one message ended a recording. | A recording gateway asks the recorders every 2 s whether its capture has ended (2047231). |
 

@@ -63,3 +63,16 @@ A gateway now takes a loop for every eight steps that the graph lets run at once
 - **No step for an autocommit's commit.** It costs 1 to 3 µs and no round trip. It is a request in every count, and a slice that begins between the two applies the rows there.
 - **The opposite: send such a write in a block, so that only its commit waits for earlier readers.** That takes the statement, 60 to 130 µs, off a cycle of about 900. It adds a `BEGIN` and a `COMMIT` to every such write, and tests another form than the client's.
 - **Notices only to a gateway that waits.** Asking takes a message too, and nearly every session of a flat-out run waits.
+
+## Second by second
+
+[A later trace](start-of-a-paced-run.md#the-trace) gave thousands of steps in each second of flat-out runs, on 32 cores.
+
+| Workload | Requests | Mean | By second | Server's and gateway's µs a request |
+|---|---|---|---|---|
+| `shop`, new nodes | 756,000 | 66 | 21, 47, 77, 81, 86, 85, 75, 87, 87, 85 | 165, 91 |
+| hot-row, 6,000 sessions | 320,000 | 21 | under 2 for six seconds, then 9, 33, 41, 54, 57, 54, 42 | 579, 141 |
+
+`shop` reaches the rate of direct clients from its third second. A third of the gateway's time is its compilers. The rest is still several times a relay's, and was not worked on.
+
+The 6,000 sessions are limited by the server twice. It takes 7 to 8 s to log them in, which is half of the path. Then each process runs only about 55 requests, on 400 tables that it has never seen.

@@ -189,3 +189,8 @@ At fc9ba85, in a fresh clone, 3,258 tests took 38 minutes and 59,400 s of proces
 |---|---|---|
 | `ForwardingSessionsTest` | Two new methods were not passed on. It takes a second, so the queue runs it last, and nobody had run it. | The product. |
 | `status-blames-a-starved-node` | `status` meant to wait 15 s, but gave up when the handshake did, after 5. My first guess was that other tests went on starving the node, and I gave the case its own cores. Busy loops on its cores did not repeat the failure, and the failed run had been too short for that wait. | The product: `status` connects again. The case is unchanged. A copy that starves the node harder failed before and passed after. |
+
+### On a slower processor
+
+On 32 Xeon cores, 48062bfb took 47 minutes, and failed one test, for [a real bug](cut-inside-a-pin.md). At f5a5865d all 3,472 tests passed in a fresh clone, in 42 minutes and 62,600 s of processor time.
+That time alone is 33 minutes on 32 cores, so no order of the queue reaches 25.

@@ -76,5 +76,21 @@ Each case plants a change, and also replays on the unchanged server.
 Six places parsed the sentences that describe a changed setting or user. One took a role named `log_reader` for a logging setting. They now read a `Deviation`. Failures carry a code
 across the network, and a run's result says whether the control has seen it.
 
-Two kinds are left. `pg_dump` prints no SQLSTATE, so its deadlock is still known by the lock mode's name. The store's errors for a full node and an old snapshot are matched against the
-constants that make them, so rewording cannot part the two.
+The store's errors for a full node, an old snapshot and a lack of memory were first matched against the constants that make them. Whether a run stopped or started over then hung
+on a search of its reason. They are now codes, which go from the gate's report to the attempt's ending. A field in the stored result would have changed the runs' format, and only
+the command that saw the failure needs it, so its coordinator keeps it. What keeps a row change from being applied is a `RowObstacle`, where it was a sentence or the empty string.
+
+Words are still read in these places:
+
+| Where | Why | What they decide |
+|---|---|---|
+| `RestoreErrors`, and `pg_dump`'s deadlock | Those programs print no SQLSTATE. `pg_restore` runs in the C locale, but a server's own words follow its `lc_messages`. | Whether a dump is tried again, and whether a restore leaves an object out or fails. |
+| `IdleQueries` | A cancel and a timeout share their SQLSTATE. | Whether a client's cancel hit the gateway's own query. |
+| `Gap` | Earlier releases stored only a sentence. | Whether an old capture was aborted. |
+| `UnrepeatedChanges` | The keys of the stored `CatalogVersions` are phrases, such as "the sequence s", and so part of the format. | Which definitions count as changed. |
+| `Acceptance`, `Reason`, `TrialRestore` | A result stores its reason as text, and `pg_restore` gives only text. | Layout and advice. A new list of accepted statements changes a verdict only through `noteIfAccepted`. |
+| `RpcServer` | An older build sends no code for an unknown call or a mistaken identity. | Whether a peer is of another build or place. |
+| `RpcClient`, `Refusals` | The system gives a refused connection only as words, and a quorum's failure joins those of three recorders, which one code cannot hold. | Whether a peer is down or only silent, and whether a disk has failed. |
+
+The last is the weakest. Under `LANGUAGE=de` the JDK's own sockets say "Verbindungsaufbau abgelehnt", so the guess was that a killed gateway would then count as silent.
+It did not: on Linux, `status` and `cancel` answered at once, as in English. Netty's portable transport, which other systems use, was not tried.

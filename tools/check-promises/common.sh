@@ -10,7 +10,7 @@ as_server() {
 # With SERVER_PASSWORD, it listens on SERVER_HOST, and asks for that password.
 serve() {
   local settings="-p $3 -k '' -c max_connections=300 -c max_prepared_transactions=4 -c deadlock_timeout=50ms"
-  settings+=" -c log_line_prefix='%p '"
+  settings+=" -c log_line_prefix='%p ' ${SERVER_SETTINGS:-}"
   [ "$1" != test ] || settings+=" -c log_statement=all -c log_duration=on"
   [ -z "${SERVER_PASSWORD:-}" ] || settings+=" -c listen_addresses=${SERVER_HOST:?}"
   if [ ! -d "$1" ]; then

@@ -1,11 +1,12 @@
 """Builds once for the classes and the launcher, and gives the command that runs a class."""
 import functools
+import os
 import re
 import shutil
 import subprocess
 from pathlib import Path
 
-from .suite import Kind
+from .suite import Kind, code_of
 
 TARGET = Path("target")
 CLASS_PATH = TARGET / "test-classpath"
@@ -19,7 +20,8 @@ def is_stale():
 
 
 def side_by_side(*commands):
-    for process in [subprocess.Popen(command, stdin=subprocess.DEVNULL) for command in commands]:
+    environment = {**os.environ, "PATH": f"{Path(java()).parent}:{os.environ['PATH']}"}
+    for process in [subprocess.Popen(command, stdin=subprocess.DEVNULL, env=environment) for command in commands]:
         if process.wait():
             raise subprocess.CalledProcessError(process.returncode, " ".join(process.args))
 
@@ -36,6 +38,13 @@ def prepare(tests):
         begun.rename(BUILT)
     elif any(test.kind is Kind.CASE for test in tests):
         side_by_side(launcher)
+    side_by_side(*(["tools/old-release", commit] for commit in old_releases(tests)))
+
+
+def old_releases(tests):
+    """Those that the cases run. Otherwise the first case to need one would spend its own time on the build."""
+    code = "\n".join(code_of(test.path) for test in tests if test.kind is Kind.CASE)
+    return set(re.findall(r"(?:old_release |RELEASE=|RELEASE:-)([0-9a-f]{7})\b", code))
 
 
 def give_to_launcher(stamp):

@@ -19,7 +19,7 @@ OUTPUT = threading.Lock()
 
 
 def options():
-    parser = argparse.ArgumentParser(prog="tools/test", description="Runs the tests that your changes touch. See docs/testing.md.")
+    parser = argparse.ArgumentParser(prog="tools/test", description="Runs the tests that your changes touch. See docs/internals/testing.md.")
     add, choice = parser.add_argument, parser.add_mutually_exclusive_group().add_argument
     choice("names", nargs="*", default=[], metavar="NAME",
            help="a case, script, class, Class#method, folder or package, or one of: lint, unit, integration, cases")

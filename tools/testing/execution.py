@@ -40,9 +40,8 @@ def judge(code, lines):
 
 
 def admissions():
-    """The README's known issues, and the manual, which states the limits."""
-    pages = (page.read_text() for page in Path("docs").rglob("*.md"))
-    return "\n".join([Path("README.md").read_text().partition("## Known issues")[2], *pages])
+    """The manual, which has the known issues and states the limits."""
+    return "\n".join(page.read_text() for page in Path("docs").rglob("*.md"))
 
 
 def judge_open_case(code, lines, marker, known_issues):

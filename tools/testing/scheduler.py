@@ -5,6 +5,7 @@ import time
 from collections import deque
 
 from . import machine
+from .suite import Kind
 
 # While more of the shared cores' time is idle, the tests use less than they declare, and more may start.
 IDLE_SHARE = 0.12
@@ -56,8 +57,8 @@ class Cores:
 
 
 def in_order(tests, seconds):
-    """Longest first. Tests with cores of their own lead, since cores would later have to be drained for them."""
-    return sorted(tests, key=lambda test: (not test.exclusive, -seconds(test)))
+    """Longest first. Tests with cores of their own lead, since cores would later have to be drained for them. The linters follow."""
+    return sorted(tests, key=lambda test: (not test.exclusive, test.kind is not Kind.LINT, -seconds(test)))
 
 
 def run(tests, cores, execute):

@@ -44,7 +44,7 @@ def declared(name, kind, path, text):
         elif key == "Memory" and (memory := re.fullmatch(r"([1-9]\d*) GB", value)):
             test = replace(test, memory_gb=int(memory[1]))
         else:
-            raise BadInput(f"{path}: `{key}: {value}` is no declaration that docs/testing.md lists")
+            raise BadInput(f"{path}: `{key}: {value}` is no declaration that docs/internals/testing.md lists")
     return test
 
 

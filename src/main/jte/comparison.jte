@@ -6,7 +6,6 @@
 <header class="${Words.lower(comparison.verdict(0))}">
   <h1>${switch (comparison.verdict(0)) { case REGRESSIONS -> "slower"; case CONSISTENT -> "no slower"; default -> "inconclusive"; }}</h1>
   <p>Run <b>${comparison.b().title()}</b> (B) against run <b>${comparison.a().title()}</b> (A): ${comparison.headline()}</p>
-  <p class="note">${comparison.overall()}</p>
 </header>
 @if(!comparison.changes().isEmpty())
   <table class="figures">
@@ -20,6 +19,9 @@
     @endfor
   </table>
 @endif
+<h2>The whole run</h2>
+<p>${comparison.overall()}</p>
+<p class="note">${comparison.caveats()}</p>
 <table class="figures">
   <tr><th class="text">Run</th><th class="text">Capture</th><th class="text">Pace</th><th>Verdict</th><th>Requests</th><th>Mismatches</th><th>Took</th><th>Limit</th></tr>
   @for(Comparison.Side side : List.of(comparison.a(), comparison.b()))
@@ -35,7 +37,11 @@
     </tr>
   @endfor
 </table>
+@template.usage(comparison.server(), "By the server's own count")
 @template.changes(title = "Slower", changes = comparison.slower(), style = "bad")
+@for(Comparison.Change change : HtmlPage.first(comparison.slower()))
+  @template.diagnosis(change, comparison.slower().indexOf(change) < 3)
+@endfor
 @template.changes(title = "Faster", changes = comparison.faster(), style = "good")
 @template.changes(title = "Maybe slower, but within noise", changes = comparison.maybeSlower())
 @template.changes(title = "Only a change of over 20% would show", changes = comparison.unjudged(), order = "the most frequent first")

@@ -5,6 +5,11 @@
 <header class="${Words.lower(report.verdict())}">
   <h1>${Words.lower(report.verdict())}</h1>
   <p>${report.headline()}</p>
+  <ul>
+    @for(Reason reason : report.reasons())
+      <li>${Words.visible(reason.what())}@if(!reason.next().isEmpty())<br><b>Next:</b> ${Words.visible(reason.next())}@endif</li>
+    @endfor
+  </ul>
   <p class="note">
     Run <b>${report.title()}</b> of capture <b>${report.capture()}</b>, ${report.pace()}, took ${Words.duration(report.seconds() * 1e6)} from ${report.started().truncatedTo(ChronoUnit.SECONDS).toString()}.
     @if(!report.fault().isEmpty())Planted fault: <b>${report.fault()}</b>.@endif

@@ -1,6 +1,6 @@
 @import reprise.report.*
 @param Mismatch mismatch
-<pre>${Words.visible(mismatch.statement())}@if(!mismatch.parameters().isEmpty())<span>  with ${HtmlPage.parameters(mismatch)}</span>@endif</pre>
+<pre>${Words.visible(mismatch.statement())}@if(!mismatch.parameters().isEmpty())<span>  with ${HtmlPage.parameters(mismatch.parameters())}</span>@endif</pre>
 <div class="results">
   @template.result("expected", mismatch.expected(), mismatch.actual())
   @template.result("actual", mismatch.actual(), mismatch.expected())

@@ -1,4 +1,3 @@
-@import java.util.List
 @import reprise.report.*
 @param Speed speed
 !{long total = speed.databaseMicros() + speed.graphMicros() + speed.replayerMicros();}
@@ -19,7 +18,7 @@
     Behind schedule: p99 ${Words.duration(speed.behindSchedule().p99Micros())}, at most ${Words.duration(speed.behindSchedule().maxMicros())}.
   @endif
 </p>
-@template.charts(List.of(new HtmlPage.Series("", speed.timeline())))
+@template.charts(HtmlPage.withProduction(speed))
 !{boolean timed = speed.statements().stream().anyMatch(shape -> shape.production().timed());}
 !{boolean compared = timed && speed.timedAlike();}
 <h2>Statements <span>${compared ? "by time lost or gained, production → replay" : timed ? "by total time, production → replay" : "by total time; the capture holds no latencies"}</span></h2>

@@ -38,7 +38,7 @@ def read_varint(data, at):
 
 
 def blobs(disk, capture):
-    """The file and the middle offset of each of a capture's blobs on a recorder, by docs/formats.md."""
+    """The file and the middle offset of each of a capture's blobs on a recorder, by docs/reference/formats.md."""
     found = {}
     for index in sorted(disk.glob(f"data/blobs/capture%2F{capture}%2F*/*-durable.index")):
         records = index.read_bytes() if "plan-" not in index.parent.name else b""

@@ -23,9 +23,9 @@ from jobs.user import connect
 
 SECRET = "the secret of a customer"
 COUNTERS = "SELECT id, n FROM counters ORDER BY id"
+TWO_PHASES = ["UPDATE counters SET n = n + 1 WHERE id = 0", "PREPARE TRANSACTION 'a'", "COMMIT PREPARED 'a'"]
 CAUSES_OF_GAPS = {
-    "two-phase": ["BEGIN", "UPDATE counters SET n = n + 1 WHERE id = 0", "PREPARE TRANSACTION 'a'",
-                  "COMMIT PREPARED 'a'"],
+    "two-phase-without-begin": ["; ".join(TWO_PHASES[:2]), TWO_PHASES[2]],
     "inner-commit": ["DO $$ BEGIN UPDATE counters SET n = n + 1 WHERE id = 0; COMMIT; END $$"],
 }
 BEYOND_THE_DATABASE = {
@@ -80,6 +80,7 @@ class Cases(Staged):
         for name, case in two_rows.CASES.items() if self.postgres else ():
             yield f"two-rows-{name}", functools.partial(self.two_rows, case)
         if self.postgres:
+            yield "two-phase", self.commit_in_two_phases
             yield "slow-moment", self.slow_moment
         yield "killed-early", self.kill_early
         if self.postgres and self.disposable:
@@ -273,6 +274,11 @@ class Cases(Staged):
         with self.capturing():
             self.sql(*texts)
         self.observe("gap", verdict=self.verdict, run=self.replay())
+
+    def commit_in_two_phases(self):
+        with self.capturing():
+            self.sql("BEGIN", *TWO_PHASES, COUNTERS)
+        self.observe("consistent", run=self.replay("--speed", "max"))
 
     def two_rows(self, case):
         self.sql(*two_rows.tables(case))

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import threading
 import time
+import urllib.parse
 import urllib.request
 
 import psycopg
@@ -53,13 +54,17 @@ class Harm(Staged):
         gateways = [name for name, node in self.nodes.items() if node["role"] == "gateway"]
         self.groups = {name: FIRST_GROUP + number for number, name in enumerate(gateways)}
         for name in gateways if OWN_NETWORK else ():
-            with open(self.cluster / "logs" / f"{name}.log", "a") as log:
-                node = subprocess.Popen([*self.program, "node", name], stdout=log, stderr=log, group=self.groups[name])
-            threading.Thread(target=node.wait, daemon=True).start()
-            for _ in self.attempts(f"start {name}"):
-                if self.metric(name, "reprise_uptime_seconds") is not None:
-                    break
+            self.start_gateway(name)
         super().run()
+
+    def start_gateway(self, name):
+        with open(self.cluster / "logs" / f"{name}.log", "a") as log:
+            node = subprocess.Popen([*self.program, "node", name], stdout=log, stderr=log,
+                                    group=self.groups[name] if OWN_NETWORK else None)
+        threading.Thread(target=node.wait, daemon=True).start()
+        for _ in self.attempts(f"start {name}"):
+            if self.metric(name, "reprise_uptime_seconds") is not None:
+                break
 
     def configure(self, role, setting):
         settings, line = self.cluster / "cluster.toml", f'role = "{role}"\n'
@@ -103,10 +108,10 @@ class Harm(Staged):
 
     @contextlib.contextmanager
     def cut(self, links):
-        """Each link is a gateway and a node that it cannot reach."""
+        """Each link is a gateway and a node that it cannot reach, or "server" for production's."""
         rules = ["add table inet cut", "add chain inet cut out { type filter hook output priority 0; }"]
         for gateway, other in links:
-            port = self.nodes[other]["port"]
+            port = urllib.parse.urlsplit(self.server_url).port if other == "server" else self.nodes[other]["port"]
             rules.append(f"add rule inet cut out meta skgid {self.groups[gateway]} tcp dport {port}-{port + 1} drop")
         self.faults.add("cut", links=links)
         subprocess.run(["nft", "; ".join(rules)], check=True)

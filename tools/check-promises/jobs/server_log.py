@@ -9,6 +9,8 @@ from judges.history import TAG
 
 LINE = re.compile(r"(\d+) ([A-Z]+):  (.*)")
 SEEN = re.compile(r"\d+ LOG:  seen (\d+) (.*)")
+# Without ANALYZE it runs nothing.
+EXPLAIN = re.compile(r"[^:]*: EXPLAIN \((VERBOSE, )?FORMAT JSON\) ")
 
 
 def executions(path, offset):
@@ -20,7 +22,7 @@ def executions(path, offset):
             if not match:
                 continue
             process, level, text = match.groups()
-            if level == "LOG" and text.startswith(("statement: ", "execute ")):
+            if level == "LOG" and text.startswith(("statement: ", "execute ")) and not EXPLAIN.match(text):
                 commits = text.endswith(": COMMIT")
                 running[process] = [-last_tag.pop(process, 0) if commits else 0, number, None]
             if process not in running:

@@ -42,7 +42,7 @@ def read_everything(connection):
 
 
 class Client(threading.Thread):
-    """It avoids what docs/undecidable.md says taints, apart from its one risk."""
+    """It avoids what docs/reference/undecidable.md says taints, apart from its one risk."""
 
     orders = collections.deque([200], maxlen=40)
     newcomers = collections.deque([200], maxlen=10)

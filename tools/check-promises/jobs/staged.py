@@ -116,7 +116,7 @@ class Staged(User):
         hardware.set_clock(self.faults, self.host, seconds, self.postgres)
 
     def pid(self, name):
-        return next(it["pid"] for it in self.ask("status")["nodes"] if it["name"] == name)
+        return int((self.cluster / "run" / f"{name}.pid").read_text().split()[0])
 
     def pause(self, name, seconds, pid=None):
         node, pid = self.nodes[name], pid or self.pid(name)

@@ -16,7 +16,7 @@ RUINED = "ruined"
 
 
 def requests_of(transaction):
-    """The (kind, statement, transaction) of each request that docs/stamps.md counts."""
+    """The (kind, statement, transaction) of each request that docs/internals/stamps.md counts."""
     requests = []
     for it in transaction.statements:
         kind = it.verb if it.verb in ENDINGS else "read" if it.written_key() is None else "write"

@@ -4,14 +4,15 @@ import functools
 import json
 
 import record
-from judges import captures, graphs, history, isolation, modes, replays, scenes, sql, staged
+from judges import captures, gaps, graphs, history, isolation, modes, replays, scenes, sql, staged
 
 CODES = "exit codes are as documented"
 RECOVERS = "nodes stay up, and every job ends"
 PROMISES = [isolation.DURABLE, isolation.ISOLATED, isolation.EDGES, captures.EXACT, captures.GAPS, captures.KEPT,
             captures.UNHINDERED, captures.PLANS, graphs.SUFFICIENT, replays.ORDERED, replays.ONCE,
             replays.NO_NOISE, replays.REPORTED, replays.STALLS, replays.STRANGERS, replays.NEWEST, scenes.STEERED,
-            scenes.DAMAGE, scenes.CLOCKS, scenes.CAUSES, sql.HONEST, modes.AS_ASKED, *staged.PROMISES, CODES, RECOVERS]
+            scenes.DAMAGE, scenes.CLOCKS, scenes.CAUSES, sql.HONEST, modes.AS_ASKED, *staged.PROMISES, *gaps.PROMISES,
+            CODES, RECOVERS]
 # Seconds for a node to start and catch up after a fault.
 RECOVERY = 15
 VERDICT_CODES = {"consistent": 0, "regressions": 1, "refused": 3, "inconclusive": 4}
@@ -19,7 +20,8 @@ REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3,
                 "cancelled": {4}, "after cancel": {0, 2, 3, 4}, "stopped early": {4}, "from its plan": {0, 3}}
 JUDGES = {"lists": [captures, graphs, replays, isolation], "scenes": [captures, graphs, replays, isolation, scenes],
           "modes": [captures, graphs, modes, isolation],
-          "sql": [captures, sql], **dict.fromkeys(["cases", "jumps", "memory", "locks", "outages"], [staged])}
+          "sql": [captures, sql], "gaps": [staged, gaps],
+          **dict.fromkeys(["cases", "jumps", "memory", "locks", "outages", "states"], [staged])}
 
 
 class Run:
@@ -92,7 +94,7 @@ def check_commands(run, report):
             allowed.add(2)
         if words[0] in ("pause", "resume") and run.job == "lists":
             allowed.add(2)  # No replay need be running.
-        if JUDGES[run.job] == [staged]:
+        if staged in JUDGES[run.job]:
             allowed = {0, 1, 2, 3, 4, -9}  # Each case's rule names its own.
         allowed = REPLAY_CODES.get(call.get("kind"), allowed)
         if words[0] == "replay" and code >= 0:

@@ -3,7 +3,7 @@ import json
 import multiprocessing
 import os
 
-from judges import captures, graphs, isolation, judge, modes, replays, scenes, sql, staged
+from judges import captures, gaps, graphs, isolation, judge, modes, replays, scenes, sql, staged
 
 
 def middle(items):
@@ -240,6 +240,27 @@ def report_beyond_a_stretch(run):
     run.mismatches(stretch).extend(run.mismatches(whole)[-20:])
 
 
+def salvaged_case(run):
+    return gaps.Case(run, next(it for it in run.having("recorded") if it["salvaged"]))
+
+
+def trim_a_salvage(run):
+    del salvaged_case(run).calm["reads"][::50]
+
+
+def hide_what_is_missing(run):
+    salvaged_case(run).calm["run"]["missing"] = []
+
+
+def lose_a_bridged_commit(run):
+    case = salvaged_case(run)
+    case.calm["done"].remove(max(gaps.committed(case.in_window())))
+
+
+def read_another_value(run):
+    salvaged_case(run).calm["reads"][0][1] += 1
+
+
 LISTS = {
     lose_a_commit: isolation.DURABLE,
     read_an_old_value: isolation.ISOLATED,
@@ -290,10 +311,17 @@ MODES = {
     lose_a_write_in_a_stretch: replays.ONCE,
     report_beyond_a_stretch: modes.AS_ASKED,
 }
-PLANTS = {"lists": LISTS, "modes": MODES, "scenes": SCENES, "sql": SQL}
+GAPS = {
+    trim_a_salvage: gaps.NAMED,
+    hide_what_is_missing: gaps.NAMED,
+    lose_a_bridged_commit: gaps.BRIDGED,
+    read_another_value: replays.ORDERED,
+}
+PLANTS = {"gaps": GAPS, "lists": LISTS, "modes": MODES, "scenes": SCENES, "sql": SQL}
 
 # For each rule of the staged jobs, facts that must break it.
 WRONG_FACTS = {
+    "as undisturbed": {"misread": [1]},
     "whole": {"least": 10 ** 9, "span": [0, 0]},
     "paced": {"span": [10, 0]},
     "consistent": {"run": {"code": 4}},
@@ -347,6 +375,9 @@ def all_are_caught(folder):
         plants.pop(trim_after_a_jump, None)
     if run.postgres:
         plants.pop(change_a_first_cause, None)
+    else:
+        plants.pop(lose_a_bridged_commit, None)
+        plants.pop(read_another_value, None)
     if stall in plants and not replays.met_only_lost_agents(run, run.having("returned", kind="clean")[0]):
         del plants[stall]
     with multiprocessing.Pool(min(8, os.cpu_count())) as pool:

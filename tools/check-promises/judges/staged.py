@@ -8,7 +8,8 @@ PRIVATE = "values and passwords stay private"
 CONTAINED = "what reaches outside the database is not run again"
 BRIEF = "capture start holds clients for at most a second"
 COUNTED = "a report accounts for every request"
-PROMISES = [RESUMED, REFUSED, SAME, PRIVATE, CONTAINED, BRIEF, COUNTED, *harm.PROMISES]
+OUTLASTED = "a fault of the test side forgets no mismatch and doubles no write"
+PROMISES = [RESUMED, OUTLASTED, REFUSED, SAME, PRIVATE, CONTAINED, BRIEF, COUNTED, *harm.PROMISES]
 # A paced replay idles through a forward jump of less than this many seconds.
 UNNOTICED = 2
 
@@ -45,7 +46,14 @@ def names_a_lock_wait(_, it):
         words in it["run"]["reason"] for words in ("waited for a lock", "advisory lock", "queue"))
 
 
+def is_as_undisturbed(_, it):
+    run = it["run"]
+    return (run["code"] == int(it["changed"]) and run["final_state"] == "equal" and not it["unread"] + it["misread"]
+            and all(run[count] == it["expected"][count] for count in ("requests", "mismatches")))
+
+
 RULES = {
+    "as undisturbed": (OUTLASTED, is_as_undisturbed),
     "whole": (captures.EXACT, is_whole),
     "paced": (scenes.CLOCKS, is_paced),
     "consistent": (replays.NO_NOISE, is_consistent),

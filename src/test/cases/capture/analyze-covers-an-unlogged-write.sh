@@ -1,4 +1,4 @@
-# A job past the gateways updates an unlogged table and analyses it, in one transaction. A client reads the row and overwrites it. Meanwhile autovacuum
+# A job that bypasses the gateways updates an unlogged table and analyses it, in one transaction. A client reads the row and overwrites it. Meanwhile autovacuum
 # analyses an empty table, which writes nothing. The capture is complete with no doubt, and its replay on an unchanged server reports a regression.
 # Right: a gap or a doubt. Promises B3, X14.
 # Cause: source/Bypass took analyses for autovacuum's as long as there were no more of them in the log than autovacuum had counted.

@@ -1,5 +1,5 @@
 # The recorders are lost while a capture of the store records. The operator gives it up with `down --allow-gap`, and starts the recorders afresh,
-# as docs/capture.md says. `status` and `capture list` show no capture, yet every `capture start` exits 3: "another capture is recording".
+# as docs/guides/capture.md says. `status` and `capture list` show no capture, yet every `capture start` exits 3: "another capture is recording".
 # Right: a new capture starts. Promise: `down --allow-gap` gives the capture up, and C13, by which `list` names any remains.
 # Cause: the window stays open in the store's log, and Catalog.requireNoneRecording clears only what has a folder on the recorders.
 . "$CASES_LIB"

@@ -1,6 +1,6 @@
 # An application's table has a search index on its own function of coalesce(column, ''). `capture start` exits 3, and says to
 # write "the constant's value" there, so this database cannot be captured at all. Release 4776682 captured and replayed it.
-# Right: it starts. Promise B1, and docs/postgres-restore.md, which refuses only "a call without a column".
+# Right: it starts. Promise B1, and docs/reference/postgres-restore.md, which refuses only "a call without a column".
 # Cause: PlannedCode.varies takes any argument with COALESCE, NULLIF, CASE, IS or IN for a constant, even if it begins with a column.
 . "$CASES_LIB"
 servers

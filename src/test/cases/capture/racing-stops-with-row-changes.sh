@@ -1,4 +1,4 @@
-# Several `capture stop` commands race on a capture with row changes and a write past the gateways.
+# Several `capture stop` commands race on a capture with row changes and a write that bypasses the gateways.
 # Right: all give the one verdict, and the capture verifies and replays. Promises C7, X10.
 # Cause: as in racing-stops-fail. The seal of the row changes is one more stage to agree on.
 . "$CASES_LIB"

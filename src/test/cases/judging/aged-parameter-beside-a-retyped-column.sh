@@ -1,5 +1,5 @@
 # A pooled statement sends four bytes for a column that was widened before the capture. It also names a column that only the test database widens.
-# Right: no mismatch. Cause: replay/ChangedTypes does not tell which column a parameter gets its type from, so the test server infers them all.
+# Right: no mismatch.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c 'CREATE TABLE t (n int, m int)'
 clients <<'PY'

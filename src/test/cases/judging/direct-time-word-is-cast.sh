@@ -1,4 +1,4 @@
-# A write past the gateways stores the word `now`, and a query casts it to a time. Right: no mismatch. Promise: B3.
+# A write that bypasses the gateways stores the word `now`, and a query casts it to a time. Right: no mismatch. Promise: B3.
 # Cause: objects/StoredTimes follows statements, and not the row changes of such writes.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'; setup -c 'CREATE TABLE scan (at text PRIMARY KEY)'

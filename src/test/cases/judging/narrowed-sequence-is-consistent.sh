@@ -1,4 +1,4 @@
-# A job draws from a sequence past the gateways, beyond a MAXVALUE that the test database is then given. Its rows are applied,
+# A job draws from a sequence, bypassing the gateways, beyond a MAXVALUE that the test database is then given. Its rows are applied,
 # so nothing meets the bound, and the replay is `consistent`. Right: at best `inconclusive`. A wider range stays `consistent`. Promises V11, V18.
 # Cause: nothing compared the range of a sequence that does not cycle.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"

@@ -1,4 +1,4 @@
-# "Testing an upgrade with pg_upgrade" in docs/postgres.md, word for word, from 15 to 18, with the old settings and pg_hba.conf.
+# "Testing an upgrade with pg_upgrade" in docs/guides/postgres.md, word for word, from 15 to 18, with the old settings and pg_hba.conf.
 # The run is `inconclusive`, and no --accept helps: "it cannot judge these changes: the file of ident_file, the setting krb_server_keyfile".
 # Right: `consistent`, since nobody changed how clients log in. Promise: T10, `--no-restore` works after pg_upgrade.
 # Cause: replay/Authentication compares with the restore's hashes of pg_ident.conf, whose stock comments differ between versions, and of every

@@ -1,5 +1,5 @@
 # The nodes of release f1a6460 run with no capture and no client. Today's `down` exits 3, since a gateway "may be recording". So it does for bcbfb27.
-# Right: it stops them. Promise: docs/operations.md, "`status`, `drain` and `down` work on any build's nodes".
+# Right: it stops them. Promise: docs/guides/operations.md, "`status`, `drain` and `down` work on any build's nodes".
 # Cause: that release's gateways do not know the message gateway.recording, and RecordingGuard.risk takes any failure for a recording.
 . "$CASES_LIB"
 new=$REPRISE

@@ -1,6 +1,6 @@
 # Today's `down` meets the nodes of release bcbfb27, which cannot be asked whether they record, during a capture.
 # Right: on PostgreSQL it refuses until that build has stopped the capture. On the store it stops them, and the capture is whole after the upgrade.
-# Promise: docs/operations.md, "`status`, `drain` and `down` work on any build's nodes".
+# Promise: docs/guides/operations.md, "`status`, `drain` and `down` work on any build's nodes".
 . "$CASES_LIB"
 new=$REPRISE old=$(old_release bcbfb27)/reprise
 REPRISE=$old

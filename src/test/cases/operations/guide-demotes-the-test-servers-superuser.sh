@@ -1,4 +1,4 @@
-# Step 1 of "Testing an upgrade" in docs/postgres.md. Production's `admin` is no superuser, as on a managed service, and the test
+# Step 1 of "A first capture" in docs/guides/postgres.md. Production's `admin` is no superuser, as on a managed service, and the test
 # server's `admin` is its only one. The step takes SUPERUSER from it for good, and so leaves every later role without LOGIN and its attributes.
 # Right: the test URL's user keeps its rights, and the clients' users can log in. Promise: the step's '"already exists" does no harm'.
 # Cause: pg_dumpall --roles-only follows each CREATE ROLE with an ALTER ROLE, which also strikes a role that exists.

@@ -1,5 +1,5 @@
 # A recorder gets another port in cluster.toml, and is restarted before the other two. It stops, and points to "Backups".
-# Right: it waits, and catches up once both others have the new file (docs/capture.md, "Backups"). With CONTROL=1 its port stays.
+# Right: it waits, and catches up once both others have the new file (docs/guides/capture.md, "Backups"). With CONTROL=1 its port stays.
 # Cause: Peers halted a recorder that fitted neither peer, also if only their lists of recorders differed.
 . "$CASES_LIB"
 store

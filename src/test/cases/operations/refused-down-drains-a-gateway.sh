@@ -1,5 +1,5 @@
 # Today's `down` meets a store of release bcbfb27 during a capture. It refuses, since one gateway stands still, and then since two recorders do.
-# Right: the gateways still serve. Promise: docs/operations.md, "stops no node".
+# Right: the gateways still serve. Promise: docs/guides/operations.md, "stops no node".
 # Cause: RecordingGuard drained each such gateway to learn whether it records, before it knew of anything in the way.
 . "$CASES_LIB"
 new=$REPRISE REPRISE=$(old_release bcbfb27)/reprise

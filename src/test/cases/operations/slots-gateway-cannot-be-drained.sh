@@ -1,6 +1,5 @@
-# While a capture records row changes, the operator drains the first gateway, and is refused. Right: it is drained, and the capture keeps its row changes.
+# While a capture records row changes, the operator drains the first gateway. The capture must keep its row changes.
 # Promise: O7. CONTROL=1 drains the second gateway.
-# Cause: the slot is temporary and ends with its gateway's connection. No other gateway takes the stream over.
 . "$CASES_LIB"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup -c 'CREATE TABLE t (id int PRIMARY KEY)'

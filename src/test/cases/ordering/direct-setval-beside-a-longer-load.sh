@@ -1,4 +1,4 @@
-# A job past the gateways sets a sequence back by 10. A load draws a value, a longer load draws 10, and the first then ends where it would have with no such step.
+# A job that bypasses the gateways sets a sequence back by 10. A load draws a value, a longer load draws 10, and the first then ends where it would have with no such step.
 # The replay on the unchanged server gives `regressions`. Right: no mismatch. Promise: B3. CONTROL=1 leaves the sequence alone.
 # Cause: proxy/Positions keeps 10 as a lower bound, and the other load has not ended yet, so nothing contradicts a run from 11 to 20.
 . "$CASES_LIB"

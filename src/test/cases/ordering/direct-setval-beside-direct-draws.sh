@@ -1,4 +1,4 @@
-# A job past the gateways sets a sequence back by 10, and draws just 10 values amid a load. Right: no mismatch. Promise: B3.
+# A job that bypasses the gateways sets a sequence back by 10, and draws just 10 values amid a load. Right: no mismatch. Promise: B3.
 # Cause: objects/FalseRuns counts only recorded draws, so nothing contradicts a run from 11 to 20.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c 'CREATE TABLE staging (id serial PRIMARY KEY, n int)' -c "SELECT setval('staging_id_seq', 10)"

@@ -1,4 +1,4 @@
-# A staging table had one batch of 10 rows. A job past the gateways sets its sequence back, and two sessions then load 10 rows each at the same time.
+# A staging table had one batch of 10 rows. A job that bypasses the gateways sets its sequence back, and two sessions then load 10 rows each at the same time.
 # The replay on the unchanged server gives `regressions`. Right: `consistent`. Promise: B3. CONTROL=1 leaves the sequence alone.
 # Cause: proxy/Positions kept 10 as a lower bound, so the load that ended at 20 counted as one run, although the other had ended within it.
 . "$CASES_LIB"

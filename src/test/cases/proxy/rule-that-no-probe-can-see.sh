@@ -1,4 +1,4 @@
-# Rules that return rows are made past the gateways, one while an EXECUTE waits for its lock. PUBLIC may not read the catalog of rules.
+# Rules that return rows are made, bypassing the gateways, one while an EXECUTE waits for its lock. PUBLIC may not read the catalog of rules.
 # Right: simple writes get those rows, as on a direct connection. Promise X2.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_same-as-direct.sh"
 servers

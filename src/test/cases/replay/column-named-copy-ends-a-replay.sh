@@ -1,6 +1,6 @@
 # A routine's dynamic query picks a column named `copy` or "Grant date" with CASE. The replay ends there with no verdict, as one that
 # "would act outside the test database". Every later replay ends there too.
-# Right: `consistent`. Promise B2, and docs/postgres-restore.md, which stops only commands on the server.
+# Right: `consistent`. Promise B2, and docs/reference/postgres-restore.md, which stops only commands on the server.
 # Cause: Outside.asPattern lets a command begin after THEN and ELSE even in a query with no code, and reprise.checked drops double quotes.
 . "$CASES_LIB"
 servers

@@ -1,6 +1,6 @@
 # Routines run plain queries with EXECUTE: a crosstab for the customer 'Grant Smith', and a join `ON role = roles.id` that selects a
 # label. Each ends the replay with no verdict, as one that "would act outside the test database". Every later replay ends there too.
-# Right: both are replayed, as by release 4776682. Promise B2, and docs/postgres-restore.md, which stops only commands on the server.
+# Right: both are replayed, as by release 4776682. Promise B2, and docs/reference/postgres-restore.md, which stops only commands on the server.
 # Cause: reprise.checked (fences.sql) reads a command's strings as code once it has a dollar quote, and Outside.asPattern finds
 # GRANT, COPY, LABEL and COMMENT where no command begins.
 . "$CASES_LIB"

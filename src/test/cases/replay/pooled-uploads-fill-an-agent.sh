@@ -2,6 +2,7 @@
 # The test store, the agent and the recorders have 256 MiB. Right: `consistent`, and all nodes run.
 # Promise: S5, R2.
 # Cause: a lane's page held the small query and the document, and each lane's first pages were fetched and unpacked at once, whatever they weighed.
+# Cores: 4, exclusive
 . "$CASES_LIB"
 . "${CASES_LIB%/*}/_store-replays.sh"
 store

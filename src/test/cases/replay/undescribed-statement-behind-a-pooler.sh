@@ -1,5 +1,5 @@
 # As undescribed-statement-first-runs-after-a-migration, with a pooler between the gateway and the server. Right: no mismatch.
-# Cause: a pooler may answer a Parse by itself. A Describe of the gateway's own could then wait or fail, so proxy/Tap sends none.
+# A pooler may answer a Parse by itself. A Describe of the gateway's own could then wait or fail, so proxy/Tap sends none.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 before_finish() { kill -KILL "$(cat "$W/pooler.pid")"; }
 servers; setup -c 'CREATE TABLE t (n int)'

@@ -1,4 +1,4 @@
-# Neither URL's user is a superuser, and production's was granted pg_read_binary_file, as docs/postgres.md asks. Right: the capture starts, and is `consistent`.
+# Neither URL's user is a superuser, and production's was granted pg_read_binary_file, as docs/guides/postgres.md asks. Right: the capture starts, and is `consistent`.
 . "$CASES_LIB"
 roles='CREATE ROLE shop LOGIN; CREATE ROLE admin LOGIN CREATEDB CREATEROLE IN ROLE shop'
 servers; setup -c "$roles" -c 'ALTER DATABASE app OWNER TO shop'; q "$SERVER" -c "$roles"

@@ -1,4 +1,4 @@
-# Statistics call a function by its bare name, on a table with generated keys, mended writes and a write past the gateways.
+# Statistics call a function by its bare name, on a table with generated keys, mended writes and a write that bypasses the gateways.
 # Right: `consistent` once those writes are accepted, and `regressions` for wrong final rows. A user's overloads are not called.
 . "$CASES_LIB"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'

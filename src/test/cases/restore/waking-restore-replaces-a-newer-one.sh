@@ -1,6 +1,6 @@
 # A `restore` stands still, as after Ctrl-Z, and loses its reservation. Another `restore` finishes, and its database is changed by hand.
 # The first wakes and exits 0. The cluster then has no test database: `--no-restore` is refused, and `clean` drops both.
-# Right: the woken one fails, or one of the two is the test database. Promise: docs/postgres-restore.md, "a cluster's newest restore is
+# Right: the woken one fails, or one of the two is the test database. Promise: docs/reference/postgres-restore.md, "a cluster's newest restore is
 # the test database", which nothing drops.
 # Cause: `restore` never checks its reservation again, and Restored.markComplete marks the newest as replaced, even if it is later than its own.
 . "$CASES_LIB"

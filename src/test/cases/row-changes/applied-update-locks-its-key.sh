@@ -1,4 +1,4 @@
-# A table has an updated_at trigger. A job past the gateways updates a plain column of a user. A client's older REPEATABLE READ
+# A table has an updated_at trigger. A job that bypasses the gateways updates a plain column of a user. A client's older REPEATABLE READ
 # transaction then adds an order for that user, which succeeds. In the replay it gets 40001: regressions on an unchanged server.
 # Right: consistent, as it is without the trigger (the control). Promises B3, X20 and R2.
 # Cause: reprise.set_columns in rows.sql assigns every column, the key too. On a table with a BEFORE UPDATE trigger, even one that

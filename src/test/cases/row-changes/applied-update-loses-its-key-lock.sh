@@ -1,4 +1,4 @@
-# A job past the gateways saves all columns of a user, whose table has an updated_at trigger. An older REPEATABLE READ transaction's foreign key
+# A job that bypasses the gateways saves all columns of a user, whose table has an updated_at trigger. An older REPEATABLE READ transaction's foreign key
 # then gets 40001, once in a function that catches it and once at SET CONSTRAINTS. Both succeed in the replay: regressions on an unchanged server.
 # Right: no mismatch. In the control the job assigns no unique column. Promises B3, X20 and R2.
 # Cause: reprise.unchanged_keys leaves the unique column out of the applied update, so that locks no key. SerializationFailures doubts only

@@ -1,7 +1,6 @@
-# A job writes past the gateways while a capture records row changes, and production's clock is put forward by 8 s. The server drops the slot, so the
-# job's writes make a gap. Right: the capture is complete and `consistent`. Promises: X15 (a forward clock jump makes no gap) and X16.
+# A job bypasses the gateways while a capture records row changes, and production's clock is put forward by 8 s. The server takes the gateway
+# for silent, and ends its sender. The capture must be complete and `consistent`. Promises: X15 (a forward clock jump makes no gap) and X16.
 # CONTROL=1 leaves the clock alone.
-# Cause: rows/Slot sets wal_sender_timeout to 6 s, where it was 30 s. The server measures that on its wall clock, from the gateway's last reply.
 . "$CASES_LIB"
 servers
 faketime=$(find /usr/lib -name libfaketime.so.1 | head -1)
@@ -13,7 +12,7 @@ LD_PRELOAD=$faketime FAKETIME_TIMESTAMP_FILE=$W/clock FAKETIME_NO_CACHE=1 DONT_F
 setup -c 'CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)'
 cluster
 start
-[ "$(q "$DIRECT" -c 'SELECT count(*) FROM pg_replication_slots')" = 1 ] || fail "set-up: no row changes are recorded"
+[ "$(q "$DIRECT" -c 'SELECT count(*) FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid')" = 1 ] || fail "set-up: no row changes are recorded"
 repeat 200 'UPDATE t SET n = @; SELECT pg_sleep(0.02)' | q "$DIRECT" >/dev/null &
 job=$!
 sleep 2

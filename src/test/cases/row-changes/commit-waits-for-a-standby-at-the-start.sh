@@ -1,4 +1,4 @@
-# A write past the gateways is logged just before the slot's stream begins, and waits for a synchronous standby until after the first snapshot.
+# A write that bypasses the gateways is logged just before the slot's stream begins, and waits for a synchronous standby until after the first snapshot.
 # It is then in neither the base nor the row changes. Right: a gap, or `consistent`.
 # Promise: B3, X19, X20.
 . "$CASES_LIB"

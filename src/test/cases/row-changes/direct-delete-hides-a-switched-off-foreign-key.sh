@@ -1,4 +1,4 @@
-# A job deletes a row past the gateways, and its foreign key deletes the children. A migration leaves that table's triggers off, so the job would leave
+# A job deletes a row, bypassing the gateways, and its foreign key deletes the children. A migration leaves that table's triggers off, so the job would leave
 # orphans. The run is `consistent`, with nothing accepted. The control changes nothing.
 # Right: at best `inconclusive`, as after any other change to definitions. Promises V18 and B2.
 # Cause: definitions.sql leaves out internal triggers, and a constraint's definition does not show that they are off, so Reach knows of no change.

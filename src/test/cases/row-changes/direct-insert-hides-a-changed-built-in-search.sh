@@ -1,4 +1,4 @@
-# A job stores search vectors past the gateways. A migration changes the built-in configuration `english`, so the job would store others, and a client's
+# A job stores search vectors, bypassing the gateways. A migration changes the built-in configuration `english`, so the job would store others, and a client's
 # search would miss them. The run is `consistent`. So it is with a mended insert, or a change to the dictionary `english_stem`. The control changes nothing.
 # Right: at best `inconclusive`, as for a configuration of the database's own. Promises V18 and B2.
 # Cause: definitions.sql takes text search configurations only from the database's own schemas.

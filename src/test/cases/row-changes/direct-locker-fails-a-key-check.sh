@@ -1,4 +1,4 @@
-# A job past the gateways locks a user with FOR UPDATE and updates it. A client's older REPEATABLE READ transaction then adds an order
+# A job that bypasses the gateways locks a user with FOR UPDATE and updates it. A client's older REPEATABLE READ transaction then adds an order
 # for that user, and gets 40001 from the foreign key. In the whole replay the insert succeeds: regressions on an unchanged server.
 # Right: no mismatch. In the control the job passes a gateway. Promises B3, X20 and R2.
 # Cause: Strays applies the commit as a plain UPDATE, and Action.lostOneRow or Stamper.run leaves the failure in no doubt.

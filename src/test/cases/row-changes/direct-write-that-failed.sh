@@ -1,4 +1,4 @@
-# A job past the gateways tries to insert a duplicate, and fails. A migration drops the key, so that insert would now succeed, and the run is `consistent`.
+# A job that bypasses the gateways tries to insert a duplicate, and fails. A migration drops the key, so that insert would now succeed, and the run is `consistent`.
 # Right: any other verdict. CONTROL=1 sends the insert through the gateway.
 # Cause: a write that failed or changed no row leaves no row change, and no gateway saw its statement.
 . "$CASES_LIB"

@@ -1,5 +1,5 @@
 # The command of a sliced run is suspended, as by Ctrl-Z. Someone else then restores the test database and prepares a change in it. When the command wakes,
-# it restores its slice over that work. Right: it stops and leaves the test database to the other, as docs/replay.md says. Promises R6, L4.
+# it restores its slice over that work. Right: it stops and leaves the test database to the other, as docs/guides/replay.md says. Promises R6, L4.
 # Cause: Reservation.requireNoRival looks for a rival's reservation, which ends with the rival's command, and not for the loss of its own.
 . "$CASES_LIB"
 store

@@ -1,7 +1,7 @@
 # A report sends one large SELECT on each of 100 connections, and then reads the results one after another. It never gets the first: the gateway sends no more
 # rows on the connection that it is reading. Meanwhile another client's count of that table hangs too, and no error ends either wait.
 # Right: a client that reads gets its rows, as on PostgreSQL. With CONTROL=1 the report uses 20 connections.
-# Promise: S8, S9, and docs/store.md: reads wait only "until one of those clients reads".
+# Promise: S8, S9, and docs/internals/store.md: reads wait only "until one of those clients reads".
 # Cause: Backlog.holdsBack stops every read of over 32 KiB while more than one client for each 8 MiB of heap is behind. The reads under way take the count
 # well past that, so one client that catches up frees nothing, and its own next page waits for the others.
 . "$CASES_LIB"

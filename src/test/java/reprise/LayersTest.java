@@ -3,42 +3,84 @@ package reprise;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LayersTest {
-  /** From the bottom up. A module may use only those of earlier layers. */
-  private static final List<List<String>> LAYERS =
-      List.of(
-          List.of("model"),
-          List.of("runtime", "sqltext", "pgtypes"),
-          List.of("vault", "pgwire", "host"),
-          List.of("capture"),
-          List.of("plan"),
-          List.of("run"),
-          List.of("replay", "report", "gateway"),
-          List.of("store", "postgres"),
-          List.of("node", "workload"),
-          List.of("cli"));
-
   private static final JavaClasses MAIN =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("reprise");
 
   @Test
-  void dependenciesPointDownward() {
-    assertThat(
-            MAIN.stream()
-                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
-                .filter(use -> use.getTargetClass().getPackageName().startsWith("reprise."))
-                .filter(use -> !module(use.getOriginClass()).equals(module(use.getTargetClass())))
-                .filter(use -> layer(use.getOriginClass()) <= layer(use.getTargetClass())))
-        .isEmpty();
+  void modulesUseOnlyThoseBelowThem() {
+    assertLayers(
+        "reprise",
+        "model",
+        "runtime sqltext pgtypes",
+        "vault pgwire host",
+        "capture",
+        "plan",
+        "run",
+        "replay report gateway",
+        "store postgres",
+        "node workload",
+        "cli");
+  }
+
+  @Test
+  void recordingOrderingAndReplayShareOnlyWhatIsBelowThem() {
+    assertLayers(
+        "reprise.postgres",
+        "sql connection",
+        "result",
+        "raw",
+        "changes",
+        "analysis",
+        "state",
+        "directions",
+        "gateway order replay",
+        "capture",
+        "setup");
+  }
+
+  /** The packages within {@code analysis}, and those within {@code order}, use each other. */
+  @Test
+  void thePartsOfPostgresAreLayered() {
+    assertLayers("reprise.postgres.sql", "text", "parse");
+    assertLayers("reprise.postgres.changes", "logical wal");
+    assertLayers("reprise.postgres.state", "scan", "describe", "base", "cut", "advance");
+    assertLayers(
+        "reprise.postgres.gateway", "wire", "statement", "redact", "probe", "record", "proxy");
+    assertLayers("reprise.postgres.capture", "production", "stream", "roster", "lifecycle");
+    assertLayers(
+        "reprise.postgres.replay",
+        "database",
+        "prepare",
+        "change",
+        "execute|compare",
+        "profile",
+        "verdict",
+        "coordinate");
+  }
+
+  @Test
+  void theStoreIsLayered() {
+    assertLayers("reprise.store", "kv consensus", "cluster cuts sql", "backend");
+    assertLayers("reprise.store.backend", "request", "record", "serve replay");
+  }
+
+  @Test
+  void aUseOfAHigherLayerOrOfANeighbourIsFound() {
+    assertThat(violations("reprise.postgres.sql", "parse", "text")).isNotEmpty();
+    assertThat(violations("reprise.postgres.sql", "text parse")).isNotEmpty();
   }
 
   @Test
@@ -59,16 +101,53 @@ class LayersTest {
         .check(MAIN);
   }
 
-  private static String module(JavaClass type) {
-    return type.getPackageName().split("\\.", -1)[1];
+  /**
+   * Takes all of a package's children, from the bottom up. Each may use only those of earlier
+   * layers. Names that are joined by {@code |} count as one.
+   */
+  private static void assertLayers(String parent, String... layers) {
+    assertThat(violations(parent, layers)).as(parent).isEmpty();
   }
 
-  private static int layer(JavaClass type) {
-    for (int layer = 0; layer < LAYERS.size(); layer++) {
-      if (LAYERS.get(layer).contains(module(type))) {
-        return layer;
+  private record Place(int layer, String group) {
+    boolean mayUse(Place other) {
+      return equals(other) || layer > other.layer;
+    }
+  }
+
+  private static List<String> violations(String parent, String... layers) {
+    String prefix = parent + ".";
+    var places = new HashMap<JavaClass, Place>();
+    for (JavaClass type : MAIN) {
+      if (type.getPackageName().startsWith(prefix)) {
+        String child = type.getPackageName().substring(prefix.length()).split("\\.", -1)[0];
+        places.put(type, place(child, layers));
       }
     }
-    throw new AssertionError(type.getName() + " is in no layer");
+    assertThat(places).as(parent).isNotEmpty();
+    var found = new ArrayList<String>();
+    places.forEach(
+        (type, place) -> {
+          for (Dependency use : type.getDirectDependenciesFromSelf()) {
+            JavaClass target = use.getTargetClass().getBaseComponentType();
+            // The parent's own classes wire its children together, and so are above them all.
+            if (target.getPackageName().equals(parent)
+                || !place.mayUse(places.getOrDefault(target, place))) {
+              found.add(use.getDescription());
+            }
+          }
+        });
+    return found;
+  }
+
+  private static Place place(String child, String... layers) {
+    for (int layer = 0; layer < layers.length; layer++) {
+      for (String group : layers[layer].split(" ", -1)) {
+        if (child.matches(group)) {
+          return new Place(layer, group);
+        }
+      }
+    }
+    throw new AssertionError(child + " is in no layer");
   }
 }

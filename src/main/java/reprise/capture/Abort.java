@@ -16,7 +16,7 @@ import reprise.runtime.Futures;
 import reprise.vault.Refusals;
 
 /** Gives up a capture. Production is freed of it even if the recorders are away. */
-record Abort(Env env, Catalog catalog, String name, CaptureSource source) {
+record Abort(Env env, CaptureCatalog catalog, String name, CaptureSource source) {
 
   /** Completes with false if the capture has its verdict, and so is kept. */
   CompletableFuture<Boolean> run() {
@@ -39,7 +39,9 @@ record Abort(Env env, Catalog catalog, String name, CaptureSource source) {
         .thenCompose(
             folders -> {
               List<String> own =
-                  folders.stream().filter(folder -> Layout.nameOf(folder).equals(name)).toList();
+                  folders.stream()
+                      .filter(folder -> CaptureLayout.nameOf(folder).equals(name))
+                      .toList();
               return Futures.forEach(own, 1, source::abandon).thenApply(_ -> !own.isEmpty());
             });
   }
@@ -57,7 +59,7 @@ record Abort(Env env, Catalog catalog, String name, CaptureSource source) {
             })
         .thenCompose(
             givenUp ->
-                (givenUp ? Catalog.discard(folder, source) : source.abandon(folder.path))
+                (givenUp ? CaptureCatalog.discard(folder, source) : source.abandon(folder.path))
                     .thenApply(_ -> givenUp));
   }
 

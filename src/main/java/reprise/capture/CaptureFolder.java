@@ -27,9 +27,10 @@ final class CaptureFolder {
   private static final String WRITTEN_BEATS = BEATS + "written";
   private static final Duration BEAT = Duration.ofSeconds(1);
   private static final Duration DEAD_AFTER = Duration.ofSeconds(3);
-  private static final Codec<Start> START = Layout.versioned(Codec.json(Start.class));
-  private static final Codec<Closing> CLOSING = Layout.versioned(Codec.json(Closing.class));
-  private static final Codec<Manifest> MANIFEST = Layout.versioned(Codec.json(Manifest.class));
+  private static final Codec<Start> START = CaptureLayout.versioned(Codec.json(Start.class));
+  private static final Codec<Closing> CLOSING = CaptureLayout.versioned(Codec.json(Closing.class));
+  private static final Codec<Manifest> MANIFEST =
+      CaptureLayout.versioned(Codec.json(Manifest.class));
 
   /** How the start ended. Without an opening it was abandoned. */
   record Start(@Nullable Opening opening) {}
@@ -45,7 +46,7 @@ final class CaptureFolder {
   }
 
   String name() {
-    return Layout.nameOf(path);
+    return CaptureLayout.nameOf(path);
   }
 
   /** Makes the folder, and beats until the work has ended. */
@@ -93,33 +94,35 @@ final class CaptureFolder {
   /** Whether production may still be writing to it. Any vote on its closing comes after that. */
   CompletableFuture<Boolean> isRecording() {
     return isLive()
-        .thenCombine(vault.keys(path, Layout.CLOSING), (live, keys) -> live && keys.isEmpty());
+        .thenCombine(
+            vault.keys(path, CaptureLayout.CLOSING), (live, keys) -> live && keys.isEmpty());
   }
 
   CompletableFuture<Optional<Start>> start() {
-    return read(Layout.OPENING, START);
+    return read(CaptureLayout.OPENING, START);
   }
 
   CompletableFuture<Start> decide(Start start) {
-    return decide(Layout.OPENING, START, start);
+    return decide(CaptureLayout.OPENING, START, start);
   }
 
   CompletableFuture<Optional<Closing>> closing() {
-    return read(Layout.CLOSING, CLOSING);
+    return read(CaptureLayout.CLOSING, CLOSING);
   }
 
   CompletableFuture<Closing> decide(Closing closing) {
-    return decide(Layout.CLOSING, CLOSING, closing);
+    return decide(CaptureLayout.CLOSING, CLOSING, closing);
   }
 
   CompletableFuture<Optional<Manifest>> manifest() {
-    return read(Layout.MANIFEST, MANIFEST);
+    return read(CaptureLayout.MANIFEST, MANIFEST);
   }
 
   /** Completes once the manifest that won has two verified copies. */
   CompletableFuture<Manifest> decide(Manifest manifest) {
-    return decide(Layout.MANIFEST, MANIFEST, manifest)
-        .thenCompose(chosen -> vault.verify(path, List.of(Layout.MANIFEST)).thenApply(_ -> chosen));
+    return decide(CaptureLayout.MANIFEST, MANIFEST, manifest)
+        .thenCompose(
+            chosen -> vault.verify(path, List.of(CaptureLayout.MANIFEST)).thenApply(_ -> chosen));
   }
 
   /** Deletes the plans first, so that a delete that is killed can be run again. */
@@ -143,7 +146,7 @@ final class CaptureFolder {
   }
 
   private CompletableFuture<Done> beat(String prefix, long number) {
-    return vault.put(path, Layout.numbered(prefix, number), new byte[0]);
+    return vault.put(path, CaptureLayout.numbered(prefix, number), new byte[0]);
   }
 
   private <T> CompletableFuture<Optional<T>> read(String key, Codec<T> codec) {

@@ -18,7 +18,7 @@ import reprise.runtime.Progress;
 public interface CaptureSource {
   int PATIENCE_SECONDS = 60;
 
-  /** A start gave way to production, and wants another try in a new folder. */
+  /** A start or a salvage wants another try in a new folder. */
   final class TryAgain extends RuntimeException {
     public TryAgain() {
       super("the start gave way to production", null, false, false);
@@ -50,6 +50,14 @@ public interface CaptureSource {
 
   /** Stops recording and has every gateway seal its stream. It may be repeated. */
   CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress);
+
+  /**
+   * Writes what can be used of a capture with gaps into a new folder, which has its base already.
+   * It is refused if nothing can, and may fail with {@link TryAgain}.
+   */
+  default CompletableFuture<Closing> salvage(Manifest capture, String folder, Progress progress) {
+    return CompletableFuture.failedFuture(Salvaged.nothing(capture, "it has no source"));
+  }
 
   /**
    * Ends the recording into this folder, and frees all that it or its commands hold on production.
@@ -86,6 +94,7 @@ public interface CaptureSource {
    * @param commits how many commits the database made in the window, if it can tell. The streams
    *     must hold as many requests whose keys are commits' own.
    * @param uncertainties all but the gaps
+   * @param salvaged null unless it was made from a capture with gaps
    */
   record Closing(
       List<String> streams,
@@ -94,7 +103,19 @@ public interface CaptureSource {
       List<Gap> gaps,
       List<Caveat> caveats,
       @Nullable Long commits,
-      List<Uncertainty> uncertainties) {
+      List<Uncertainty> uncertainties,
+      @Nullable Salvaged salvaged) {
+    public Closing(
+        List<String> streams,
+        long wallMicros,
+        TableDigests digests,
+        List<Gap> gaps,
+        List<Caveat> caveats,
+        @Nullable Long commits,
+        List<Uncertainty> uncertainties) {
+      this(streams, wallMicros, digests, gaps, caveats, commits, uncertainties, null);
+    }
+
     public Closing(
         List<String> streams,
         long wallMicros,
@@ -114,6 +135,7 @@ public interface CaptureSource {
         @JsonProperty("caveats") List<Caveat> caveats,
         @JsonProperty("commits") @Nullable Long commits,
         @JsonProperty("uncertainties") @Nullable List<Uncertainty> uncertainties,
+        @JsonProperty("salvaged") @Nullable Salvaged salvaged,
         @JsonProperty("doubt") @Nullable String doubt) {
       if (uncertainties == null) {
         uncertainties =
@@ -126,7 +148,8 @@ public interface CaptureSource {
                                     1, Cause.UNREPEATABLE_WRITE, it.reason, it.tables)))
                 .toList();
       }
-      return new Closing(streams, wallMicros, digests, gaps, caveats, commits, uncertainties);
+      return new Closing(
+          streams, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged);
     }
 
     /** Its uncertainties that have this effect. */
@@ -140,8 +163,23 @@ public interface CaptureSource {
           .anyMatch(it -> it.reaches(table) && it.reaches(first, last));
     }
 
+    /** What a salvaged capture lacks. */
+    public List<Gap> missing() {
+      return salvaged == null ? List.of() : salvaged.missing();
+    }
+
+    /** Whether it ends where nobody has digested production's rows. */
+    public boolean endsEarly() {
+      return salvaged != null && salvaged.endsEarly();
+    }
+
+    public Closing with(Salvaged origin) {
+      return new Closing(
+          streams, wallMicros, digests, gaps, caveats, commits, uncertainties, origin);
+    }
+
     Closing withStreams(List<String> all) {
-      return new Closing(all, wallMicros, digests, gaps, caveats, commits, uncertainties);
+      return new Closing(all, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged);
     }
   }
 

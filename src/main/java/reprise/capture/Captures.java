@@ -18,10 +18,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureCatalog.Opened;
 import reprise.capture.CaptureFolder.Start;
 import reprise.capture.CaptureSource.Closing;
 import reprise.capture.CaptureSource.Opening;
-import reprise.capture.Catalog.Opened;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Request;
@@ -48,12 +48,12 @@ public final class Captures {
 
   private final Env env;
   private final Vault vault;
-  private final Catalog catalog;
+  private final CaptureCatalog catalog;
 
   public Captures(Env env, Vault vault) {
     this.env = env;
     this.vault = vault;
-    catalog = new Catalog(env, vault);
+    catalog = new CaptureCatalog(env, vault);
   }
 
   public Vault vault() {
@@ -109,14 +109,14 @@ public final class Captures {
   /** The streams that have written to a capture, and have no seal. */
   public CompletableFuture<List<String>> unsealedStreams(Manifest capture) {
     return vault
-        .keys(capture.folder(), Layout.NOTES)
+        .keys(capture.folder(), CaptureLayout.NOTES)
         .thenCombine(
-            vault.keys(capture.folder(), Layout.SEALS),
+            vault.keys(capture.folder(), CaptureLayout.SEALS),
             (notes, seals) ->
                 notes.stream()
-                    .map(Layout::streamOf)
+                    .map(CaptureLayout::streamOf)
                     .distinct()
-                    .filter(stream -> !seals.contains(Layout.SEALS + stream))
+                    .filter(stream -> !seals.contains(CaptureLayout.SEALS + stream))
                     .toList());
   }
 
@@ -189,9 +189,14 @@ public final class Captures {
                             .apply(folder.path)
                             .thenCompose(written -> close(folder, written, progress)))
                 .thenCompose(
-                    manifest ->
-                        open(folder, null, manifest.opening())
-                            .thenCompose(_ -> folder.decide(manifest))));
+                    manifest -> open(folder, null, manifest.opening()).thenApply(_ -> manifest)));
+  }
+
+  /** Makes a complete capture of what can be used of one with gaps, which stays as it is. */
+  public CompletableFuture<Manifest> salvage(
+      String name, String newName, CaptureSource source, Progress progress) {
+    return get(name)
+        .thenCompose(capture -> new Salvaging(this, capture, newName, source, progress).run());
   }
 
   public CompletableFuture<Optional<Manifest>> find(String name) {
@@ -225,7 +230,7 @@ public final class Captures {
         .all()
         .thenCompose(
             folders ->
-                Catalog.opened(folders)
+                CaptureCatalog.opened(folders)
                     .thenApply(
                         opened -> {
                           var rest = new ArrayList<>(folders);
@@ -265,7 +270,10 @@ public final class Captures {
                         parts -> {
                           var keys =
                               new ArrayList<>(
-                                  List.of(Layout.OPENING, Layout.CLOSING, Layout.MANIFEST));
+                                  List.of(
+                                      CaptureLayout.OPENING,
+                                      CaptureLayout.CLOSING,
+                                      CaptureLayout.MANIFEST));
                           keys.addAll(parts);
                           return Proof.verify(vault, capture.folder(), keys, progress);
                         })
@@ -368,12 +376,13 @@ public final class Captures {
                                         + " stood still"))));
   }
 
-  /** The closing comes before the opening here, so that no stop ever asks production for it. */
+  /** The verdict comes before the opening here, so that the capture never seems to record. */
   private CompletableFuture<Manifest> close(
       CaptureFolder folder, Written written, Progress progress) {
     return folder
         .decide(written.closing)
-        .thenCompose(closing -> proof(folder, written.opening).verdict(closing, progress));
+        .thenCompose(closing -> proof(folder, written.opening).verdict(closing, progress))
+        .thenCompose(folder::decide);
   }
 
   /** A capture whose own records are damaged can be deleted too. */
@@ -389,7 +398,7 @@ public final class Captures {
         .thenCompose(_ -> work.get())
         .exceptionallyCompose(
             error ->
-                Catalog.discard(folder, source)
+                CaptureCatalog.discard(folder, source)
                     .exceptionally(
                         also -> {
                           LOG.warn(
@@ -402,7 +411,7 @@ public final class Captures {
   }
 
   private CompletableFuture<List<Manifest>> describe(List<CaptureFolder> folders) {
-    return Catalog.opened(folders)
+    return CaptureCatalog.opened(folders)
         .thenCompose(opened -> Futures.all(opened.stream().map(this::describe).toList()));
   }
 
@@ -425,7 +434,7 @@ public final class Captures {
             4,
             stream -> {
               CompletableFuture<Boolean> read =
-                  readBlock(capture.folder(), Layout.SEALS + stream)
+                  readBlock(capture.folder(), CaptureLayout.SEALS + stream)
                       .thenCompose(bytes -> env.offload(() -> Seal.CODEC.decode(bytes)))
                       .thenApply(seal -> seals.put(stream, seal) == null);
               return capture.state() == Manifest.State.GAP ? Refusals.orElse(read, false) : read;
@@ -437,7 +446,7 @@ public final class Captures {
     return new Proof(env, vault, folder.path, opening);
   }
 
-  private static Manifest requireComplete(Manifest capture) {
+  static Manifest requireComplete(Manifest capture) {
     String name = capture.name();
     return switch (capture.state()) {
       case COMPLETE -> capture;
@@ -453,8 +462,14 @@ public final class Captures {
               "capture "
                   + name
                   + " has a gap, so a replay of it could not be trusted:"
-                  + capture.gaps().stream().map(gap -> "\n  " + gap).collect(Collectors.joining()));
+                  + capture.gaps().stream().map(gap -> "\n  " + gap).collect(Collectors.joining())
+                  + "\n"
+                  + salvageAdvice(name));
     };
+  }
+
+  public static String salvageAdvice(String name) {
+    return "'reprise capture salvage " + name + " NEW' makes a capture of what it does hold.";
   }
 
   static Failure noSuchCapture(String name) {

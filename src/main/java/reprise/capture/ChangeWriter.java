@@ -55,7 +55,7 @@ public final class ChangeWriter {
       Env env, String stream, BiFunction<String, byte[], CompletableFuture<Done>> put) {
     this.env = env;
     this.put = put;
-    prefix = Layout.CHANGES + stream;
+    prefix = CaptureLayout.CHANGES + stream;
     bufferBytes = Math.min(LARGEST_BUFFER_BYTES, HeapShare.CAPTURED_CHANGES.of(env));
   }
 
@@ -120,7 +120,7 @@ public final class ChangeWriter {
     }
     timer.cancel();
     rowsInBlock = 0;
-    ChangeBlock block = open.describe(Layout.numbered(prefix, ++blocks));
+    ChangeBlock block = open.describe(CaptureLayout.numbered(prefix, ++blocks));
     heldBytes += block.plainBytes();
     CompletableFuture<byte[]> encoded =
         env.offload(open::encode)

@@ -44,7 +44,8 @@ public final class DraftWriter {
       }
       Batch.Encoded encoded = batch.encode();
       Block block = encoded.block();
-      String place = Layout.numbered(Layout.BLOCKS + DRAFT + "all", block.lowest().major());
+      String place =
+          CaptureLayout.numbered(CaptureLayout.BLOCKS + DRAFT + "all", block.lowest().major());
       String key = place + "." + hash(block.bytes());
       count(key, encoded);
       stored.add(put(key, block.bytes()));
@@ -55,9 +56,10 @@ public final class DraftWriter {
   /** Call it once all additions are complete. Gives the stream's name. */
   public synchronized CompletableFuture<String> seal(long wallMicros) {
     totals.blocks.sort(Comparator.comparing(BlockInfo::lowest));
-    byte[] seal = totals.seal(totals.note(0, Layout.instant(wallMicros), List.of()), List.of());
+    byte[] seal =
+        totals.seal(totals.note(0, CaptureLayout.instant(wallMicros), List.of()), List.of());
     String name = DRAFT + hash(seal);
-    return put(Layout.SEALS + name, seal).thenApply(_ -> name);
+    return put(CaptureLayout.SEALS + name, seal).thenApply(_ -> name);
   }
 
   private synchronized void count(String key, Batch.Encoded encoded) {

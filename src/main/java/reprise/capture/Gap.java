@@ -1,6 +1,7 @@
 package reprise.capture;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +32,31 @@ public record Gap(Instant from, Instant to, Cause code, String cause) {
   public static Gap since(
       CaptureSource.Opening opening, long wallMicros, Cause code, String cause) {
     return spanning(
-        List.of(Layout.instant(opening.wallMicros()), Layout.instant(wallMicros)), code, cause);
+        List.of(CaptureLayout.instant(opening.wallMicros()), CaptureLayout.instant(wallMicros)),
+        code,
+        cause);
+  }
+
+  /** The same between other times, in microseconds since 1970. */
+  public Gap between(long first, long last) {
+    return spanning(
+        List.of(CaptureLayout.instant(first), CaptureLayout.instant(last)), code, cause);
+  }
+
+  /** Whether a gateway may have served requests in it that are not recorded. */
+  public boolean lacksRequests() {
+    return code != Cause.UNRECORDED_COMMIT
+        && code != Cause.PRODUCTION_LOST
+        && code != Cause.DISORDER;
+  }
+
+  /** In microseconds since 1970. */
+  public long fromMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, from);
+  }
+
+  public long toMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, to);
   }
 
   @Override

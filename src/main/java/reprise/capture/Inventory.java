@@ -7,14 +7,15 @@ import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Hashes;
 import reprise.runtime.Futures;
+import reprise.vault.Agreement;
 import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /** Lists a PostgreSQL capture's own parts, which no seal names, so that a lost one is missed. */
 final class Inventory {
-  private static final String PREFIX = Layout.POSTGRES + "inventory/";
+  private static final String PREFIX = CaptureLayout.POSTGRES + "inventory/";
   private static final Codec<List<String>> KEYS =
-      Layout.versioned(
+      CaptureLayout.versioned(
           new Codec<>((keys, out) -> out.list(keys, Codec.STRING), in -> in.list(Codec.STRING)));
 
   private Inventory() {}
@@ -53,8 +54,8 @@ final class Inventory {
 
   private static CompletableFuture<List<String>> listed(Vault vault, String folder) {
     return vault
-        .keys(folder, Layout.POSTGRES)
-        .thenApply(keys -> keys.stream().filter(key -> !key.contains(".vote/")).toList());
+        .keys(folder, CaptureLayout.POSTGRES)
+        .thenApply(keys -> keys.stream().filter(key -> !Agreement.isVote(key)).toList());
   }
 
   private static boolean isInventory(String key) {

@@ -18,5 +18,5 @@ record Note(
     long rowBytes,
     Instant until,
     List<Gap> gaps) {
-  static final Codec<Note> CODEC = Layout.versioned(Codec.json(Note.class));
+  static final Codec<Note> CODEC = CaptureLayout.versioned(Codec.json(Note.class));
 }

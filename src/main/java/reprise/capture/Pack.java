@@ -24,7 +24,8 @@ import reprise.vault.Vault;
 public record Pack(Env env, Vault vault, Progress progress) {
   private static final int PARTS_AT_ONCE = 8;
   private static final String CONTENTS_KEY = "contents";
-  private static final Codec<Contents> CONTENTS = Layout.versioned(Codec.json(Contents.class));
+  private static final Codec<Contents> CONTENTS =
+      CaptureLayout.versioned(Codec.json(Contents.class));
 
   private record Contents(Manifest capture, List<String> keys) {}
 

@@ -88,7 +88,7 @@ final class Proof {
     IntStream.range(0, opening.baseParts()).forEach(part -> keys.add(Captures.baseKey(part)));
     seals.forEach(
         (stream, seal) -> {
-          keys.add(Layout.SEALS + stream);
+          keys.add(CaptureLayout.SEALS + stream);
           seal.blocks().forEach(block -> keys.add(block.key()));
           seal.changes().stream()
               .filter(ChangeBlock::isKept)
@@ -115,7 +115,7 @@ final class Proof {
   private CompletableFuture<SortedSet<String>> streams(List<String> named) {
     var streams = new TreeSet<>(named);
     return Futures.forEach(
-            List.of(Layout.BLOCKS, Layout.NOTES, Layout.SEALS),
+            List.of(CaptureLayout.BLOCKS, CaptureLayout.NOTES, CaptureLayout.SEALS),
             3,
             prefix ->
                 vault
@@ -125,9 +125,9 @@ final class Proof {
                             keys.forEach(
                                 key ->
                                     streams.add(
-                                        prefix.equals(Layout.SEALS)
+                                        prefix.equals(CaptureLayout.SEALS)
                                             ? key.substring(prefix.length())
-                                            : Layout.streamOf(key)))))
+                                            : CaptureLayout.streamOf(key)))))
         .thenApply(
             _ -> {
               streams.removeIf(name -> name.startsWith(DraftWriter.DRAFT) && !named.contains(name));
@@ -137,7 +137,7 @@ final class Proof {
 
   /** Reads a stream's seal, or else its latest note. New blocks renew the wait for the seal. */
   private CompletableFuture<Done> look(String stream, int pollsLeft, int blocksBefore) {
-    return readable(Layout.SEALS + stream)
+    return readable(CaptureLayout.SEALS + stream)
         .thenCompose(
             seal -> {
               if (seal.isPresent()) {
@@ -146,11 +146,11 @@ final class Proof {
               }
               if (pollsLeft == 0) {
                 return vault
-                    .keys(folder, Layout.NOTES + stream + "/")
+                    .keys(folder, CaptureLayout.NOTES + stream + "/")
                     .thenCompose(notes -> latestNote(stream, notes));
               }
               return Futures.sleep(env, SEAL_POLL)
-                  .thenCompose(_ -> vault.keys(folder, Layout.BLOCKS + stream + "/"))
+                  .thenCompose(_ -> vault.keys(folder, CaptureLayout.BLOCKS + stream + "/"))
                   .thenCompose(
                       blocks ->
                           look(
@@ -163,7 +163,7 @@ final class Proof {
   private CompletableFuture<Done> latestNote(String stream, List<String> keys) {
     if (keys.isEmpty()) {
       unsealed.put(
-          stream, new Note(0, 0, 0, 0, 0, Layout.instant(opening.wallMicros()), List.of()));
+          stream, new Note(0, 0, 0, 0, 0, CaptureLayout.instant(opening.wallMicros()), List.of()));
       return Futures.done();
     }
     return readable(keys.getLast())
@@ -182,8 +182,8 @@ final class Proof {
   }
 
   private List<Gap> gaps(Closing closing, List<Vault.Copies> copies) {
-    Instant start = Layout.instant(opening.wallMicros());
-    Instant end = Layout.instant(closing.wallMicros());
+    Instant start = CaptureLayout.instant(opening.wallMicros());
+    Instant end = CaptureLayout.instant(closing.wallMicros());
     var gaps = new ArrayList<>(closing.gaps());
     unsealed.forEach(
         (stream, note) ->
@@ -231,7 +231,7 @@ final class Proof {
     var sessions = new LongOpenHashSet();
     seals.values().forEach(seal -> Arrays.stream(seal.sessions()).forEach(sessions::add));
     return new Manifest(
-        Layout.nameOf(folder),
+        CaptureLayout.nameOf(folder),
         folder,
         state,
         opening,

@@ -25,7 +25,7 @@ public final class ReplayedChanges {
   private static final String FOLDERS = "/changes-";
   private static final String ADOPTED = "adopted";
   private static final Codec<List<ChangeBlock>> BLOCKS =
-      Layout.versioned(
+      CaptureLayout.versioned(
           new Codec<>(
               (it, out) -> out.list(it, ChangeBlock.CODEC), in -> in.list(ChangeBlock.CODEC)));
   private static final Duration PUT_PATIENCE = Duration.ofMinutes(2);
@@ -66,7 +66,7 @@ public final class ReplayedChanges {
     public CompletableFuture<Done> seal() {
       return writer
           .flush()
-          .thenCompose(blocks -> put(Layout.SEALS + stream, BLOCKS.encode(blocks)));
+          .thenCompose(blocks -> put(CaptureLayout.SEALS + stream, BLOCKS.encode(blocks)));
     }
 
     private CompletableFuture<Done> put(String key, byte[] blob) {
@@ -148,7 +148,7 @@ public final class ReplayedChanges {
   private CompletableFuture<List<ChangeBlock>> sealed(String folder, long commits) {
     var blocks = new ArrayList<ChangeBlock>();
     return vault
-        .keys(folder, Layout.SEALS)
+        .keys(folder, CaptureLayout.SEALS)
         .thenCompose(keys -> Futures.all(keys.stream().map(key -> vault.get(folder, key)).toList()))
         .thenApply(
             seals -> {

@@ -28,7 +28,7 @@ record Seal(Note totals, List<BlockInfo> blocks, long[] sessions, List<ChangeBlo
           in ->
               new BlockInfo(
                   in.string(), in.value(KEY), in.value(KEY), in.smallVarint(), in.smallVarint()));
-  static final Codec<Seal> CODEC = Layout.versioned(new Codec<>(Seal::write, Seal::read));
+  static final Codec<Seal> CODEC = CaptureLayout.versioned(new Codec<>(Seal::write, Seal::read));
 
   private void write(ByteWriter out) {
     out.value(totals, Note.CODEC).list(blocks, BLOCK).varint(sessions.length);

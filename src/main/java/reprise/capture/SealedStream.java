@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import reprise.vault.Vault;
 
 /**
@@ -18,7 +19,7 @@ public record SealedStream(List<String> blocks, List<Gap> gaps) {
   public static CompletableFuture<Optional<SealedStream>> read(
       Vault vault, String folder, String name) {
     return vault
-        .get(folder, Layout.SEALS + name)
+        .get(folder, CaptureLayout.SEALS + name)
         .thenApply(blob -> blob.map(Seal.CODEC::decode).map(SealedStream::of));
   }
 
@@ -31,6 +32,20 @@ public record SealedStream(List<String> blocks, List<Gap> gaps) {
                     ? completedFuture(seal.get().gaps)
                     : latestNote(vault, folder, name)
                         .thenApply(note -> note.map(Note::gaps).orElse(List.of())));
+  }
+
+  /** Whether a key is that of a stream's block, note or seal. */
+  public static boolean isPart(String key) {
+    return Stream.of(CaptureLayout.BLOCKS, CaptureLayout.NOTES, CaptureLayout.SEALS)
+        .anyMatch(key::startsWith);
+  }
+
+  /**
+   * The keys of the blocks that a stream has stored, sealed or not, in the order of their numbers.
+   */
+  public static CompletableFuture<List<String>> storedBlocks(
+      Vault vault, String folder, String name) {
+    return vault.keys(folder, CaptureLayout.BLOCKS + name + "/");
   }
 
   /** Shortens the gap of a stream with no seal to what follows its last confirmed block. */
@@ -56,7 +71,7 @@ public record SealedStream(List<String> blocks, List<Gap> gaps) {
   private static CompletableFuture<Optional<Note>> latestNote(
       Vault vault, String folder, String name) {
     return vault
-        .keys(folder, Layout.NOTES + name + "/")
+        .keys(folder, CaptureLayout.NOTES + name + "/")
         .thenCompose(
             notes ->
                 notes.isEmpty()

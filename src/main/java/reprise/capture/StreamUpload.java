@@ -112,7 +112,7 @@ final class StreamUpload {
               Note totals = totals();
               return env.offload(() -> confirmed.seal(totals, changed));
             })
-        .thenCompose(seal -> put(Layout.SEALS + name, seal));
+        .thenCompose(seal -> put(CaptureLayout.SEALS + name, seal));
   }
 
   private void advance() {
@@ -130,7 +130,7 @@ final class StreamUpload {
   }
 
   private void upload(Waiting next) {
-    String key = Layout.numbered(Layout.BLOCKS + name, next.number);
+    String key = CaptureLayout.numbered(CaptureLayout.BLOCKS + name, next.number);
     Block block = next.encoded.block();
     Futures.detach(
         env,
@@ -166,7 +166,8 @@ final class StreamUpload {
     Note totals = totals();
     // The first use of JSON loads many classes, which production's loop must not wait for.
     env.offload(() -> Note.CODEC.encode(totals))
-        .thenCompose(note -> put(Layout.numbered(Layout.NOTES + name, ++lastNote), note))
+        .thenCompose(
+            note -> put(CaptureLayout.numbered(CaptureLayout.NOTES + name, ++lastNote), note))
         .whenComplete(
             (_, _) ->
                 env.schedule(
@@ -198,6 +199,6 @@ final class StreamUpload {
   }
 
   private Instant now() {
-    return Layout.instant(env.wallMicros());
+    return CaptureLayout.instant(env.wallMicros());
   }
 }

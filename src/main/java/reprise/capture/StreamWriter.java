@@ -23,7 +23,7 @@ public final class StreamWriter {
   public static final long BUFFER_BYTES = 64 << 20;
   private static final Duration CUT_AFTER = Duration.ofSeconds(1);
   private static final OrderKey BEFORE_ALL = new OrderKey(Long.MIN_VALUE, Long.MIN_VALUE);
-  private static final String OVERFLOW =
+  public static final String OVERFLOW =
       "requests were dropped because two recorders did not confirm them before the buffer filled";
 
   private final Env env;
@@ -50,23 +50,24 @@ public final class StreamWriter {
   }
 
   public static CompletableFuture<Boolean> isSealed(Vault vault, String folder, String name) {
-    return vault.get(folder, Layout.SEALS + name).thenApply(Optional::isPresent);
+    return vault.get(folder, CaptureLayout.SEALS + name).thenApply(Optional::isPresent);
   }
 
   /**
-   * Never waits. If the buffer is full, the request is dropped and the stream has a gap. The
+   * Never waits. If the buffer is full, it drops the request, marks a gap and returns false. The
    * request must not change afterwards.
    */
-  public void append(Request request) {
+  public boolean append(Request request) {
     requireOpen();
     if (!order.grows(request)) {
       markGap(Cause.DISORDER, "a session's requests were stamped out of order");
     }
     if (upload.heldBytes() + ordinary.bytes() + late.bytes() >= bufferBytes) {
       markGap(Cause.OVERFLOW, OVERFLOW);
-    } else {
-      add(request);
+      return false;
     }
+    add(request);
+    return true;
   }
 
   /**
@@ -121,7 +122,7 @@ public final class StreamWriter {
   }
 
   private Instant now() {
-    return Layout.instant(env.wallMicros());
+    return CaptureLayout.instant(env.wallMicros());
   }
 
   private void requireOpen() {

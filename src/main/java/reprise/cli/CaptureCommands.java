@@ -43,6 +43,7 @@ final class CaptureCommands {
         Start.class,
         Stop.class,
         Abort.class,
+        Salvage.class,
         ListAll.class,
         Show.class,
         Verify.class,
@@ -72,8 +73,9 @@ final class CaptureCommands {
     int patience = CaptureSource.PATIENCE_SECONDS;
 
     // Spares production a replication slot, and about 13% of the recording rate. Off, since a write
-    // past the gateways is then a gap, and chance taints its rows. Turn it on where slots are not
-    // allowed, or the server has no time to spare. See journal/postgres-slot-safety.md.
+    // that bypasses the gateways is then a gap, and a nondeterministic one taints its rows. Turn it
+    // on where slots are not allowed, or the server has no time to spare. See
+    // journal/postgres-slot-safety.md.
     @Option(
         names = "--no-row-changes",
         description = "On PostgreSQL, use no logical decoding, and so no replication slot.")
@@ -143,6 +145,27 @@ final class CaptureCommands {
                       aborted
                           ? "Gave up " + name + ", and deleted what it had recorded."
                           : name + " had stopped already, and is kept."));
+    }
+  }
+
+  @Command(
+      name = "salvage",
+      description =
+          "Make a replayable capture of what one with gaps does hold. Exits 3 if nothing can be"
+              + " used.")
+  static final class Salvage extends OnOneCapture {
+    @Parameters(index = "1", paramLabel = "NEW", description = "The new capture's name.")
+    String newName;
+
+    @Override
+    CompletableFuture<Reply> run(Context context) {
+      return context
+          .reserving(
+              "capture salvage",
+              List.of(Reservation.capture(name)),
+              _ -> captures(context).salvage(name, newName, source(context), context.progress()))
+          .thenCompose(
+              it -> BasisText.add(source(context), new CaptureStatus(it), CaptureText.details(it)));
     }
   }
 

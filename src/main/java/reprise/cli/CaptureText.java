@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.capture.CaptureStatus;
+import reprise.capture.Captures;
+import reprise.capture.Gap;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Json;
@@ -35,9 +37,15 @@ final class CaptureText {
         .put("bytes", capture.bytes())
         .put("row_bytes", capture.rowBytes())
         .putPOJO("gaps", capture.gaps())
+        .putPOJO("missing", missing(capture))
         .putPOJO("caveats", closing == null ? List.of() : closing.caveats())
         .put("doubt", doubts(capture).stream().map(Uncertainty::detail).findFirst().orElse(null))
         .putPOJO("uncertainties", closing == null ? List.of() : closing.uncertainties());
+  }
+
+  private static List<Gap> missing(Manifest capture) {
+    CaptureSource.Closing closing = capture.closing();
+    return closing == null ? List.of() : closing.missing();
   }
 
   private static List<Uncertainty> doubts(Manifest capture) {
@@ -67,6 +75,7 @@ final class CaptureText {
             capture.bytes(),
             capture.rowBytes()));
     capture.gaps().forEach(gap -> lines.add("  gap       " + gap));
+    missing(capture).forEach(gap -> lines.add("  missing   " + gap));
     doubts(capture).forEach(it -> lines.add("  doubt     " + it));
     if (closing != null) {
       closing
@@ -182,8 +191,11 @@ final class CaptureText {
         + capture.name()
         + switch (capture.state()) {
           case RECORDING -> " is recording.";
-          case COMPLETE -> " is complete.";
-          case GAP -> " has a gap, and cannot be planned or replayed.";
+          case COMPLETE ->
+              missing(capture).isEmpty() ? " is complete." : " is salvaged, and can be replayed.";
+          case GAP ->
+              " has a gap, and cannot be planned or replayed. "
+                  + Captures.salvageAdvice(capture.name());
         };
   }
 

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import reprise.model.Failure;
-import reprise.postgres.replay.OldRestores;
+import reprise.postgres.replay.database.OldRestores;
 import reprise.replay.coordinator.TestGateways;
 import reprise.run.Reservation;
 

@@ -27,8 +27,9 @@ final class DrainCommand extends BaseCommand {
   @Parameters(paramLabel = "NAME", description = "The gateway's name, as `status` shows it.")
   private String name;
 
-  // Drains the gateway that records row changes. Off, since the capture then does without them, and
-  // any write past the gateways is a gap. Turn it on if the gateway cannot wait for the stop. See
+  // Drains the last gateway that can record row changes. Off, since the capture then does without
+  // them, and
+  // any bypassing write is a gap. Turn it on if the gateway cannot wait for the stop. See
   // journal/lives-of-gateways.md.
   @Option(
       names = "--allow-gap",

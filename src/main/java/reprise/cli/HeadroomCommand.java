@@ -22,7 +22,6 @@ import reprise.replay.coordinator.Replays;
 import reprise.report.Headroom;
 import reprise.report.PaceSearch;
 import reprise.report.Reports;
-import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
@@ -100,7 +99,7 @@ final class HeadroomCommand extends ClusterCommand {
               return keep(load, first)
                   .thenRun(() -> load.context.onInterrupt(() -> interrupted = true))
                   .thenCompose(_ -> Futures.repeat(() -> tryNext(load, search)))
-                  .thenApply(_ -> Headroom.of(name, first.stretch(), trials));
+                  .thenApply(_ -> Headroom.of(name, first.stretch(), trials, first.missing()));
             });
   }
 
@@ -141,16 +140,17 @@ final class HeadroomCommand extends ClusterCommand {
   private CompletableFuture<Headroom.Trial> keep(Load load, ReplaySummary ran) {
     if (ran.verdict() == Verdict.REFUSED) {
       throw Failure.refused(ran.reason());
-    } else if (ran.finalState() == RunResult.FinalState.UNKNOWN) {
-      throw Failure.failed("in run " + ran.run() + ", " + ran.reason());
-    } else if (ran.attempts() > 1) {
-      throw Failure.failed(
-          "a fault of the test side spoiled the timings of run " + ran.run() + ": try again");
     }
     return load.reports
-        .trial(requireNonNull(ran.run()))
+        .trial(requireNonNull(ran.run()), load.period.seconds())
         .thenApply(
             trial -> {
+              if (ran.attempts() > 1) {
+                throw Failure.failed(
+                    "a fault of the test side spoiled the timings of run "
+                        + ran.run()
+                        + ": try again");
+              }
               trials.add(trial);
               return trial;
             });

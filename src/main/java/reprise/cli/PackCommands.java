@@ -24,7 +24,7 @@ import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.capture.Pack;
 import reprise.model.Failure;
-import reprise.postgres.server.OffLoop;
+import reprise.postgres.connection.OffLoop;
 
 /** {@code reprise capture pack} and {@code unpack}. */
 final class PackCommands {

@@ -27,7 +27,7 @@ import reprise.plan.format.Plan;
 import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
-import reprise.postgres.replay.TestServer;
+import reprise.postgres.replay.coordinate.TestServer;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Control;
 import reprise.replay.coordinator.Replays;
@@ -36,6 +36,7 @@ import reprise.report.Report;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
 import reprise.run.AcceptFile;
+import reprise.run.DriverQueries;
 import reprise.run.OpenDoubts;
 import reprise.run.Reservation;
 import reprise.run.RunInfo;
@@ -73,8 +74,10 @@ final class ReplayCommand extends ClusterCommand {
     Vault vault = Vaults.connect(env, context.cluster());
     Replays replays = ReplayCommands.replays(context, vault, options.trust);
     var fleet = new Fleet(env, context.cluster(), vault, this::testDatabase, context.progress());
-    if (options.acceptFile != null) {
-      List<StatementName> accepted = AcceptFile.read(options.acceptFile);
+    if (options.acceptFile != null || (!options.resume && context.cluster().usesPostgres())) {
+      List<StatementName> accepted =
+          DriverQueries.and(
+              options.acceptFile == null ? List.of() : AcceptFile.read(options.acceptFile));
       replays.accept(accepted);
       fleet.accept(accepted);
     }
@@ -269,6 +272,12 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> checkAndReport(Session in, String run, RunResult result) {
+    return (result.finished() && !onlyTimed ? in.replays.saveProfile(run) : Futures.done())
+        .thenCompose(_ -> checkOnControlAndReport(in, run, result));
+  }
+
+  private CompletableFuture<Reply> checkOnControlAndReport(
+      Session in, String run, RunResult result) {
     return ReplayCommands.control(in.context, in.vault, options.trust)
         .filter(_ -> !onlyTimed)
         .map(

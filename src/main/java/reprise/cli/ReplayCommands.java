@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 import reprise.capture.Captures;
 import reprise.model.Failure;
 import reprise.node.Roles;
-import reprise.postgres.replay.TestServer;
+import reprise.postgres.replay.coordinate.TestServer;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Control;
 import reprise.replay.coordinator.Replays;

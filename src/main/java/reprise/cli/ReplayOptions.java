@@ -47,7 +47,7 @@ final class ReplayOptions {
   boolean noRestore;
 
   // Shows what the graph costs: hot-row took 1.9 times its unordered time. Off, since results then
-  // differ by chance. Turn it on only to measure. See journal/replay-speed.md.
+  // differ from run to run. Turn it on only to measure. See journal/replay-speed.md.
   @Option(
       names = "--unordered",
       description = "Ignore the graph, as a speed baseline. The verdict is inconclusive.")

@@ -1,6 +1,8 @@
 package reprise.cli;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Gap;
 import reprise.model.Sensitive;
 import reprise.report.Report;
 import reprise.report.Reports;
@@ -15,6 +17,7 @@ record ReplaySummary(
     @Nullable String label,
     Verdict verdict,
     String reason,
+    List<Gap> missing,
     @Nullable Slice stretch,
     int slices,
     long requests,
@@ -39,6 +42,7 @@ record ReplaySummary(
         written.content().label(),
         result.verdict(),
         Sensitive.shownIf(Output.isTerminal(), result.reason()),
+        written.content().missing(),
         written.content().stretch(),
         written.content().slices(),
         counts.requests(),
@@ -47,7 +51,7 @@ record ReplaySummary(
         counts.mismatches(),
         counts.undecidable(),
         counts.interrupted(),
-        result.finalState(),
+        written.content().finalState(),
         result.seconds(),
         result.longestStallMs(),
         result.takeovers(),
@@ -63,6 +67,7 @@ record ReplaySummary(
         null,
         Verdict.REFUSED,
         reason,
+        List.of(),
         null,
         0,
         0,

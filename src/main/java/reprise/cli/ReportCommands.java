@@ -14,6 +14,7 @@ import reprise.model.Json;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
 import reprise.run.AcceptFile;
+import reprise.run.DriverQueries;
 import reprise.run.Runs;
 import reprise.runtime.Futures;
 import reprise.vault.Vaults;
@@ -130,7 +131,10 @@ final class ReportCommands {
       return acceptFile == null
           ? reports.write(name, !noValues, context.progress())
           : reports.write(
-              name, Set.copyOf(AcceptFile.read(acceptFile)), !noValues, context.progress());
+              name,
+              Set.copyOf(DriverQueries.and(AcceptFile.read(acceptFile))),
+              !noValues,
+              context.progress());
     }
   }
 

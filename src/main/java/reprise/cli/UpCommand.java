@@ -18,9 +18,9 @@ import reprise.host.deploy.Layout;
 import reprise.host.deploy.NodeProcesses;
 import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
-import reprise.postgres.replay.ControlServer;
-import reprise.postgres.server.Database;
-import reprise.postgres.server.ServerUrl;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.replay.database.ControlServer;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 
@@ -141,7 +141,7 @@ final class UpCommand extends BaseCommand {
             .stop(deployment.cluster().nodes(Node.Role.AGENT));
       }
       deployment.writePasswordFile();
-      var startup = new Startup(deployment, java.flags(), leftAlone);
+      var startup = new ClusterStartup(deployment, java.flags(), leftAlone);
       return CommandLoop.run(
           deployment,
           context ->

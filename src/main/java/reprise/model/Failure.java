@@ -32,7 +32,13 @@ public final class Failure extends RuntimeException {
     /** A replayed session has lost its connection, or finds that its server has crashed. */
     SESSION_LOST,
     /** The same, while the server had one of its requests. */
-    REQUEST_LOST
+    REQUEST_LOST,
+    /** The store has given up a snapshot, or forgotten a replayed request's answer. */
+    SNAPSHOT_TOO_OLD,
+    /** A store node has no room for more rows. */
+    STORE_FULL,
+    /** A node has no room for a replayed transaction's changes and sorts. */
+    OUT_OF_MEMORY
   }
 
   public final Kind kind;
@@ -82,6 +88,10 @@ public final class Failure extends RuntimeException {
 
   public static boolean is(Kind kind, Throwable error) {
     return unwrap(error) instanceof Failure failure && failure.kind == kind;
+  }
+
+  public static Code codeOf(Throwable error) {
+    return unwrap(error) instanceof Failure failure ? failure.code : Code.NONE;
   }
 
   /** For an error that work may meet and go on from. Any other is a bug, which this throws. */

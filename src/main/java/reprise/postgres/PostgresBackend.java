@@ -9,20 +9,21 @@ import reprise.gateway.FrontDoor;
 import reprise.gateway.GatewayPeers;
 import reprise.gateway.Incarnation;
 import reprise.gateway.Seat;
-import reprise.postgres.proxy.Proxy;
-import reprise.postgres.replay.Attempt;
-import reprise.postgres.replay.Holders;
-import reprise.postgres.replay.Restored;
-import reprise.postgres.replay.ServerReplay;
-import reprise.postgres.replay.TestServer;
-import reprise.postgres.rows.RowRecorder;
-import reprise.postgres.server.Database;
-import reprise.postgres.server.ServerUrl;
-import reprise.postgres.source.Enrolment;
-import reprise.postgres.source.Production;
-import reprise.postgres.source.Target;
-import reprise.postgres.wal.Alarm;
-import reprise.postgres.wal.Watch;
+import reprise.postgres.capture.lifecycle.Production;
+import reprise.postgres.capture.production.Target;
+import reprise.postgres.capture.roster.Enrolment;
+import reprise.postgres.changes.logical.RowRecorder;
+import reprise.postgres.changes.wal.BypassAlarm;
+import reprise.postgres.changes.wal.WalFollower;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.gateway.proxy.Proxy;
+import reprise.postgres.replay.coordinate.LoadService;
+import reprise.postgres.replay.coordinate.TestServer;
+import reprise.postgres.replay.database.Restored;
+import reprise.postgres.replay.execute.LockHolders;
+import reprise.postgres.replay.execute.ReplayAttempt;
+import reprise.postgres.replay.execute.ServerReplay;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Cluster;
@@ -64,12 +65,13 @@ public final class PostgresBackend {
     FrontDoor.Service service = proxy;
     if (production) {
       var peers = new GatewayPeers(env, cluster, node, control);
-      proxy.answer(control, peers::clients, peers::add);
-      service = new Enrolment(env, vault, node, incarnation, control, proxy, peers::clients);
+      proxy.answer(control, peers);
+      peers.keepIntroducingWhile(proxy::isRecording);
+      service = new Enrolment(env, vault, node, incarnation, control, proxy, peers::clients, url);
       Target.answer(env, url, control);
-      var rows = new RowRecorder(env, url, vault);
+      var rows = new RowRecorder(env, url, vault, peers::clients);
       var alarm =
-          new Alarm(
+          new BypassAlarm(
               env,
               vault,
               control,
@@ -77,15 +79,17 @@ public final class PostgresBackend {
               (folder, it) ->
                   proxy.accountsFor(folder, it) || (it.onlyRows() && rows.isRecording(folder)));
       rows.answer(control, alarm::check);
-      Watch.answer(env, url, vault, alarm, control);
+      WalFollower.answer(env, url, vault, alarm, control);
     } else {
-      control.answer(Attempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
+      control.answer(ReplayAttempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
+      LoadService.answer(env, url, vault, control);
     }
-    var holders = new Holders(cluster, control);
+    var holders = new LockHolders(cluster, control);
 
     return new FrontDoor(env, service, FrontDoor.sessionLimit(env, 2))
         .open(node, control)
-        .thenApply(_ -> new ServerReplay(cluster, url, holders, env.cores()));
+        .thenApply(
+            _ -> new ServerReplay(cluster, url, holders, env.cores()).explaining(env, control));
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

@@ -7,6 +7,7 @@ import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.model.TableDigests;
+import reprise.run.Slice;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 
@@ -58,8 +59,8 @@ public interface Slicer {
 
   /** That of a database which {@linkplain TestDatabase#resumesAtCuts resumes at cuts}. */
   interface Resuming extends Slicer {
-    /** The last cut whose earlier transactions have all ended by this request. */
-    CompletableFuture<Cut> cutBelow(Manifest capture, long judged);
+    /** The last cut in the stretch whose earlier transactions have all ended by this request. */
+    CompletableFuture<Cut> cutBelow(Manifest capture, Slice stretch, long judged);
 
     /**
      * The tables in which a lost attempt left other rows than the next one begins with, as far as

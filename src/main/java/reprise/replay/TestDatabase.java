@@ -16,16 +16,16 @@ import reprise.runtime.Progress;
 /** The test database, as the coordinator sees it. */
 public interface TestDatabase {
   /** Puts the capture's base in place. Refused for production's own database. */
-  CompletableFuture<Done> restore(Manifest capture, Progress progress);
+  default CompletableFuture<Done> restore(Manifest capture, Progress progress) {
+    return restoreIf(Futures::done, capture, progress);
+  }
 
   /**
    * Restores unless {@code stillWanted} fails. A command can sleep between the two, so a restore
    * that overwrites must fail if another command's run has begun by then.
    */
-  default CompletableFuture<Done> restoreIf(
-      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
-    return stillWanted.get().thenCompose(_ -> restore(capture, progress));
-  }
+  CompletableFuture<Done> restoreIf(
+      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress);
 
   Slicer slicer();
 
@@ -90,8 +90,8 @@ public interface TestDatabase {
     return CompletableFuture.completedFuture(Long.MAX_VALUE);
   }
 
-  /** Whether the text tells of an error that every later attempt would meet too. */
-  default boolean isLasting(String error) {
+  /** Whether every later attempt would fail in that way too. */
+  default boolean isLasting(Failure.Code cause) {
     return false;
   }
 
@@ -103,6 +103,11 @@ public interface TestDatabase {
   /** For a control's check, which only PostgreSQL has. */
   default CompletableFuture<Repeatability> repeatabilityOf(Manifest capture) {
     return CompletableFuture.failedFuture(Failure.refused("only PostgreSQL has a control"));
+  }
+
+  /** Stores what it can tell of a finished run's speed. It never fails, and changes no result. */
+  default CompletableFuture<Done> saveProfile(String run) {
+    return Futures.done();
   }
 
   /** Ends the run. It may be repeated. */

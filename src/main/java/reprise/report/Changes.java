@@ -1,17 +1,15 @@
 package reprise.report;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import reprise.report.Comparison.Change;
 import reprise.report.Comparison.Measure;
-import reprise.report.Latencies.Band;
-import reprise.run.Timings;
+import reprise.run.Profile;
 
 /**
  * Finds the statements whose typical latency, slower half, tail or total time differs between two
@@ -21,13 +19,13 @@ import reprise.run.Timings;
  */
 final class Changes {
   /** How far identical runs move one statement's typical latency away from the drift. */
-  private static final double SCATTER = 0.085;
+  private static final double SCATTER = 0.065;
 
   /** The same for a commit, which follows the disks. */
   private static final double SCATTER_OF_COMMIT = 0.3;
 
   /** A busier machine does not slow all statements alike: this share of the drift is in doubt. */
-  private static final double UNEVEN_DRIFT = 0.2;
+  private static final double UNEVEN_DRIFT = 0.3;
 
   /** What rounding to whole microseconds may leave in a mean. */
   private static final double ROUNDING_MICROS = 0.3;
@@ -35,16 +33,26 @@ final class Changes {
   /** What warm caches and compiled code may gain in a later run. */
   private static final double WARMING = Math.log(1.25);
 
-  /** The slower half waited for other work, so it gets these multiples of scatter and noise. */
-  private static final double UPPER_SCATTER = 2;
-
-  private static final double UPPER_NOISE = 3;
-
-  /** Identical runs seldom leave a statement so far behind the others. */
-  private static final double LAG = 0.14;
-
-  /** A statement that lags is slower if it grew by this much, and otherwise may be. */
+  /**
+   * A statement that fell behind the others is slower if it grew by this much, and otherwise may
+   * be.
+   */
   private static final double LEAST_GROWTH = 0.02;
+
+  /** A few stretches cannot show their own spread, so two of a usual spread are added to them. */
+  private static final double ASSUMED_STRETCHES = 2;
+
+  private static final double SPREAD_OF_STRETCHES = 0.1;
+  private static final double SPREAD_OF_REQUESTS = 0.7;
+
+  /** The same for a few requests that are paired only by rank. */
+  private static final double ASSUMED_REQUESTS = 10;
+
+  /** Stands for the error that stretches would show there. */
+  private static final double UNSEEN_STRETCHES = 0.012;
+
+  /** With so many more buffers the server does more work, so half of the noise is allowed. */
+  private static final double MORE_BUFFERS = 1.15;
 
   private static final double TAIL_NOISE = Math.log(2);
   private static final double TOTAL_NOISE = Math.log(1.5);
@@ -56,7 +64,7 @@ final class Changes {
   private static final int FEW = 8;
 
   /** The chance that sampling error alone flags any statement. */
-  private static final double FALSE_ALARMS = 0.01;
+  private static final double FALSE_ALARMS = 0.005;
 
   /** The share of its noise beyond which a statement may be slower. */
   private static final double SUSPECT = 0.75;
@@ -70,9 +78,6 @@ final class Changes {
   /** The others in which noise would hide a slowdown of 20%, the most frequent first. */
   final List<Change> unjudged = new ArrayList<>();
 
-  /** The requests of both sides whose statements were too many to be timed apart. */
-  final long unnamed;
-
   private final List<StatementPair> pairs;
 
   /** The two that met the longest pauses in B. */
@@ -80,39 +85,41 @@ final class Changes {
 
   private final Yardstick yardstick;
   private final double mostDrift;
-  private final int runsOfA;
-  private final int runsOfB;
-  private final UnaryOperator<String> shapeText;
+  private final Profile ofA;
+  private final Profile ofB;
+  private final Decoder decoder;
   private double leastNoise;
 
-  /**
-   * {@code noisePercent} is the largest drift that is put down to the machine. Each side is one or
-   * more runs.
-   */
+  /** {@code noisePercent} is the largest drift that is put down to the machine. */
   Changes(
-      List<List<Timings.Shape>> a,
-      List<List<Timings.Shape>> b,
-      double noisePercent,
-      UnaryOperator<String> shapeText) {
-    this.shapeText = shapeText;
-    pairs = StatementPair.all(a, b);
-    yardstick = Yardstick.of(pairs);
+      List<StatementPair> pairs, Profile ofA, Profile ofB, double noisePercent, Decoder decoder) {
+    this.pairs = pairs;
+    this.ofA = ofA;
+    this.ofB = ofB;
+    this.decoder = decoder;
+    var requests =
+        pairs.stream()
+            .flatMap(it -> it.sampled().stream())
+            .mapToLong(StatementPair.Timed::request)
+            .summaryStatistics();
+    List<Shift> shifts =
+        pairs.stream()
+            .flatMap(
+                it ->
+                    Stream.of(Measure.TYPICAL, Measure.UPPER)
+                        .map(measure -> new Shift(it, measure, requests)))
+            .toList();
+    yardstick = Yardstick.of(shifts);
     mostDrift = Math.log1p(noisePercent / 100);
-    runsOfA = a.size();
-    runsOfB = b.size();
-    unnamed =
-        Stream.concat(a.stream(), b.stream())
-            .flatMap(List::stream)
-            .filter(Timings.Shape::isOthers)
-            .mapToLong(it -> it.replay().getTotalCount())
-            .sum();
     mostPaused =
         pairs.stream()
             .sorted(Comparator.comparingDouble(it -> -it.b().longestPause()))
             .limit(2)
             .toList();
     leastNoise = pairs.isEmpty() ? 0 : Double.MAX_VALUE;
-    pairs.forEach(pair -> judge(pair, yardstick.apartFrom(pair)));
+    for (int i = 0; i < shifts.size(); i += 2) {
+      judge(shifts.get(i), shifts.get(i + 1));
+    }
     Stream.of(slower, faster, maybeSlower)
         .forEach(list -> list.sort(Comparator.comparingLong(it -> -Math.abs(it.lostMicros()))));
     unjudged.sort(Comparator.comparingLong(it -> -it.a().count()));
@@ -132,74 +139,117 @@ final class Changes {
     return Math.exp(yardstick.drift(measure));
   }
 
-  private void judge(StatementPair pair, Yardstick others) {
-    double shift = pair.shift(Measure.TYPICAL);
-    double drift = others.drift(Measure.TYPICAL);
-    double againstOthers = shift - Math.clamp(drift, -mostDrift, mostDrift);
-    double chance = chance(pair, others, Latencies::typical);
-    double noise =
-        Math.hypot(scatter(pair), measuredNoise(pair, others, Measure.TYPICAL, Latencies::typical));
-    leastNoise = Math.min(leastNoise, noise);
-    // A small gain of the others is the machine's. A large one may be their own.
-    boolean machine = drift > -WARMING;
-    boolean lags = machine && againstOthers > Math.max(noise, LAG);
-    boolean grew =
-        shift > (lags ? Math.max(LEAST_GROWTH, chance / 2) : Math.hypot(SCATTER, chance));
-    Change typical =
-        lags
-            ? change(pair, Measure.TYPICAL, againstOthers, noise)
-            : change(pair, Measure.TYPICAL, others, noise);
+  /**
+   * A shift, judged.
+   *
+   * @param net what is left of that without the machine's drift
+   */
+  private record Estimate(Shift shift, double net, double noise) {
+    /** A small gain of the others is the machine's. A large one may be their own. */
+    boolean driftIsMachines() {
+      return shift.whole - net > -WARMING;
+    }
+
+    boolean isSlower() {
+      return net > noise && shift.whole > (driftIsMachines() ? LEAST_GROWTH : noise / 2);
+    }
+
+    /** A cold start makes only a part of a run slow, so the median must have gained too. */
+    boolean isFaster() {
+      double drift = shift.whole - net;
+      return shift.pair.requests() >= FEW
+          && unexplained(shift.whole, drift) < -Math.hypot(noise, WARMING)
+          && unexplained(shift.pair.shift(Measure.TYPICAL), drift) < -SCATTER;
+    }
+
+    boolean mayBeSlower() {
+      return driftIsMachines() && net > Math.max(SUSPECT * noise, Math.log(1.1));
+    }
+  }
+
+  private void judge(Shift all, Shift slowerHalf) {
+    StatementPair pair = all.pair;
+    Yardstick others = yardstick.apartFrom(pair);
+    Estimate typical = estimate(all, others);
+    Optional<Estimate> upper =
+        Optional.of(slowerHalf)
+            .filter(_ -> pair.timed().size() >= Yardstick.FREQUENT)
+            .map(it -> estimate(it, others));
+    leastNoise = Math.min(leastNoise, typical.noise);
     Optional<Change> worst =
         Stream.of(
-                Optional.of(typical).filter(_ -> grew && againstOthers > noise),
+                Optional.of(typical).filter(Estimate::isSlower).map(this::change),
                 tail(pair, others),
                 total(pair, others))
             .flatMap(Optional::stream)
             .max(Comparator.comparingDouble(Change::ratio))
-            .or(() -> upper(pair, others));
+            .or(() -> upper.filter(Estimate::isSlower).map(this::change));
+    Change change = change(typical);
     if (worst.isPresent()) {
-      slower.add(worst.get());
-    } else if (lags || (grew && againstOthers > SUSPECT * noise && typical.ratio() > 1.1)) {
-      maybeSlower.add(typical);
-    } else if (pair.requests() >= FEW && Math.log(typical.ratio()) < -Math.hypot(noise, WARMING)) {
-      faster.add(typical);
-    } else if (noise >= Math.log(Comparison.TOO_NOISY) || againstOthers > noise) {
-      unjudged.add(typical);
+      boolean rare = worst.get().measure() != Measure.UPPER && !typical.isSlower();
+      slower.add(
+          worst
+              .get()
+              .with(Diagnosis.of(pair, rare, ofA.of(pair.name()), ofB.of(pair.name()), decoder)));
+    } else if (typical.mayBeSlower()) {
+      maybeSlower.add(change);
+    } else if (typical.isFaster()) {
+      faster.add(change);
+    } else if (typical.noise >= Math.log(Comparison.TOO_NOISY) || typical.net > typical.noise) {
+      unjudged.add(change);
     }
   }
 
-  private static double scatter(StatementPair pair) {
-    return pair.isCommit() ? SCATTER_OF_COMMIT : SCATTER;
-  }
-
-  /** The noise that these runs show, on top of the scatter of any runs. */
-  private double measuredNoise(
-      StatementPair pair, Yardstick others, Measure measure, Function<Latencies, Band> band) {
-    return DoubleStream.of(
-            chance(pair, others, band),
-            UNEVEN_DRIFT * others.drift(measure),
-            others.scatter(measure),
-            ROUNDING_MICROS
-                / Math.min(band.apply(pair.a()).micros(), band.apply(pair.b()).micros()))
-        .reduce(0, Math::hypot);
-  }
-
-  /** What so few requests may differ by. The margin grows with the number of statements. */
-  private double chance(StatementPair pair, Yardstick others, Function<Latencies, Band> band) {
+  private Estimate estimate(Shift shift, Yardstick others) {
+    StatementPair pair = shift.pair;
+    double[] drift = new double[Shift.STRETCHES];
+    Arrays.setAll(
+        drift,
+        it ->
+            shift.ranIn(it) ? Math.clamp(others.drift(it, shift.level), -mostDrift, mostDrift) : 0);
+    Shift.Trimmed left = shift.overStretches(it -> shift.in(it) - drift[it]);
+    double net = left.mean();
     double sigmas = Math.sqrt(2 * Math.log(pairs.size() / FALSE_ALARMS));
-    Band a = band.apply(pair.a());
-    return Math.max(
-        sigmas * Math.hypot(a.error(), band.apply(pair.b()).error()),
-        pair.requests() < FEW ? Math.log1p(others.usualPause() / a.micros()) : 0);
+    double micros = Math.exp(shift.level - Math.abs(shift.whole) / 2);
+    double noise =
+        DoubleStream.of(
+                pair.isCommit() ? SCATTER_OF_COMMIT : SCATTER,
+                Math.max(
+                    sigmas * error(shift, left.deviation()),
+                    pair.requests() < FEW ? Math.log1p(others.usualPause() / micros) : 0),
+                UNEVEN_DRIFT * shift.overStretches(it -> drift[it]).mean(),
+                ROUNDING_MICROS / micros)
+            .reduce(0, Math::hypot);
+    return new Estimate(shift, net, usesMoreBuffers(pair) && net > 0 ? noise / 2 : noise);
   }
 
-  private Optional<Change> upper(StatementPair pair, Yardstick others) {
-    double noise =
+  /** The standard error of its change. */
+  private static double error(Shift shift, double spread) {
+    int requests = shift.pair.timed().size();
+    if (shift.pair.timed().getFirst().request() == 0) {
+      return Math.hypot(
+          UNSEEN_STRETCHES, error(requests, shift.range, ASSUMED_REQUESTS, SPREAD_OF_REQUESTS));
+    }
+    int stretches = shift.stretches();
+    double usual =
         Math.hypot(
-            UPPER_SCATTER * scatter(pair),
-            UPPER_NOISE * measuredNoise(pair, others, Measure.UPPER, Latencies::upper));
-    return beyond(noise, Math.exp(pair.shift(Measure.UPPER)), pair, Measure.UPPER, others)
-        .filter(_ -> pair.requests() >= Yardstick.FREQUENT);
+            SPREAD_OF_STRETCHES, SPREAD_OF_REQUESTS * Math.sqrt((double) stretches / requests));
+    return error(stretches, spread, ASSUMED_STRETCHES, usual);
+  }
+
+  private static double error(int count, double spread, double assumed, double usual) {
+    return Math.sqrt(
+        ((count - 1) * spread * spread + assumed * usual * usual) / (count - 1 + assumed) / count);
+  }
+
+  private boolean usesMoreBuffers(StatementPair pair) {
+    Double a = ofA.of(pair.name()).usage().counters().get(Profile.Usage.BUFFERS);
+    Double b = ofB.of(pair.name()).usage().counters().get(Profile.Usage.BUFFERS);
+    // A rare statement's are mostly those of a session's first look at the catalog.
+    return a != null
+        && b != null
+        && b > MORE_BUFFERS * a + 0.5
+        && pair.requests() >= Yardstick.FREQUENT;
   }
 
   private Optional<Change> tail(StatementPair pair, Yardstick others) {
@@ -229,31 +279,40 @@ final class Changes {
         : Optional.empty();
   }
 
-  /** Takes out as much of the statement's change as the drift explains. */
   private Change change(StatementPair pair, Measure measure, Yardstick others, double noise) {
-    double shift = pair.shift(measure);
     double drift = Math.clamp(others.drift(measure), -mostDrift, mostDrift);
-    return change(
-        pair, measure, shift - Math.clamp(shift, Math.min(0, drift), Math.max(0, drift)), noise);
+    return change(pair, measure, unexplained(pair.shift(measure), drift), noise);
+  }
+
+  private Change change(Estimate it) {
+    double change =
+        it.driftIsMachines() && it.net > 0
+            ? it.net
+            : unexplained(it.shift.whole, it.shift.whole - it.net);
+    return change(it.shift.pair, it.shift.measure, change, it.noise);
+  }
+
+  /** Takes out as much of a change as the drift explains. */
+  private static double unexplained(double shift, double drift) {
+    return shift - Math.clamp(shift, Math.min(0, drift), Math.max(0, drift));
   }
 
   private Change change(StatementPair pair, Measure measure, double change, double noise) {
     double lostByEach = pair.b().mean() - pair.a().mean();
     if (measure == Measure.TYPICAL) {
       // Pauses can swamp that. Each request lost what a typical one did, or at most the same share.
-      double same = -Math.expm1(-change) * Math.min(pair.b().typical().micros(), pair.b().mean());
+      double same = -Math.expm1(-change) * Math.min(pair.b().median(), pair.b().mean());
       double share = Math.expm1(change) * pair.a().mean();
       lostByEach = Math.clamp(lostByEach, Math.min(same, share), Math.max(same, share));
     }
-    double requests =
-        Math.min((double) pair.a().count() / runsOfA, (double) pair.b().count() / runsOfB);
     return new Change(
-        shapeText.apply(pair.statement()),
+        decoder.label(pair.statement()),
         measure,
         Math.exp(change),
         Math.exp(noise),
-        Math.round(lostByEach * requests),
+        Math.round(lostByEach * pair.inOneRun()),
         pair.a().summary(),
-        pair.b().summary());
+        pair.b().summary(),
+        Diagnosis.NONE);
   }
 }

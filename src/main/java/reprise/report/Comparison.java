@@ -1,7 +1,11 @@
 package reprise.report;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Gap;
 import reprise.run.Environment;
 import reprise.run.RunResult.Verdict;
 
@@ -10,6 +14,7 @@ import reprise.run.RunResult.Verdict;
  *
  * @param version of this format
  * @param changes what differed between the servers of the two sides' first runs
+ * @param server for the whole of the first runs
  * @param overallRatio that of the typical statement
  * @param overallTailRatio that of the typical statement's 99th percentile
  * @param overallTotalRatio that of the typical statement's total time
@@ -23,12 +28,14 @@ import reprise.run.RunResult.Verdict;
  * @param maybeSlower those that seem slower, but within noise or only against the others
  * @param unjudged the other statements in which noise would hide a slowdown of 20%, the most
  *     frequent first
+ * @param missing what B's capture lacks, if it was salvaged
  */
 public record Comparison(
     int version,
     Side a,
     Side b,
     List<Environment.Difference> changes,
+    ServerUsage server,
     double overallRatio,
     double overallTailRatio,
     double overallTotalRatio,
@@ -41,7 +48,8 @@ public record Comparison(
     List<Change> slower,
     List<Change> faster,
     List<Change> maybeSlower,
-    List<Change> unjudged) {
+    List<Change> unjudged,
+    List<Gap> missing) {
   static final int VERSION = 1;
   static final double TOO_NOISY = 1.2;
 
@@ -89,9 +97,52 @@ public record Comparison(
       double noiseRatio,
       long lostMicros,
       Speed.Latency a,
-      Speed.Latency b) {}
+      Speed.Latency b,
+      @JsonUnwrapped Diagnosis diagnosis) {
+    Change with(Diagnosis other) {
+      return new Change(statement, measure, ratio, noiseRatio, lostMicros, a, b, other);
+    }
+  }
+
+  /** Gives the slow requests their texts and parameters, and says what is missing. */
+  Comparison with(Map<Long, Mismatch> sent, List<Gap> gaps) {
+    List<Change> shown =
+        slower.stream()
+            .map(
+                it ->
+                    Optional.ofNullable(it.diagnosis.request())
+                        .map(sent::get)
+                        .map(it.diagnosis::with)
+                        .map(it::with)
+                        .orElse(it))
+            .toList();
+    return new Comparison(
+        version,
+        a,
+        b,
+        changes,
+        server,
+        overallRatio,
+        overallTailRatio,
+        overallTotalRatio,
+        noiseRatio,
+        tooNoisy,
+        inDoubt,
+        finished,
+        compared,
+        unnamedRequests,
+        shown,
+        faster,
+        maybeSlower,
+        unjudged,
+        gaps);
+  }
 
   public String headline() {
+    return summary() + Words.missing(missing);
+  }
+
+  private String summary() {
     if (compared == 0) {
       return "no statement ran in both.";
     }
@@ -120,36 +171,47 @@ public record Comparison(
         + Words.change(overallTailRatio)
         + " and its total time by "
         + Words.change(overallTotalRatio)
+        + ". A took "
+        + Words.duration(a.seconds * 1e6)
+        + ", and B "
+        + Words.duration(b.seconds * 1e6)
         + "."
-        + (compared == 0
-            ? ""
-            : " Noise hides a change of up to "
-                + Words.change(noiseRatio)
-                + " even in the steadiest statement.")
-        + (unjudged.isEmpty()
-            ? ""
-            : " It would hide a slowdown of 20% in "
-                + Words.count(unjudged.size(), "statement.", "statements."))
-        + (tooNoisy || !maybeSlower.isEmpty()
-            ? " To see more, use a quieter machine, or replay several times on each side and join"
-                + " the names with commas."
-            : "")
-        + (a.runs + b.runs > 2
-            ? " Latencies are averaged over "
-                + Words.count(a.runs, "run", "runs")
-                + " of A and "
-                + b.runs
-                + " of B."
-            : "")
         + (inDoubt
+                && slower.stream().noneMatch(it -> Boolean.TRUE.equals(it.diagnosis.planChanged()))
             ? " That may be a busy machine, or real: run both again, or pass --noise 0."
-            : "")
-        + (finished ? "" : " A run stopped before its end, so some statements may be missing.")
-        + (unnamedRequests == 0
-            ? ""
-            : " There were too many statements to time each, so this leaves out "
-                + Words.count(unnamedRequests, "request.", "requests."))
-        + (a.capture.equals(b.capture) ? "" : " The runs replayed different captures.");
+            : "");
+  }
+
+  /** What the lists of statements should be read with. */
+  public String caveats() {
+    String all =
+        (compared == 0
+                ? ""
+                : " Noise hides a change of up to "
+                    + Words.change(noiseRatio)
+                    + " even in the steadiest statement.")
+            + (unjudged.isEmpty()
+                ? ""
+                : " It would hide a slowdown of 20% in "
+                    + Words.count(unjudged.size(), "statement.", "statements."))
+            + (tooNoisy || !maybeSlower.isEmpty()
+                ? " To see more, use a quieter machine, or replay several times on each side and"
+                    + " join the names with commas."
+                : "")
+            + (a.runs + b.runs > 2
+                ? " Latencies are averaged over "
+                    + Words.count(a.runs, "run", "runs")
+                    + " of A and "
+                    + b.runs
+                    + " of B."
+                : "")
+            + (finished ? "" : " A run stopped before its end, so some statements may be missing.")
+            + (unnamedRequests == 0
+                ? ""
+                : " There were too many statements to time each, so this leaves out "
+                    + Words.count(unnamedRequests, "request.", "requests."))
+            + (a.capture.equals(b.capture) ? "" : " The runs replayed different captures.");
+    return all.strip();
   }
 
   /** Whether a statement is slower by more than this many percent, in a replay's terms. */

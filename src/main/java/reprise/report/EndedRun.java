@@ -3,12 +3,13 @@ package reprise.report;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
-import reprise.capture.CaptureSource.Caveat;
+import reprise.capture.CaptureSource.Closing;
 import reprise.model.Sensitive;
 import reprise.plan.read.PathDescription;
 import reprise.report.Comparison.Measure;
 import reprise.run.Counts;
 import reprise.run.Environment;
+import reprise.run.Profile;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Timings;
@@ -19,9 +20,18 @@ import reprise.run.Timings;
  * @param criticalPath its plan's, or 0 if that is unknown. It is 0 on the store too, whose replayer
  *     and engine share their loops, so that a wait for one may be a wait for the other.
  */
-record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPath) {
+record EndedRun(
+    RunInfo info, RunResult result, Timings timings, long criticalPath, Profile profile) {
+  EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPath) {
+    this(info, result, timings, criticalPath, Profile.NONE);
+  }
+
+  EndedRun with(Profile its) {
+    return new EndedRun(info, result, timings, criticalPath, its);
+  }
+
   Report report(
-      List<Caveat> caveats,
+      Closing closing,
       Tally tally,
       UndecidableList undecidable,
       PathDescription path,
@@ -51,7 +61,9 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
         counts.interrupted(),
         counts.reads(),
         counts.readsCompared(),
-        result.finalState(),
+        closing.endsEarly() && result.finalState() == RunResult.FinalState.EQUAL
+            ? RunResult.FinalState.UNKNOWN
+            : result.finalState(),
         result.differingTables(),
         result.seconds(),
         result.longestStallMs(),
@@ -62,9 +74,10 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
         tally.errors(),
         undecidable.statements(),
         undecidable.file(),
-        caveats.stream()
+        closing.caveats().stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),
+        closing.missing(),
         Speed.of(timings, limit(), !decoder.onStore(), decoder::label),
         PathMakeup.of(path));
   }
@@ -82,7 +95,16 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
       List<Environment.Difference> differences,
       double noisePercent,
       Decoder decoder) {
-    var changes = new Changes(shapes(a), shapes(b), noisePercent, decoder::label);
+    boolean sameCapture =
+        Stream.concat(a.stream(), b.stream()).map(it -> it.info.plan().capture()).distinct().count()
+            == 1;
+    var changes =
+        new Changes(
+            StatementPair.all(shapes(a), shapes(b), sameCapture),
+            a.getFirst().profile,
+            b.getFirst().profile,
+            noisePercent,
+            decoder);
     double overall = changes.overallRatio(Measure.TYPICAL);
     boolean sameRun = a.getFirst().info.equals(b.getFirst().info) && a.size() + b.size() == 2;
     return new Comparison(
@@ -90,6 +112,7 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
         a.getFirst().side(a.size()),
         b.getFirst().side(b.size()),
         differences,
+        new ServerUsage(a.getFirst().profile.whole(), b.getFirst().profile.whole()),
         overall,
         changes.overallRatio(Measure.TAIL),
         changes.overallRatio(Measure.TOTAL),
@@ -98,11 +121,20 @@ record EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPa
         overall > 1 + noisePercent / 200 && noisePercent > 0,
         Stream.concat(a.stream(), b.stream()).allMatch(run -> run.result.finished()),
         changes.compared(),
-        changes.unnamed,
+        Stream.concat(a.stream(), b.stream()).mapToLong(EndedRun::unnamedRequests).sum(),
         changes.slower,
         changes.faster,
         changes.maybeSlower,
-        changes.unjudged);
+        changes.unjudged,
+        List.of());
+  }
+
+  /** Those whose statements were too many to be timed apart. */
+  private long unnamedRequests() {
+    return timings.shapes().stream()
+        .filter(Timings.Shape::isOthers)
+        .mapToLong(it -> it.replay().getTotalCount())
+        .sum();
   }
 
   private static List<List<Timings.Shape>> shapes(List<EndedRun> runs) {

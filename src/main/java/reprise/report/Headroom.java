@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Gap;
 import reprise.run.RunResult;
 import reprise.run.Slice;
 import reprise.run.Timings;
@@ -19,13 +20,23 @@ import reprise.run.Timings;
  * @param speed the highest that it kept, or 0 if it kept none
  * @param limit that of the slowest paced trial above that one, or {@code pace} if it kept all
  * @param trials by speed, with the one that ran flat out last
+ * @param missing what the capture lacks, if it was salvaged
  */
 public record Headroom(
-    String capture, @Nullable Slice stretch, double speed, Speed.Limit limit, List<Trial> trials) {
+    String capture,
+    @Nullable Slice stretch,
+    double speed,
+    Speed.Limit limit,
+    List<Trial> trials,
+    List<Gap> missing) {
+  /** In a shorter trial, the lateness that is allowed hides an overload of over 3%. */
+  private static final double LEAST_SECONDS = 3;
+
   /**
    * One replay.
    *
    * @param speed 0 for flat out
+   * @param seconds from its first request to its last. Flat out, its start and end count too.
    * @param lateMicros nine in ten requests were sent less late than this
    * @param latency that of all requests, in the database
    */
@@ -33,6 +44,7 @@ public record Headroom(
       String run,
       double speed,
       boolean keptUp,
+      double seconds,
       long requestsPerSecond,
       long lateMicros,
       Speed.Latency latency,
@@ -41,16 +53,22 @@ public record Headroom(
     /** An overload makes requests ever later, whereas a cold start or a checkpoint delays few. */
     private static final int ON_TIME_PERCENT = 90;
 
-    static Trial of(EndedRun run) {
+    static Trial of(EndedRun run, double productionSeconds) {
       Histogram all = Timings.histogram();
       run.timings().shapes().forEach(shape -> all.add(shape.replay()));
       long late = run.timings().behindSchedule().getValueAtPercentile(ON_TIME_PERCENT);
       RunResult result = run.result();
+      double speed = run.info().speed();
+      double seconds =
+          speed == 0
+              ? result.seconds()
+              : productionSeconds / speed + (double) late / ON_TIME_PERCENT * 100 / 1e6;
       return new Trial(
           run.info().run(),
-          run.info().speed(),
-          run.info().speed() > 0 && late < Speed.ON_TIME_MICROS,
-          Math.round((double) result.counts().requests() / Math.max(0.001, result.seconds())),
+          speed,
+          speed > 0 && late < Speed.ON_TIME_MICROS,
+          seconds,
+          Math.round((double) result.counts().requests() / Math.max(0.001, seconds)),
           late,
           Speed.Latency.of(all),
           run.limit(),
@@ -62,7 +80,8 @@ public record Headroom(
     }
   }
 
-  public static Headroom of(String capture, @Nullable Slice stretch, List<Trial> trials) {
+  public static Headroom of(
+      String capture, @Nullable Slice stretch, List<Trial> trials, List<Gap> missing) {
     List<Trial> sorted =
         trials.stream()
             .sorted(
@@ -75,7 +94,7 @@ public record Headroom(
             .map(Trial::limit)
             .findFirst()
             .orElse(Speed.Limit.PACE);
-    return new Headroom(capture, stretch, speed, limit, sorted);
+    return new Headroom(capture, stretch, speed, limit, sorted, missing);
   }
 
   /** As {@code --speed} takes it. */
@@ -88,10 +107,12 @@ public record Headroom(
         stretch == null
             ? "all of " + capture
             : "requests %d to %d of %s".formatted(stretch.from(), stretch.until(), capture);
-    return speed == 0
-        ? "The test database kept none of the paces that were tried, on " + part + "."
-        : "The test database keeps up %s times production's pace, on %s."
-            .formatted(inWords(speed), part);
+    String kept =
+        speed == 0
+            ? "The test database kept none of the paces that were tried, on " + part + "."
+            : "The test database keeps up %s times production's pace, on %s."
+                .formatted(inWords(speed), part);
+    return kept + Words.missing(missing);
   }
 
   public String explanation() {
@@ -99,9 +120,21 @@ public record Headroom(
     return (limit == Speed.Limit.PACE
             ? "It may keep up more: a faster replay of so short a stretch would show nothing."
             : limit.sentence)
+        + shortness()
         + (worst.mismatches == 0
             ? ""
             : " Some results were not production's: see `reprise report " + worst.run + "`.");
+  }
+
+  private String shortness() {
+    return trials.stream()
+        .filter(it -> it.keptUp && it.speed == speed && it.seconds < LEAST_SECONDS)
+        .findAny()
+        .map(
+            it ->
+                " That trial lasted only %s, which is too short to size a server: use %.0f s of a capture, with --seconds."
+                    .formatted(Words.duration(it.seconds * 1e6), Math.ceil(LEAST_SECONDS * speed)))
+        .orElse("");
   }
 
   String text() {

@@ -9,6 +9,7 @@ import gg.jte.output.StringOutput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -39,6 +40,27 @@ public final class HtmlPage {
   /** One run's line in the charts. */
   public record Series(String name, List<Speed.Point> points) {}
 
+  /** The run's line, and production's for the same requests. Its latencies show if they compare. */
+  public static List<Series> withProduction(Speed speed) {
+    var production = new ArrayList<Speed.Point>();
+    for (Speed.Point point : speed.timeline()) {
+      Speed.Load it = point.production();
+      if (it != null) {
+        boolean alike = speed.timedAlike();
+        production.add(
+            new Speed.Point(
+                point.second(),
+                it.requestsPerSecond(),
+                alike ? it.p50Micros() : 0,
+                alike ? it.p99Micros() : 0,
+                null));
+      }
+    }
+    return production.isEmpty()
+        ? List.of(new Series("", speed.timeline()))
+        : List.of(new Series("replay ", speed.timeline()), new Series("production ", production));
+  }
+
   public static String json(List<?> series) {
     return Json.MAPPER.writeValueAsString(series);
   }
@@ -52,8 +74,8 @@ public final class HtmlPage {
         Locale.ROOT, "%.1f%%", 100.0 * (double) part / (double) Math.max(1, whole));
   }
 
-  public static String parameters(Mismatch mismatch) {
-    return TerminalText.row(mismatch.parameters(), 1000);
+  public static String parameters(List<@Nullable String> values) {
+    return TerminalText.row(values, 1000);
   }
 
   /** Whether a value is to be marked: its row is not in the other result, nor it in its place. */

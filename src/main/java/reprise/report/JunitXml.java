@@ -63,7 +63,11 @@ final class JunitXml {
     String verdict = report.verdict() == Verdict.CONSISTENT ? "" : wrong;
     cases.add(
         new Case(
-            "run", "verdict", verdict, report.headline(false), TerminalText.of(report, false)));
+            "run",
+            "verdict",
+            verdict,
+            (report.headline() + " " + Words.visible(report.reasonWithoutValues())).strip(),
+            TerminalText.of(report, false)));
     String finalState =
         switch (report.finalState()) {
           case EQUAL -> "";

@@ -1,11 +1,13 @@
 package reprise.report;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Gap;
 import reprise.run.RunResult.FinalState;
 import reprise.run.RunResult.Verdict;
 import reprise.run.Slice;
@@ -24,6 +26,7 @@ import reprise.run.Slice;
  * @param values false if parameters, literals, rows and error messages are left out
  * @param undecidableStatements in the order of their first requests
  * @param undecidableList the path of the file that lists those for {@code --accept}, if any
+ * @param missing what the capture lacks, if it was salvaged
  * @param path the critical path of the whole capture
  */
 public record Report(
@@ -62,6 +65,7 @@ public record Report(
     List<UndecidableStatement> undecidableStatements,
     @Nullable String undecidableList,
     List<Caveat> caveats,
+    List<Gap> missing,
     Speed speed,
     PathMakeup path) {
   static final int VERSION = 1;
@@ -87,29 +91,34 @@ public record Report(
   /** A reason why up to that many requests cannot be repeated exactly. */
   public record Caveat(String reason, String example, long requests) {}
 
-  /** The verdict's grounds, in a sentence. */
-  public String headline() {
-    return headline(true);
+  /** What stands behind the verdict, each with what to do next. */
+  @JsonProperty
+  public List<Reason> reasons() {
+    return reasons(true);
   }
 
   /** Without {@code withValues}, it leaves out those that the report holds. */
-  String headline(boolean withValues) {
+  List<Reason> reasons(boolean withValues) {
+    return Reason.all(this, withValues ? reason : reasonWithoutValues);
+  }
+
+  /** What the verdict means, in one line. */
+  public String headline() {
+    String state = Words.lower(finalState) + ".";
     String grounds =
         switch (verdict) {
           case CONSISTENT ->
               undecidable == 0
-                  ? "Every read returned what it did in production, and the final state is equal."
-                  : "Every request that could be judged matched, and the final state is equal. "
+                  ? "Every read returned what it did in production, and the final state is " + state
+                  : "Every request that could be judged matched, and the final state is "
+                      + state
+                      + " "
                       + Words.count(undecidable)
                       + " could not be judged.";
           case REGRESSIONS -> regressions();
-          case REFUSED, INCONCLUSIVE -> "";
+          case REFUSED, INCONCLUSIVE -> "The run neither shows a regression nor rules one out.";
         };
-    return Stream.of(
-            stretchNote(),
-            grounds,
-            slicesNote(),
-            Words.visible(withValues ? reason : reasonWithoutValues))
+    return Stream.of(stretchNote(), grounds, slicesNote(), Words.missing(missing).strip())
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
   }

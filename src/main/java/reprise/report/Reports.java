@@ -13,14 +13,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import reprise.capture.CaptureSource.Caveat;
+import java.util.stream.Stream;
 import reprise.capture.Captures;
+import reprise.capture.Gap;
 import reprise.capture.Manifest;
 import reprise.host.PrivateFiles;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Outcome;
+import reprise.model.Sensitive;
 import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
@@ -50,6 +52,8 @@ public final class Reports {
    * @param text for the terminal, without the path and without a final newline
    */
   public record Written<T>(T content, Path html, String text) {}
+
+  private static final int MOST_SLOW_REQUESTS = 1000;
 
   private final Env env;
   private final Path folder;
@@ -131,7 +135,12 @@ public final class Reports {
                     .thenCombine(
                         undecidable(run, accepted, capture, decoder),
                         (tally, undecidable) ->
-                            run.report(caveats(capture), tally, undecidable, path, decoder)));
+                            run.report(
+                                requireNonNull(capture.closing()),
+                                tally,
+                                undecidable,
+                                path,
+                                decoder)));
   }
 
   /**
@@ -237,14 +246,38 @@ public final class Reports {
                       differences ->
                           env.offload(
                               () ->
-                                  save(
-                                      EndedRun.compare(
-                                          both.get(0),
-                                          both.get(1),
-                                          differences,
-                                          noisePercent,
-                                          decoder))));
-            });
+                                  EndedRun.compare(
+                                      both.get(0),
+                                      both.get(1),
+                                      differences,
+                                      noisePercent,
+                                      decoder)))
+                  .thenCompose(it -> withCapture(it, both.get(1).getFirst().info(), decoder));
+            })
+        .thenCompose(comparison -> env.offload(() -> save(comparison)));
+  }
+
+  /** A comparison needs no capture, and so goes without what that adds if it is gone. */
+  private CompletableFuture<Comparison> withCapture(
+      Comparison comparison, RunInfo b, Decoder decoder) {
+    long[] ids =
+        comparison.slower().stream()
+            .limit(MOST_SLOW_REQUESTS)
+            .flatMap(it -> Stream.ofNullable(it.diagnosis().request()))
+            .mapToLong(Long::longValue)
+            .sorted()
+            .distinct()
+            .toArray();
+    var sent = new HashMap<Long, Mismatch>();
+    Consumer<Trace> keep = it -> sent.put(it.id(), decoder.mismatch(it, null, null).asExample());
+    var missing = new ArrayList<Gap>();
+    return capture(b)
+        .thenCompose(
+            capture -> {
+              missing.addAll(requireNonNull(capture.closing()).missing());
+              return ids.length == 0 ? Futures.done() : plans.trace(b.plan(), capture, ids, keep);
+            })
+        .handle((_, _) -> comparison.with(sent, missing));
   }
 
   private CompletableFuture<List<Environment.Difference>> differences(RunInfo a, RunInfo b) {
@@ -254,8 +287,16 @@ public final class Reports {
             (ofA, ofB) -> ofA.flatMap(it -> ofB.map(it::differences)).orElse(List.of()));
   }
 
-  public CompletableFuture<Headroom.Trial> trial(String run) {
-    return ended(run).thenApply(Headroom.Trial::of);
+  public CompletableFuture<Headroom.Trial> trial(String run, double productionSeconds) {
+    return ended(run)
+        .thenApply(
+            it -> {
+              if (!it.result().finished()) {
+                throw Failure.failed(
+                    "in run " + run + ", " + Sensitive.shownIf(false, it.result().reason()));
+              }
+              return Headroom.Trial.of(it, productionSeconds);
+            });
   }
 
   /** It goes beside the report of the trial that ran flat out. */
@@ -270,7 +311,11 @@ public final class Reports {
   }
 
   private CompletableFuture<List<EndedRun>> ended(List<String> names) {
-    return Futures.all(names.stream().distinct().map(this::ended).toList());
+    return Futures.all(
+        names.stream()
+            .distinct()
+            .map(run -> ended(run).thenCompose(it -> runs.profile(run).thenApply(it::with)))
+            .toList());
   }
 
   private CompletableFuture<EndedRun> ended(String run) {
@@ -308,10 +353,6 @@ public final class Reports {
                             Failure.badInput(
                                 "capture %s, which run %s replayed, has been deleted"
                                     .formatted(info.capture(), info.run()))));
-  }
-
-  private static List<Caveat> caveats(Manifest capture) {
-    return requireNonNull(capture.closing()).caveats();
   }
 
   private CompletableFuture<Tally> tally(

@@ -1,10 +1,12 @@
 package reprise.report;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import reprise.run.Timings;
 
 /**
@@ -62,15 +64,34 @@ public record Speed(
   /** One statement shape. {@code lostMicros} is negative where the run gained time. */
   public record Shape(String statement, Latency production, Latency replay, long lostMicros) {}
 
-  /** A stretch of the run: its mean rate, the mean of its seconds' p50, and their worst p99. */
-  public record Point(long second, long requestsPerSecond, long p50Micros, long p99Micros) {}
+  /**
+   * A stretch of the run: its mean rate, the mean of its seconds' p50, and their worst p99.
+   *
+   * @param production the same for those requests in production, if the run has kept that
+   */
+  public record Point(
+      long second,
+      long requestsPerSecond,
+      long p50Micros,
+      long p99Micros,
+      @Nullable Load production) {}
+
+  /** A rate, and the latencies at it. */
+  public record Load(long requestsPerSecond, long p50Micros, long p99Micros) {
+    static @Nullable Load of(Timings.InProduction it) {
+      return it.spanMicros() == 0
+          ? null
+          : new Load(
+              Math.round(it.requests() * 1e6 / it.spanMicros()), it.p50Micros(), it.p99Micros());
+    }
+  }
 
   /** What bounded a run's rate. */
   public enum Limit {
     PACE("The run kept the pace that it was given."),
     GRAPH(
         "The graph was the limit: its longest chain of requests took most of the run. Lower"
-            + " latency would shorten that, and more cores would not."),
+            + " latency would shorten that."),
     DATABASE("The test database was the limit, with the order that the graph asks for."),
     REPLAYER(
         "The replayer was the limit: requests waited longer for it than for the test database. Do"
@@ -157,8 +178,11 @@ public record Speed(
     long[] requests = new long[points];
     long[] weightedP50 = new long[points];
     long[] p99 = new long[points];
+    var production = new Timings.InProduction[points];
+    Arrays.fill(production, Timings.InProduction.UNKNOWN);
     for (Timings.Second second : seconds) {
       int at = (int) (second.second() / width);
+      production[at] = production[at].plus(second.production());
       requests[at] += second.requests();
       weightedP50[at] += second.p50Micros() * second.requests();
       p99[at] = Math.max(p99[at], second.p99Micros());
@@ -167,7 +191,12 @@ public record Speed(
     for (int at = 0; at < points; at++) {
       long rate = requests[at] / Math.min(width, end - at * width);
       timeline.add(
-          new Point(at * width, rate, weightedP50[at] / Math.max(1, requests[at]), p99[at]));
+          new Point(
+              at * width,
+              rate,
+              weightedP50[at] / Math.max(1, requests[at]),
+              p99[at],
+              Load.of(production[at])));
     }
     return timeline;
   }

@@ -22,7 +22,26 @@ public final class TerminalText {
   /** Without {@code values}, it leaves out those that the report holds. */
   public static String of(Report report, boolean values) {
     var out = new StringBuilder();
-    line(out, "%s: %s", report.verdict(), report.headline(values));
+    report.caveats().stream()
+        .limit(SHOWN_NAMES)
+        .forEach(
+            it ->
+                line(
+                    out,
+                    "Caveat, for up to %s: %s",
+                    Words.count(it.requests(), "request", "requests"),
+                    Words.visible(it.reason())));
+    undecidable(out, report, new Decoder(values));
+    report
+        .firstCauseExamples()
+        .sorted(Comparator.comparingLong(Mismatch::request))
+        .limit(SHOWN_MISMATCHES)
+        .forEach(mismatch -> out.append('\n').append(brief(new Decoder(values).shown(mismatch))));
+    if (report.mismatches() > 0) {
+      line(out, "%nEvery mismatch: reprise mismatches %s", report.run());
+      line(out, "One in full:    reprise explain %s REQUEST", report.run());
+    }
+    out.append(out.isEmpty() ? "" : "\n");
     line(
         out,
         "Run %s replayed %,d of %,d requests in %.1f s: %,d matched, %,d mismatched, %,d"
@@ -42,45 +61,47 @@ public final class TerminalText {
         report.reads(),
         Words.lower(report.finalState()),
         report.differingTables().isEmpty() ? "" : " in " + names(report.differingTables()));
-    report.caveats().stream()
-        .limit(SHOWN_NAMES)
-        .forEach(
-            it ->
-                line(
-                    out,
-                    "Caveat, for up to %s: %s",
-                    Words.count(it.requests(), "request", "requests"),
-                    Words.visible(it.reason())));
     if (report.speed().limit().isWarning()) {
       line(out, "%s", report.speed().limit().sentence);
     }
-    undecidable(out, report, new Decoder(values));
-    report
-        .firstCauseExamples()
-        .sorted(Comparator.comparingLong(Mismatch::request))
-        .limit(SHOWN_MISMATCHES)
-        .forEach(mismatch -> out.append('\n').append(brief(new Decoder(values).shown(mismatch))));
-    if (report.mismatches() > 0) {
-      line(out, "%nEvery mismatch: reprise mismatches %s", report.run());
-      line(out, "One in full:    reprise explain %s REQUEST", report.run());
+    line(out, "%s: %s", report.verdict(), report.headline());
+    for (Reason reason : report.reasons(values)) {
+      line(out, "  - %s", Words.visible(reason.what()));
+      if (!reason.next().isEmpty()) {
+        line(out, "    Next: %s", Words.visible(reason.next()));
+      }
     }
-    if (report.undecidableStatements().size() > SHOWN_MISMATCHES) {
-      // The first line has left the screen.
-      line(out, "%n%s: %s", report.verdict(), report.headline(values));
-    }
-    return out.toString();
+    return out.toString().stripLeading();
   }
 
   private static void undecidable(StringBuilder out, Report report, Decoder decoder) {
     List<UndecidableStatement> all = report.undecidableStatements();
     if (!all.isEmpty()) {
       line(out, "%nUndecidable statements, earliest first. The earliest often causes the rest.");
-      all.forEach(statement -> out.append('\n').append(brief(statement, decoder)));
+      for (UndecidableStatement it : all) {
+        // An error is news even in an accepted statement.
+        if (it.accepted()
+            && it.examples().stream()
+                .allMatch(
+                    one ->
+                        one.request().actual() == null
+                            || one.request().actual().sqlState() == null)) {
+          line(
+              out,
+              "%s, %s: %s",
+              it.title(),
+              Words.count(it.count(), "request", "requests"),
+              Words.label(decoder.label(it.statement()), WIDTH / 2));
+        } else {
+          out.append(brief(it, decoder));
+        }
+      }
       line(
           out, "%nOne in full: reprise explain %s %d", report.run(), all.getFirst().firstRequest());
     }
-    if (!report.acceptAdvice().isEmpty()) {
-      line(out, "%s", report.acceptAdvice());
+    String advice = report.acceptAdvice();
+    if (!advice.isEmpty() && report.reasons().stream().noneMatch(it -> it.next().equals(advice))) {
+      line(out, "%s", advice);
     }
     if (!report.unlistedNote().isEmpty()) {
       line(out, "%s", report.unlistedNote());
@@ -129,14 +150,12 @@ public final class TerminalText {
 
   public static String of(Comparison comparison) {
     var out = new StringBuilder();
-    line(
-        out,
-        "Run %s against run %s: %s",
-        comparison.b().title(),
-        comparison.a().title(),
-        comparison.headline());
+    line(out, "A is run %s, and B is run %s.", comparison.a().title(), comparison.b().title());
     differences(out, comparison.changes());
     line(out, "%s", comparison.overall());
+    usage(out, comparison.server());
+    line(out, "%nIn B: %s", comparison.headline());
+    line(out, "%s", comparison.caveats());
     changes(out, "Slower", comparison.slower());
     changes(out, "Faster", comparison.faster());
     changes(out, "Maybe slower, but within noise", comparison.maybeSlower());
@@ -150,7 +169,40 @@ public final class TerminalText {
           Words.change(it.noiseRatio()),
           Words.label(it.statement(), WIDTH));
     }
+    comparison.slower().stream().limit(SHOWN_MISMATCHES).forEach(it -> diagnosis(out, it));
     return out.toString();
+  }
+
+  private static void usage(StringBuilder out, ServerUsage usage) {
+    usage.rows().forEach(it -> line(out, "  %s: %s -> %s", it.what(), it.a(), it.b()));
+  }
+
+  private static void diagnosis(StringBuilder out, Comparison.Change change) {
+    Diagnosis why = change.diagnosis();
+    if (why.request() == null) {
+      return;
+    }
+    line(out, "%n%s:", why.caption());
+    line(
+        out, "  %s", Words.label(Objects.requireNonNullElse(why.sql(), change.statement()), WIDTH));
+    if (!why.parameters().isEmpty()) {
+      line(out, "  with: %s", row(why.parameters(), WIDTH));
+    }
+    usage(out, why.server());
+    if (!why.planNote().isEmpty()) {
+      line(out, "  %s", why.planNote());
+    }
+    int half = WIDTH / 2 - 4;
+    int left =
+        why.plans().stream().mapToInt(it -> Words.cut(it.a(), half).length()).max().orElse(0) + 1;
+    for (PlanDiff.Row row : why.plans()) {
+      line(
+          out,
+          "  %s %-" + left + "s| %s",
+          row.differs() ? "*" : " ",
+          Words.cut(row.a(), half),
+          Words.cut(row.b(), half));
+    }
   }
 
   private static void differences(StringBuilder out, List<Environment.Difference> all) {
@@ -186,7 +238,12 @@ public final class TerminalText {
   }
 
   private static void results(StringBuilder out, Mismatch mismatch, int rows, int width) {
-    line(out, "  %s", Words.visible(Words.cut(mismatch.statement(), width)));
+    line(
+        out,
+        "  %s",
+        mismatch.statement().length() <= width
+            ? Words.visible(mismatch.statement())
+            : Words.label(mismatch.statement(), width));
     if (!mismatch.parameters().isEmpty()) {
       line(out, "  with:     %s", row(mismatch.parameters(), width));
     }

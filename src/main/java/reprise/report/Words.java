@@ -1,12 +1,18 @@
 package reprise.report;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Gap;
 
 /** Numbers and captured text as people read them. */
 public final class Words {
   /** How much of a statement a report keeps. */
   static final int KEPT_LENGTH = 2000;
+
+  private static final Pattern PLAIN_COLUMNS =
+      Pattern.compile("(?i)^(SELECT [\\w.\" ]+),[\\w.\" ,]+?(?= FROM )");
 
   private Words() {}
 
@@ -71,9 +77,16 @@ public final class Words {
     return shown.toString();
   }
 
-  /** SQL as a label: {@link #visible}, with its layout dropped, and cut to a length. */
+  /**
+   * SQL as a label: {@link #visible}, with its layout dropped, and cut to a length. A list of
+   * columns goes first, since an ORM's queries of a table all begin with the same one.
+   */
   public static String label(String sql, int length) {
-    return visible(cut(cut(sql, 4 * length).strip().replaceAll("\\s+", " "), length));
+    String line = cut(sql, 32 * length).strip().replaceAll("\\s+", " ");
+    if (line.length() > length) {
+      line = PLAIN_COLUMNS.matcher(line).replaceFirst("$1, …");
+    }
+    return visible(cut(line, length));
   }
 
   public static String cut(String text, int length) {
@@ -96,5 +109,18 @@ public final class Words {
           true;
       default -> false;
     };
+  }
+
+  /** Nothing, or a space and then what a salvaged capture lacks. */
+  static String missing(List<Gap> missing) {
+    if (missing.isEmpty()) {
+      return "";
+    }
+    String others =
+        missing.size() == 1
+            ? ""
+            : ", and " + count(missing.size() - 1L, "earlier stretch", "earlier stretches");
+    return " The capture was salvaged. It is missing requests %s%s."
+        .formatted(visible(missing.getLast().toString()), others);
   }
 }

@@ -1,6 +1,7 @@
 package reprise.run;
 
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reprise.run.RunResult.Verdict;
 
@@ -23,6 +24,18 @@ public final class Acceptance {
             notAccepted,
             notAccepted == 1 ? "request is" : "requests are",
             percent);
+  }
+
+  /** A result's reason, as the objection without its hint, and all else. Either may be empty. */
+  public record Parts(String objection, String rest) {}
+
+  public static Parts parts(String reason) {
+    Matcher found = OBJECTION.matcher(reason);
+    return found.lookingAt()
+        ? new Parts(
+            reason.substring(0, reason.indexOf(';')),
+            reason.substring(found.end()).replaceFirst("^\\. ", ""))
+        : new Parts("", reason);
   }
 
   /** The result under another list. Whatever else is against the run stands. */

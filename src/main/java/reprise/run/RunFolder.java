@@ -44,7 +44,7 @@ record RunFolder(Env env, Vault vault, String run) {
   private static final String TRIES = "try/";
 
   private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
-  private static final int FORMAT = 6;
+  private static final int FORMAT = 7;
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** A checkpoint and the key of the one before it, which is empty for the first. */
@@ -151,6 +151,11 @@ record RunFolder(Env env, Vault vault, String run) {
               ? result.withReason(Sensitive.of(result.reason()))
               : result;
         });
+  }
+
+  CompletableFuture<Timings> timings(String key) {
+    return getBytes(key)
+        .thenApply(bytes -> decode(bytes, TimingsCodec.ofFormat(new ByteReader(bytes).varint())));
   }
 
   <T> T decode(byte[] bytes, Codec<T> codec) {

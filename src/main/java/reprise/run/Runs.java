@@ -42,6 +42,7 @@ public final class Runs {
   private static final DateTimeFormatter STAMP =
       DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final String ENVIRONMENT = RunFolder.NOTES + "environment/";
+  private static final String PROFILE = "profile/";
   private static final int TRIES_AT_ONCE = 32;
 
   private final Env env;
@@ -61,6 +62,11 @@ public final class Runs {
   /** Whether the text has the form of a run's name, which no label may have. */
   public static boolean isName(String text) {
     return text.matches("\\d{8}-\\d{6}-.*");
+  }
+
+  /** False for a try at a slice, and for a control's replay. */
+  public static boolean isWhole(String run) {
+    return !RunFolder.isTry(run);
   }
 
   /** The name of the latest run with that label. */
@@ -230,6 +236,17 @@ public final class Runs {
    */
   public CompletableFuture<Optional<Environment>> environment(String run) {
     return Refusals.orElse(folder(run).last(ENVIRONMENT, Environment.CODEC), Optional.empty());
+  }
+
+  public CompletableFuture<Done> saveProfile(String run, Profile profile) {
+    return folder(run)
+        .put(PROFILE + Long.toHexString(env.random().nextLong()), Profile.CODEC, profile);
+  }
+
+  /** Only a finished run on PostgreSQL that was not sliced has one. */
+  public CompletableFuture<Profile> profile(String run) {
+    return Refusals.orElse(folder(run).last(PROFILE, Profile.CODEC), Optional.empty())
+        .thenApply(it -> it.orElse(Profile.NONE));
   }
 
   /** Saves a fact that a back end has found out about a run. No name may begin with another. */
@@ -405,8 +422,9 @@ public final class Runs {
 
   public CompletableFuture<Timings> timings(String run) {
     return folder(run)
-        .last(RunFolder.TIMINGS, TimingsCodec.CODEC)
-        .thenApply(timings -> timings.orElseGet(Timings::none));
+        .lastKey(RunFolder.TIMINGS)
+        .thenCompose(
+            key -> key.map(folder(run)::timings).orElseGet(() -> completedFuture(Timings.none())));
   }
 
   /**

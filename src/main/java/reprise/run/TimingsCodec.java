@@ -28,11 +28,49 @@ public final class TimingsCodec {
                   .varint(second.p99Micros()),
           in -> new Timings.Second(in.varint(), in.varint(), in.varint(), in.varint()));
 
+  private static final Codec<Timings.InProduction> IN_PRODUCTION =
+      new Codec<>(
+          (it, out) ->
+              out.varint(it.requests())
+                  .varint(it.spanMicros())
+                  .varint(it.p50Micros())
+                  .varint(it.p99Micros()),
+          in -> new Timings.InProduction(in.varint(), in.varint(), in.varint(), in.varint()));
+
+  private static final Codec<Timings> BEFORE_FORMAT_7 =
+      new Codec<>(TimingsCodec::writeTotals, TimingsCodec::readTotals);
+
   static final Codec<Timings> CODEC = new Codec<>(TimingsCodec::writeAll, TimingsCodec::readAll);
 
   private TimingsCodec() {}
 
+  static Codec<Timings> ofFormat(long format) {
+    return format < 7 ? BEFORE_FORMAT_7 : CODEC;
+  }
+
   private static void writeAll(Timings timings, ByteWriter out) {
+    writeTotals(timings, out);
+    timings.shapes().forEach(it -> out.value(it.sample(), RequestSample.CODEC));
+    timings.timeline().forEach(it -> out.value(it.production(), IN_PRODUCTION));
+  }
+
+  private static Timings readAll(ByteReader in) {
+    Timings totals = readTotals(in);
+    if (!in.hasMore()) {
+      return totals;
+    }
+    totals.shapes().forEach(it -> it.sample().add(in.value(RequestSample.CODEC)));
+    return new Timings(
+        totals.shapes(),
+        totals.timeline().stream().map(it -> it.with(in.value(IN_PRODUCTION))).toList(),
+        totals.databaseMicros(),
+        totals.graphMicros(),
+        totals.replayerMicros(),
+        totals.readyToSent(),
+        totals.behindSchedule());
+  }
+
+  private static void writeTotals(Timings timings, ByteWriter out) {
     out.list(timings.shapes(), SHAPE)
         .list(timings.timeline(), SECOND)
         .varint(timings.databaseMicros())
@@ -43,7 +81,7 @@ public final class TimingsCodec {
   }
 
   /** What follows this in a run of format 1 or 2 is no longer used. */
-  private static Timings readAll(ByteReader in) {
+  private static Timings readTotals(ByteReader in) {
     return new Timings(
         in.list(SHAPE), in.list(SECOND), in.varint(), in.varint(), in.varint(), read(in), read(in));
   }

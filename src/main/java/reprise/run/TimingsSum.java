@@ -24,11 +24,13 @@ public final class TimingsSum {
     for (Timings.Shape shape : slice.shapes()) {
       shapes.computeIfAbsent(shape.name(), _ -> Timings.Shape.empty(shape.statement())).add(shape);
     }
+    RequestSample.fit(shapes.values());
     for (Timings.Second one : slice.timeline()) {
       long second = firstSecond + one.second();
       timeline.merge(
           second,
-          new Timings.Second(second, one.requests(), one.p50Micros(), one.p99Micros()),
+          new Timings.Second(
+              second, one.requests(), one.p50Micros(), one.p99Micros(), one.production()),
           TimingsSum::together);
     }
     readyToSent.add(slice.readyToSent());
@@ -45,7 +47,8 @@ public final class TimingsSum {
         a.second(),
         requests,
         (a.p50Micros() * a.requests() + b.p50Micros() * b.requests()) / Math.max(1, requests),
-        Math.max(a.p99Micros(), b.p99Micros()));
+        Math.max(a.p99Micros(), b.p99Micros()),
+        a.production().plus(b.production()));
   }
 
   /** Shares its histograms, so it must be used at once. */

@@ -8,12 +8,15 @@ import reprise.model.Failure;
 /** Length-prefixed messages over a link. */
 final class Frames implements Link.Receiver {
   private static final int MAX_BYTES = 256 << 20;
-  private static final int KEPT_BUFFER_BYTES = 4 << 20;
+
+  /** No share counts the two buffers that each link keeps between messages, so they are small. */
+  private static final int HEAP_PER_KEPT_BYTE = 1024;
 
   /** For the start of the next frame, which may come in one read with the end of this one. */
-  private static final int SLACK_BYTES = 1 << 20;
+  private static final int SLACK_BYTES = 256 << 10;
 
   private final Link link;
+  private final int keptBytes;
   private final boolean answers;
   private final Consumer<ByteReader> onFrame;
   private final Runnable onClosed;
@@ -26,7 +29,8 @@ final class Frames implements Link.Receiver {
    * An end that {@code answers} takes no message while its peer is behind in reading. Otherwise the
    * answers to a paused peer would pile up.
    */
-  Frames(Link link, boolean answers, Consumer<ByteReader> onFrame, Runnable onClosed) {
+  Frames(Env env, Link link, boolean answers, Consumer<ByteReader> onFrame, Runnable onClosed) {
+    this.keptBytes = Math.clamp(env.heapBytes() / HEAP_PER_KEPT_BYTE, SLACK_BYTES, 4 << 20);
     this.answers = answers;
     this.link = link;
     this.onFrame = onFrame;
@@ -51,7 +55,7 @@ final class Frames implements Link.Receiver {
     }
     outgoing.setInt32(0, outgoing.size() - Integer.BYTES);
     link.send(outgoing.array(), 0, outgoing.size());
-    if (outgoing.size() > KEPT_BUFFER_BYTES) {
+    if (outgoing.array().length > keptBytes) {
       outgoing = new ByteWriter();
     }
   }
@@ -66,7 +70,7 @@ final class Frames implements Link.Receiver {
     if (partial.size() >= Integer.BYTES && !broken) {
       // A buffer that grew by doubling would take up to three times a large frame's size.
       int size = new ByteReader(partial.array()).int32();
-      if (size > KEPT_BUFFER_BYTES && size <= MAX_BYTES && size > partial.array().length) {
+      if (size > keptBytes && size <= MAX_BYTES && size > partial.array().length) {
         partial.reserve(size - partial.size() + SLACK_BYTES);
       }
     }
@@ -88,7 +92,7 @@ final class Frames implements Link.Receiver {
     int used = deliver(buffered, 0, partial.size());
     if (used > 0) {
       int left = partial.size() - used;
-      if (buffered.length > KEPT_BUFFER_BYTES) {
+      if (buffered.length > keptBytes) {
         partial = new ByteWriter(left);
       }
       partial.truncate(0);

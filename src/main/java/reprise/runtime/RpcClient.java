@@ -56,6 +56,10 @@ public final class RpcClient {
     this.identity = identity;
   }
 
+  public Address address() {
+    return address;
+  }
+
   public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request, Duration timeout) {
     var reply = new CompletableFuture<R>();
     long call = ++lastCall;
@@ -169,7 +173,7 @@ public final class RpcClient {
 
     private void start(Link opened) {
       var started =
-          new Frames(opened, false, this::received, () -> drop("the connection was lost"));
+          new Frames(env, opened, false, this::received, () -> drop("the connection was lost"));
       link = opened;
       lastHeard = env.nanoTime();
       frames = started;

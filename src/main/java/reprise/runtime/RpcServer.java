@@ -102,7 +102,7 @@ public final class RpcServer {
 
     Caller(Link link) {
       large = largeAnswers.new Queue(link);
-      frames = new Frames(link, true, this::dispatch, large::closed);
+      frames = new Frames(env, link, true, this::dispatch, large::closed);
       link.receive(this);
     }
 

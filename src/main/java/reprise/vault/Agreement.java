@@ -47,6 +47,11 @@ public final class Agreement {
     return agreement.propose(env, 1, proposal).thenCompose(agreement::publish);
   }
 
+  /** Whether a key is one of those that an agreement leaves beside its own. */
+  public static boolean isVote(String key) {
+    return key.contains(".vote/");
+  }
+
   /** Empty if no {@link #decide} has completed. */
   public static CompletableFuture<Optional<byte[]>> chosen(Vault vault, String folder, String key) {
     return new Agreement(vault, folder, key).chosen();

@@ -106,7 +106,8 @@ final class Peers {
       if (strangers.size() == all.size() && !waits) {
         Halt.node(
             env,
-            String.join(", and ", strangers.values()) + ". See \"Backups\" in docs/capture.md");
+            String.join(", and ", strangers.values())
+                + ". See \"Backups\" in docs/guides/capture.md");
       }
       throw Failure.unreachable(peer.name + " " + misfit);
     }

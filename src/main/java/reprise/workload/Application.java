@@ -10,7 +10,7 @@ final class Application {
   static final double LONG_STEP_MICROS = 25_000;
 
   final Workload workload;
-  final List<Table> tables;
+  final List<WorkloadTable> tables;
 
   /** The mean pause between a session's transactions that gives the workload's rate. */
   final double thinkMicros;
@@ -20,7 +20,10 @@ final class Application {
 
   Application(Workload workload) {
     this.workload = workload;
-    tables = IntStream.range(0, workload.tables()).mapToObj(n -> new Table(workload, n)).toList();
+    tables =
+        IntStream.range(0, workload.tables())
+            .mapToObj(n -> new WorkloadTable(workload, n))
+            .toList();
     coldTables = new Zipf(workload.tables() - 1, 1.0);
     keys = new Zipf(workload.rows(), 0.9);
     Mix mix = workload.mix();
@@ -31,11 +34,11 @@ final class Application {
     thinkMicros = Math.max(0, cycle - (1 - mix.autocommitShare()) * busy);
   }
 
-  Table hotTable() {
+  WorkloadTable hotTable() {
     return tables.getFirst();
   }
 
-  Table coldTable(RandomGenerator random) {
+  WorkloadTable coldTable(RandomGenerator random) {
     return tables.get(coldTables.draw(random));
   }
 

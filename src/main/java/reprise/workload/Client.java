@@ -14,7 +14,7 @@ import reprise.model.Hashes;
 final class Client {
   private static final long HOT_KEY = 1;
 
-  private record Place(Table table, long key) {}
+  private record Place(WorkloadTable table, long key) {}
 
   private final Application application;
   private final Mix mix;
@@ -66,7 +66,7 @@ final class Client {
     boolean hot = random.nextDouble() < mix.hotChance();
     boolean write =
         writer && random.nextDouble() < (hot ? mix.hotWriteChance() : mix.coldWriteShare);
-    Table table = hot ? application.hotTable() : application.coldTable(random);
+    WorkloadTable table = hot ? application.hotTable() : application.coldTable(random);
     if (hot && mix != Mix.HOT_TABLE) {
       return write ? update(table, HOT_KEY) : new Query(table.read, List.of(HOT_KEY));
     }
@@ -116,11 +116,11 @@ final class Client {
     return random.nextDouble() < mix.churn();
   }
 
-  private Query update(Table table, long key) {
+  private Query update(WorkloadTable table, long key) {
     return new Query(table.update, List.of(1L + Math.floorMod(seen, 16), key));
   }
 
-  private Query insertOrDelete(Table table, long key) {
+  private Query insertOrDelete(WorkloadTable table, long key) {
     Long hole = table.holes.poll();
     if (hole == null) {
       deleting = new Place(table, key);

@@ -11,9 +11,9 @@ import reprise.model.Done;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
-import reprise.store.backend.Clock;
-import reprise.store.backend.StoreSource;
-import reprise.store.backend.Tape;
+import reprise.store.backend.record.Clock;
+import reprise.store.backend.record.RequestSink;
+import reprise.store.backend.record.StoreSource;
 import reprise.vault.Vault;
 
 /**
@@ -68,13 +68,13 @@ public final class Generator {
                     .thenApply(closing -> new Captures.Written(opening, closing)));
   }
 
-  private CompletableFuture<?> load(Table table) {
+  private CompletableFuture<?> load(WorkloadTable table) {
     progress.update("loading tables", tablesLoaded++, application.tables.size(), "");
     return env.offload(() -> production.load(table));
   }
 
   private CompletableFuture<Done> run(StreamWriter stream) {
-    Tape tape = Tape.of(stream);
+    RequestSink sink = RequestSink.of(stream);
     var pipeline =
         new Object() {
           CompletableFuture<VirtualProduction.Batch> next = simulate();
@@ -89,7 +89,7 @@ public final class Generator {
                   pipeline.next = simulate();
                   generated += batch.requests().size();
                   progress.update("generating requests", generated, requests, "");
-                  batch.changes().forEach(change -> change.accept(tape));
+                  batch.changes().forEach(change -> change.accept(sink));
                   return stream
                       .appendAll(batch.requests())
                       .thenCompose(_ -> stream.changes().room())

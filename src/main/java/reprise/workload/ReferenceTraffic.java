@@ -101,7 +101,7 @@ public final class ReferenceTraffic implements Traffic {
     return connection;
   }
 
-  private void fill(Connection connection, Table table) throws SQLException {
+  private void fill(Connection connection, WorkloadTable table) throws SQLException {
     for (Query query : table.loading().toList()) {
       execute(connection, query);
     }

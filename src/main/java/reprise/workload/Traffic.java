@@ -16,7 +16,7 @@ public interface Traffic {
   interface Driver {
     Connection connect(Map<String, String> properties) throws SQLException, InterruptedException;
 
-    /** Connects past the gateways, if the load knows how. */
+    /** Bypasses the gateways, if the load knows how. */
     Connection connectDirectly(Map<String, String> properties)
         throws SQLException, InterruptedException;
 

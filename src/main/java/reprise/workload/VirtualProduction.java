@@ -18,15 +18,15 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
-import reprise.store.backend.Clock;
-import reprise.store.backend.Recordings;
-import reprise.store.backend.Session;
-import reprise.store.backend.Sessions;
-import reprise.store.backend.Tape;
+import reprise.store.backend.record.Clock;
+import reprise.store.backend.record.RequestSink;
+import reprise.store.backend.record.StoreRecordings;
+import reprise.store.backend.serve.Session;
+import reprise.store.backend.serve.Sessions;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.WriteSet;
 import reprise.store.sql.RowSink;
-import reprise.store.sql.Settings;
+import reprise.store.sql.SessionSettings;
 import reprise.store.sql.table.Memory;
 
 /**
@@ -49,23 +49,24 @@ final class VirtualProduction {
   private long sessionsOpened;
   private long undrawnRequests;
 
-  /** What the gateway has put on its tape. */
-  record Batch(List<Request> requests, List<Consumer<Tape>> changes) {}
+  /** What the gateway has put on its sink. */
+  record Batch(List<Request> requests, List<Consumer<RequestSink>> changes) {}
 
   VirtualProduction(Application application, long requests) {
     this.application = application;
     undrawnRequests = requests;
     var clock = new Clock(() -> now, () -> now);
     sessions =
-        new Sessions(store, Memory.ofHeap(), clock, new Recordings(clock, _ -> new Collector()));
+        new Sessions(
+            store, Memory.ofHeap(), clock, new StoreRecordings(clock, _ -> new Collector()));
     for (int number = 0; number < application.workload.sessions(); number++) {
       seats.add(new Seat(number));
     }
   }
 
   /** Creates and fills a table. */
-  Done load(Table table) {
-    Session loader = sessions.open(0, Settings.DEFAULTS);
+  Done load(WorkloadTable table) {
+    Session loader = sessions.open(0, SessionSettings.DEFAULTS);
     table
         .loading()
         .forEach(
@@ -166,10 +167,10 @@ final class VirtualProduction {
   }
 
   private Session connect() {
-    return sessions.open(++sessionsOpened, Settings.DEFAULTS);
+    return sessions.open(++sessionsOpened, SessionSettings.DEFAULTS);
   }
 
-  private final class Collector implements Tape {
+  private final class Collector implements RequestSink {
     @Override
     public void append(Request request) {
       stamped.requests.add(request);
@@ -177,7 +178,7 @@ final class VirtualProduction {
 
     @Override
     public void changed(long timestamp, WriteSet writes) {
-      stamped.changes.add(tape -> tape.changed(timestamp, writes));
+      stamped.changes.add(sink -> sink.changed(timestamp, writes));
     }
 
     @Override

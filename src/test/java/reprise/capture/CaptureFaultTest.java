@@ -115,7 +115,7 @@ class CaptureFaultTest {
     assertThat(capture.gaps()).isNotEmpty().allMatch(gap -> gap.cause().startsWith("gateway-"));
     Vault reader = command().vault();
     var recorded = new HashSet<OrderKey>();
-    for (String key : sim.await(reader.keys(capture.folder(), Layout.BLOCKS))) {
+    for (String key : sim.await(reader.keys(capture.folder(), CaptureLayout.BLOCKS))) {
       sim.await(reader.get(capture.folder(), key).exceptionally(_ -> Optional.empty()))
           .ifPresent(block -> Block.decode(block).forEach(request -> recorded.add(request.key())));
     }

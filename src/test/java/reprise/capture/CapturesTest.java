@@ -118,7 +118,8 @@ class CapturesTest {
       }
       int winners = Collections.frequency(sim.await(Futures.all(racers)), true);
       assertThat(winners).isLessThan(2);
-      assertThat(sim.await(command().vault().folders(Layout.folders(name)))).hasSize(winners);
+      assertThat(sim.await(command().vault().folders(CaptureLayout.folders(name))))
+          .hasSize(winners);
     }
   }
 
@@ -224,7 +225,8 @@ class CapturesTest {
     Manifest capture = sim.await(command().start("a"));
     Command killed = command();
     killed.abort("a");
-    sim.runUntil(() -> vault.holds(0, capture.folder(), Layout.MANIFEST), Duration.ofSeconds(5));
+    sim.runUntil(
+        () -> vault.holds(0, capture.folder(), CaptureLayout.MANIFEST), Duration.ofSeconds(5));
     killed.machine().kill();
     sim.runFor(Duration.ofSeconds(1));
     assertThat(sim.await(command().captures().get("a")).state()).isEqualTo(Manifest.State.GAP);
@@ -251,18 +253,18 @@ class CapturesTest {
     Manifest capture = sim.await(command().start("a").thenCompose(_ -> command().stop("a")));
     String folder = capture.folder();
     Vault later = vault.client("later-release");
-    sim.await(later.put(Layout.folders("c") + "1", "beat/live/000000000", new byte[0]));
-    byte[] manifest = sim.await(later.get(folder, Layout.MANIFEST)).orElseThrow().clone();
+    sim.await(later.put(CaptureLayout.folders("c") + "1", "beat/live/000000000", new byte[0]));
+    byte[] manifest = sim.await(later.get(folder, CaptureLayout.MANIFEST)).orElseThrow().clone();
     manifest[0] = Byte.MAX_VALUE;
-    sim.await(later.put(Layout.folders("c") + "1", Layout.MANIFEST, manifest));
+    sim.await(later.put(CaptureLayout.folders("c") + "1", CaptureLayout.MANIFEST, manifest));
     vault.assertFails(Failure.Kind.REFUSED, "is kept", command().abort("c"));
-    assertThat(sim.await(later.folders(Layout.folders("c")))).hasSize(1);
+    assertThat(sim.await(later.folders(CaptureLayout.folders("c")))).hasSize(1);
   }
 
   @Test
   void verifyCoversWhatElseAReplayOnPostgresNeeds() {
     Manifest capture = sim.await(command().start("a").thenCompose(_ -> command().stop("a")));
-    String key = Layout.POSTGRES + "copy/1";
+    String key = CaptureLayout.POSTGRES + "copy/1";
     sim.await(vault.client("writer").put(capture.folder(), key, new byte[100]));
     assertThat(sim.await(command().captures().verify("a", Progress.NONE)).parts())
         .extracting(Vault.Copies::key)
@@ -396,7 +398,7 @@ class CapturesTest {
   }
 
   private Instant now() {
-    return Layout.instant(production.gateways.getFirst().env().wallMicros());
+    return CaptureLayout.instant(production.gateways.getFirst().env().wallMicros());
   }
 
   private Command command() {

@@ -64,7 +64,7 @@ final class FakeProduction {
                 window, folder -> new StreamWriter(env, vault, folder, name, bufferBytes));
         for (int i = 0; i < requestsPerTick; i++) {
           Request request = request(++clock, Math.floorMod(name.hashCode(), 1000) * 10L + i % 3);
-          served.get(window).add(new Served(request, Layout.instant(env.wallMicros())));
+          served.get(window).add(new Served(request, CaptureLayout.instant(env.wallMicros())));
           stream.append(request);
         }
       }

@@ -17,7 +17,7 @@ public final class Streams {
   /** As many as its gateway has said are confirmed. */
   public static CompletableFuture<Map<String, Long>> confirmed(Vault vault, String folder) {
     return count(
-        vault, folder, Layout.NOTES, note -> Note.CODEC.decode(note).requests(), Math::max);
+        vault, folder, CaptureLayout.NOTES, note -> Note.CODEC.decode(note).requests(), Math::max);
   }
 
   /** As many as can be read. */
@@ -25,7 +25,7 @@ public final class Streams {
     return count(
         vault,
         folder,
-        Layout.BLOCKS,
+        CaptureLayout.BLOCKS,
         block ->
             Block.decode(block).stream().filter(it -> it.kind() != Request.Kind.AUXILIARY).count(),
         Long::sum);
@@ -53,7 +53,7 @@ public final class Streams {
                                     found.ifPresent(
                                         blob ->
                                             counts.merge(
-                                                Layout.streamOf(key),
+                                                CaptureLayout.streamOf(key),
                                                 ofBlob.applyAsLong(blob),
                                                 merge)))))
         .thenApply(_ -> counts);

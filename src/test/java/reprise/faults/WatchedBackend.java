@@ -15,8 +15,8 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
-import reprise.store.backend.AttemptName;
 import reprise.store.backend.StoreBackend;
+import reprise.store.backend.replay.AttemptName;
 
 /** Stands between a gate and the test store, and records each request's start and finish. */
 public record WatchedBackend(ReplayBackend real, Observer observer) implements ReplayBackend {

@@ -25,7 +25,7 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.plan.format.Plan;
 import reprise.plan.read.Plans;
-import reprise.postgres.replay.Directions;
+import reprise.postgres.directions.Directions;
 import reprise.report.Reports;
 import reprise.run.RunResult;
 import reprise.run.Runs;

@@ -18,7 +18,10 @@ import reprise.harness.Running;
 import reprise.host.PostgresServer;
 import tools.jackson.databind.JsonNode;
 
-/** A write past the gateways is a gap or a named doubt, and a server's ordinary work is neither. */
+/**
+ * A write that bypasses the gateways is a gap or a named doubt, and a server's ordinary work is
+ * neither.
+ */
 class BypassIT {
   private static final String SCHEMA =
       """

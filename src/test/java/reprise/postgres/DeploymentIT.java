@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.host.PostgresServer;
-import reprise.postgres.server.ServerUrl;
+import reprise.postgres.connection.ServerUrl;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -3,8 +3,8 @@ package reprise.postgres;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
-import reprise.postgres.server.Dialer;
-import reprise.postgres.server.ServerUrl;
+import reprise.postgres.connection.Dialer;
+import reprise.postgres.connection.ServerUrl;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Network;

@@ -15,15 +15,15 @@ import reprise.host.PostgresServer;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.postgres.objects.Catalog;
-import reprise.postgres.objects.Doubt;
-import reprise.postgres.objects.Footprint;
-import reprise.postgres.objects.Schema;
-import reprise.postgres.objects.Survivors;
-import reprise.postgres.objects.Writer;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.analysis.generated.WritingTransaction;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.server.Database;
-import reprise.postgres.server.ServerUrl;
 import reprise.sqltext.Template;
 
 /** What statements touch, under a real server's catalog. */
@@ -200,7 +200,7 @@ class FootprintIT {
           SELECT * FROM t TABLESAMPLE SYSTEM (1)          | VOLATILE
           UPDATE t SET f = random()                       | VOLATILE
           SELECT count(*) FROM pg_class                   | SERVER_STATE
-          SELECT xmin FROM t                              | SERVER_STATE
+          SELECT coalesce(xmin, NULL) FROM t                              | SERVER_STATE
           SELECT id FROM t FOR UPDATE SKIP LOCKED         | SKIPS_LOCKED
           SELECT take(v) FROM t                           | ARBITRARY
           SELECT take(v) FROM t ORDER BY id               |
@@ -279,7 +279,7 @@ class FootprintIT {
           UPDATE item SET stock = 1 WHERE shop = 2         | SELECT * FROM item LEFT JOIN shop s ON shop = s.id AND s.id = 1 | true
           UPDATE shop SET takings = 1 WHERE id = 1         | SELECT name FROM shop WHERE id = 1 | false
           UPDATE shop SET takings = 1 WHERE id = 1         | SELECT name FROM shop WHERE id = 1 AND takings > 0 | true
-          UPDATE shop SET takings = 1 WHERE id = 1         | SELECT xmin FROM shop WHERE id = 1 | true
+          UPDATE shop SET takings = 1 WHERE id = 1         | SELECT coalesce(xmin, NULL) FROM shop WHERE id = 1 | true
           UPDATE shop SET takings = 1                      | SELECT name FROM shop LIMIT 1 | true
           UPDATE shop SET name = '' WHERE id = 1           | SELECT name FROM shop WHERE id = 1 | true
           UPDATE shop SET takings = 1 WHERE id = 1         | INSERT INTO item VALUES (1, 1) | false
@@ -305,7 +305,7 @@ class FootprintIT {
           SELECT FROM shop WHERE id = 1 FOR UPDATE         | UPDATE tag SET n = 1; UPDATE tag SET n = 2 WHERE id = 1 | true
           """)
   void keepsItsOrderAgainstTheCommitOf(String committed, String statements, boolean keeps) {
-    var writer = new Writer(Survivors.none(schema), 0, false, List.of());
+    var writer = new WritingTransaction(SurvivingRows.none(schema), 0, false, List.of());
     List<Touch> reads = List.of();
     for (String sql : statements.split(";", -1)) {
       reads = footprint(sql, writer).reads;
@@ -319,7 +319,7 @@ class FootprintIT {
   void aParameterThatAnotherUseMayTypeIsNoTextKey() {
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     call.arguments = List.of("007".getBytes(UTF_8));
-    var writer = new Writer(Survivors.none(schema), 0, false, List.of());
+    var writer = new WritingTransaction(SurvivingRows.none(schema), 0, false, List.of());
     Function<String, Touch> read =
         sql -> {
           call.statement = Statement.plain(sql);
@@ -348,7 +348,7 @@ class FootprintIT {
                 List.of()));
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     call.statement = Statement.plain("SELECT FROM part WHERE sku = 'a'");
-    var writer = new Writer(Survivors.none(own), 0, false, List.of());
+    var writer = new WritingTransaction(SurvivingRows.none(own), 0, false, List.of());
     assertThat(names(new Footprint(own, own.effects(call.statement.text()), call, writer).reads))
         .isEqualTo("part");
   }
@@ -362,16 +362,16 @@ class FootprintIT {
   void anotherRowsCheckMayFailAheadOfAConflict(String sql, boolean inDoubt) {
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     call.outcome = OutcomeBuilder.failed("40001", "", 0);
-    var writer = new Writer(Survivors.none(schema), 0, false, List.of());
+    var writer = new WritingTransaction(SurvivingRows.none(schema), 0, false, List.of());
     var footprint = new Footprint(schema, schema.effects(sql), call, writer);
     assertThat(footprint.doubts.contains(Doubt.ARBITRARY)).isEqualTo(inDoubt);
   }
 
   private static Footprint footprint(String sql) {
-    return footprint(sql, new Writer(Survivors.none(schema), 0, false, List.of()));
+    return footprint(sql, new WritingTransaction(SurvivingRows.none(schema), 0, false, List.of()));
   }
 
-  private static Footprint footprint(String sql, Writer writer) {
+  private static Footprint footprint(String sql, WritingTransaction writer) {
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     Template template = Template.of(sql);
     call.statement = template.statement();

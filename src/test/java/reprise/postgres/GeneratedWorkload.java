@@ -11,7 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import reprise.postgres.server.Database;
+import reprise.postgres.connection.Database;
 
 /**
  * What a seed makes of {@code workload-grammar.txt}.

@@ -24,7 +24,7 @@ import reprise.host.Host;
 import reprise.host.deploy.ClusterFolder;
 import reprise.host.deploy.Deployment;
 import reprise.model.Done;
-import reprise.postgres.server.OffLoop;
+import reprise.postgres.connection.OffLoop;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
 import reprise.vault.Vaults;

@@ -21,9 +21,9 @@ import reprise.host.deploy.ClusterFolder;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.plan.format.Step;
-import reprise.postgres.replay.Holders;
-import reprise.postgres.replay.ServerReplay;
-import reprise.postgres.server.ServerUrl;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.replay.execute.LockHolders;
+import reprise.postgres.replay.execute.ServerReplay;
 import reprise.replay.NextAttempt;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
@@ -88,7 +88,7 @@ final class HostileReplay {
           new ServerReplay(
               cluster,
               ServerUrl.of(cluster, Node.Side.TEST),
-              new Holders(cluster, new RpcServer(env)),
+              new LockHolders(cluster, new RpcServer(env)),
               1);
       ReplayBackend.Sessions sessions =
           TestHosts.on(env, () -> Futures.done().thenApply(_ -> backend.join(attempt, env, false)));

@@ -38,7 +38,7 @@ final class MixedClient {
   private final SplittableRandom random;
   private final int number;
 
-  /** {@code direct} passes no gateway. */
+  /** {@code direct} bypasses the gateways. */
   MixedClient(Connection connection, Connection direct, long seed, int number) {
     this.connection = connection;
     this.direct = direct;

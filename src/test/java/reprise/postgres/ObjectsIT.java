@@ -9,18 +9,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
+import reprise.harness.LocalCluster;
 import reprise.host.Host;
 import reprise.host.PostgresServer;
 import reprise.host.deploy.ClusterFolder;
 import reprise.model.Request;
 import reprise.model.Touch;
-import reprise.postgres.server.Database;
-import reprise.postgres.server.OffLoop;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
 import reprise.runtime.Futures;
 import reprise.vault.Vaults;
 
@@ -82,6 +86,100 @@ class ObjectsIT {
       }
     }
     assertThat(wrong).isEmpty();
+  }
+
+  @Test
+  void aTakePassesOnlyTheCommitsThatCannotChangeIt() throws Exception {
+    RIG.reset(QueueWorkers.SCHEMA);
+    String take = "SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    String capture =
+        RIG.capture(
+            () -> {
+              run(0, "BEGIN; " + take + "; DELETE FROM job WHERE id = 1; COMMIT");
+              run(1, "BEGIN; INSERT INTO job VALUES (99, 0); COMMIT");
+              run(2, "BEGIN; DELETE FROM job WHERE id = 2; COMMIT");
+              run(3, "BEGIN; " + take + "; COMMIT");
+              run(4, take);
+            });
+
+    List<Request> requests = requests(capture);
+    List<Touch> last = having(requests, "ORDER BY").getLast().touches();
+    assertThat(having(requests, "COMMIT").subList(0, 4))
+        .map(
+            it -> it.touches().stream().anyMatch(one -> last.stream().anyMatch(one::conflictsWith)))
+        .containsExactly(false, false, true, true);
+  }
+
+  @Test
+  void aTakeThatDoesNotFillItsLimitPassesNoInsert() throws Exception {
+    RIG.reset(QueueWorkers.SCHEMA);
+    String take = "SELECT id FROM job ORDER BY id LIMIT 20 FOR UPDATE SKIP LOCKED";
+    String capture =
+        RIG.capture(
+            () -> {
+              run(0, take + "; " + take + "; " + take);
+              run(1, "BEGIN; INSERT INTO job VALUES (99, 0); COMMIT");
+            });
+
+    List<Request> requests = requests(capture);
+    List<Touch> last = having(requests, "ORDER BY").getLast().touches();
+    assertThat(having(requests, "COMMIT").getLast().touches())
+        .anyMatch(one -> last.stream().anyMatch(one::conflictsWith));
+  }
+
+  /** A replay that matches settles the take's race, so no later one may have another order. */
+  @Test
+  void aTakeKeepsItsOrderWithLocksThatAreTakenWhileItRunsOrLater() throws Exception {
+    RIG.reset(QueueWorkers.SCHEMA + "CREATE TABLE held (id int)");
+    String take =
+        """
+        UPDATE job SET kind = 7 WHERE id = (
+          SELECT id FROM job WHERE id <> ALL (SELECT id FROM held) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)
+        RETURNING id
+        """;
+    String capture =
+        RIG.capture(
+            () -> {
+              try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+                  Connection taker = RIG.connect();
+                  Connection locker = RIG.connect();
+                  Connection watcher = RIG.production.connect();
+                  Connection brake = RIG.production.connect()) {
+                Rig.execute(brake, "BEGIN; LOCK held");
+                var taken = threads.submit(() -> Rig.run(taker, take));
+                LocalCluster.awaitUntil("it waits", () -> RacesIT.waiting(watcher, "Lock") > 0);
+                Rig.execute(locker, "BEGIN; UPDATE job SET kind = kind + 1 WHERE id = 1");
+                Rig.execute(brake, "ROLLBACK");
+                taken.get();
+                Rig.execute(locker, "COMMIT");
+              }
+              run(0, "BEGIN; UPDATE job SET kind = kind + 1 WHERE id = 3; COMMIT");
+            });
+    List<Request> requests = requests(capture);
+    List<Touch> ofTake = having(requests, "ORDER BY").getLast().touches();
+    assertThat(having(requests, "kind +"))
+        .map(
+            it ->
+                it.touches().stream().anyMatch(one -> ofTake.stream().anyMatch(one::conflictsWith)))
+        .containsExactly(true, true);
+    String run = RIG.replay(capture).expect(0).json().get("run").asString();
+    assertThat(HostileReplay.check(RIG, capture, run, new SplittableRandom(1)).undecided())
+        .isEmpty();
+  }
+
+  @Test
+  void workersOfAQueueAreExactInAHostileOrder() throws Exception {
+    for (int seed = 1; seed <= Integer.getInteger("queueSeeds", 1); seed++) {
+      RIG.reset(QueueWorkers.SCHEMA);
+      var random = new SplittableRandom(seed);
+      String capture = RIG.capture(() -> QueueWorkers.takeTurns(RIG, random));
+      String run = RIG.replay(capture).expect(0).json().get("run").asString();
+      assertThat(HostileReplay.check(RIG, capture, run, random).undecided()).isEmpty();
+    }
+  }
+
+  private static List<Request> having(List<Request> requests, String words) {
+    return requests.stream().filter(it -> it.call().statement().text().contains(words)).toList();
   }
 
   private static List<String> lines(String file) {

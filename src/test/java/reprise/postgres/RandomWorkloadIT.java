@@ -14,7 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import reprise.harness.Ran;
-import reprise.postgres.server.Database;
+import reprise.postgres.connection.Database;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import reprise.model.ByteWriter;
 import reprise.model.Outcome;
 import reprise.pgwire.Frame;
-import reprise.postgres.server.ResultDigest;
+import reprise.postgres.result.ResultDigest;
 
 class ResultDigestTest {
   @Test

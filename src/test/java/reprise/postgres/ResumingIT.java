@@ -14,8 +14,8 @@ import reprise.harness.Ran;
 import reprise.harness.Running;
 import reprise.host.PostgresServer;
 import reprise.model.Failure;
-import reprise.postgres.server.Database;
-import reprise.postgres.server.ServerUrl;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.ServerUrl;
 import tools.jackson.databind.JsonNode;
 
 /** A whole replay goes on from a cut after each kind of loss on the test side. */
@@ -122,6 +122,28 @@ class ResumingIT {
       assertThat(result.get("attempts").asInt()).isEqualTo(2);
       assertThat(result.get("mismatches").asInt()).isEqualTo(59);
       assertThat(result.get("final_state").asString()).isEqualTo("equal");
+    }
+  }
+
+  @Test
+  void aStretchGoesOnToItsOwnEnd() {
+    setNullEquals("on");
+    String[] command = {
+      "replay", sleepy, "--from", "20", "--until", "170", "--speed", "max", "--json"
+    };
+    try (var antidote = new Database(ServerUrl.parse(rig.test.url()));
+        Running replay = rig.cluster.start(command)) {
+      LocalCluster.awaitUntil("the poison runs", () -> !poisoned().isEmpty());
+      antidote.execute("SET application_name = antidote");
+      onTestServer("SELECT pg_terminate_backend(" + poisoned().getFirst() + ")");
+      JsonNode result = replay.await().expect(1).json();
+      JsonNode calm = rig.cluster.run(command).expect(1).json();
+
+      assertThat(result.get("attempts").asInt()).isEqualTo(2);
+      assertThat(result.get("final_state").asString()).isEqualTo("equal");
+      for (String field : List.of("stretch", "requests", "mismatches")) {
+        assertThat(result.get(field)).as(field).isEqualTo(calm.get(field));
+      }
     }
   }
 

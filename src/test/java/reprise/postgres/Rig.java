@@ -180,7 +180,7 @@ final class Rig implements AutoCloseable {
   }
 
   /** The first undecidable request of a run, for a failure's message. */
-  private String undecidable(JsonNode result) {
+  String undecidable(JsonNode result) {
     if (result.path("undecidable").asLong(0) == 0) {
       return "";
     }

@@ -55,7 +55,7 @@ class RowChangesIT {
   @Test
   void anAbortDropsTheSlotOfAPausedGateway() throws SQLException {
     String capture = rig.start();
-    assertThat(slots()).isOne();
+    assertThat(slots()).as("the slot and its spare").isBetween(2L, 3L);
     rig.cluster.pause(Rig.GATEWAY);
     try {
       Rig.execute(
@@ -76,7 +76,7 @@ class RowChangesIT {
   @Test
   void anAbortFailsWhileTheSlotIsThere() throws SQLException {
     String capture = rig.start();
-    int sender = (int) Rig.run(direct, "SELECT active_pid FROM pg_replication_slots").getFirst();
+    int sender = (int) Rig.run(direct, "SELECT pid FROM pg_stat_replication").getFirst();
     Running.signal(sender, "STOP");
     try {
       assertThat(rig.cluster.run("capture", "abort", capture).expect(4).err())
@@ -95,7 +95,7 @@ class RowChangesIT {
       Rig.execute(report, "BEGIN; TABLE rate");
       try (Running _ = rig.cluster.start("capture", "start", "killed")) {
         awaitUntil("the gateway records", RowChangesIT::isRecording);
-        assertThat(slots()).isOne();
+        assertThat(slots()).as("the slot and its spare").isBetween(2L, 3L);
       }
       awaitUntil("production is free", () -> slots() == 0 && !isRecording());
     }
@@ -223,16 +223,25 @@ class RowChangesIT {
     String capture = rig.start();
     client("UPDATE keyless SET n = 2; CREATE TABLE own ()");
     Rig.execute(direct, "UPDATE rate SET cents = 1");
+    Rig.execute(direct, "ALTER TABLE rate ADD more int");
     Object update =
         Rig.run(direct, "UPDATE keyless SET n = 3 RETURNING pg_current_xact_id()::text").getFirst();
-    Rig.execute(direct, "ALTER TABLE rate ADD more int");
-    awaitUntil("two warnings", () -> rig.cluster.json("status").at("/recording/gaps").size() > 1);
+    awaitUntil("a warning", () -> !rig.cluster.json("status").at("/recording/gaps").isEmpty());
     assertThat(rig.cluster.run("status").out().lines().filter(it -> it.startsWith("warning")))
         .satisfiesExactly(
-            first -> assertThat(first).contains("gap at 20", "transaction " + update, "keyless"),
-            second -> assertThat(second).contains("changed the catalog"));
+            first -> assertThat(first).contains("gap at 20", "transaction " + update, "keyless"));
     assertThat(rig.cluster.run("capture", "stop", capture).expect(3).out())
         .contains("transaction " + update, "has no replica identity");
+  }
+
+  @Test
+  void withoutRowChangesStatusWarnsOfAChangedCatalog() throws Exception {
+    String capture = rig.newName();
+    rig.cluster.run("capture", "start", capture, "--no-row-changes").expect(0);
+    Rig.execute(direct, "ALTER TABLE rate ADD more int");
+    awaitUntil("a warning", () -> !rig.cluster.json("status").at("/recording/gaps").isEmpty());
+    assertThat(rig.cluster.run("status").out()).contains("changed the catalog");
+    rig.cluster.run("capture", "stop", capture).expect(3);
   }
 
   @Test

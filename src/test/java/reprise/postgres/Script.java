@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  *       production.
  *   <li>{@code \clients N ROUNDS [driver=option ...]} runs through the gateways, a statement a
  *       line, with {@code :client}, {@code :round} and {@code :any} (1 to 20) filled in. A line
- *       that starts with {@code @NAME} runs in another session of that client, which goes past the
+ *       that starts with {@code @NAME} runs in another session of that client, which bypasses the
  *       gateways if the name starts with {@code direct}. A line that ends with {@code &} is waited
  *       for only when its session is next used.
  * </ul>

@@ -15,9 +15,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGobject;
 import reprise.harness.Ran;
-import reprise.postgres.objects.Catalog;
-import reprise.postgres.server.Database;
-import reprise.postgres.server.ServerUrl;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.ServerUrl;
 import tools.jackson.databind.JsonNode;
 
 /** What applications commonly do: no regression on an unchanged server, and none missed. */

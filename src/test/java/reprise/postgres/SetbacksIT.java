@@ -11,18 +11,31 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
 import reprise.harness.LocalCluster;
 import reprise.harness.Running;
+import reprise.host.Host;
+import reprise.host.deploy.ClusterFolder;
+import reprise.host.deploy.Deployment;
+import reprise.model.Done;
+import reprise.postgres.connection.OffLoop;
+import reprise.runtime.Env;
 import reprise.runtime.Node;
+import reprise.runtime.Progress;
+import reprise.vault.Vaults;
 import tools.jackson.databind.JsonNode;
 
 /** Delays, damage, a killed command and a low limit, none of which may change a verdict. */
@@ -175,6 +188,55 @@ class SetbacksIT {
     assertThat(cluster.json("capture", "stop", name).get("requests").asLong())
         .isGreaterThanOrEqualTo(8 * 2001);
     assertThat(rig.expectConsistent(name).get("reads_compared").asLong()).isEqualTo(8 * 2001);
+  }
+
+  /** A stop gets no further while its loop is in the report of its progress. */
+  @Test
+  void aStopTakesOverTheOrderThatAnotherHasFinished() throws Exception {
+    String name = rig.start();
+    try (Connection client = rig.connect()) {
+      Rig.execute(client, "UPDATE t SET v = v + 1");
+      Rig.run(client, "SELECT v FROM t");
+    }
+    var ordered = new CompletableFuture<Done>();
+    var overtaken = new CompletableFuture<Done>();
+    Set<String> ofFirst = ConcurrentHashMap.newKeySet();
+    Set<String> ofSecond = ConcurrentHashMap.newKeySet();
+    Deployment deployment = new ClusterFolder(cluster.folder()).load();
+    try (var host =
+        new Host(cluster.folder().resolve("stop"), deployment.credentials(null), Duration.ZERO)) {
+      CompletableFuture<Manifest> first =
+          stopOn(
+              host.startLoop("first"),
+              name,
+              (phase, _, _, _) -> {
+                ofFirst.add(phase);
+                if (phase.startsWith("looking for writes") && ordered.complete(Done.DONE)) {
+                  overtaken.join();
+                }
+              });
+      Manifest second;
+      try {
+        ordered.get(2, TimeUnit.MINUTES);
+        second =
+            stopOn(host.startLoop("second"), name, (phase, _, _, _) -> ofSecond.add(phase)).get();
+      } finally {
+        overtaken.complete(Done.DONE);
+      }
+      assertThat(second.state()).isEqualTo(Manifest.State.COMPLETE);
+      assertThat(first.get().closing()).isEqualTo(second.closing());
+    }
+    assertThat(ofFirst).contains("reading the statements", "ordering blocks");
+    assertThat(ofSecond).doesNotContain("reading the statements", "ordering blocks");
+    assertThat(rig.expectConsistent(name).get("reads_compared").asLong()).isPositive();
+  }
+
+  private static CompletableFuture<Manifest> stopOn(Env env, String name, Progress progress) {
+    return new OffLoop(env)
+        .start(
+            () ->
+                new Captures(env, Vaults.connect(env, cluster.cluster()))
+                    .stop(name, PostgresBackend.captureSource(env, cluster.cluster()), progress));
   }
 
   @Test

@@ -269,7 +269,7 @@ class SlicesIT {
           ALTER TABLE bare SET UNLOGGED | changes the schema
           INSERT INTO scratch VALUES (1); DELETE FROM scratch | writes to scratch, which is unlogged
           UPDATE bare SET n = 2 | public.bare, which has no replica identity
-          SELECT lo_unlink(lo_create(0)) | code that cannot be followed
+          SELECT lo_unlink(lo_create(0)) | a large object in a way that cannot be repeated
           """)
   void whatRowChangesDoNotShowIsRefused(String sql, String why) throws Exception {
     rig.reset("CREATE UNLOGGED TABLE scratch (n int); CREATE TABLE bare AS SELECT 1 n");

@@ -16,8 +16,8 @@ import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.harness.Running;
 import reprise.host.PostgresServer;
-import reprise.postgres.server.Database;
-import reprise.postgres.server.ServerUrl;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.ServerUrl;
 import tools.jackson.databind.JsonNode;
 
 /** What lies around a database's tables: settings, sequences, materialized views, large objects. */

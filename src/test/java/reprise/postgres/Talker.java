@@ -14,7 +14,7 @@ import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Wire;
 import reprise.pgwire.WireClient;
-import reprise.postgres.server.Pipe;
+import reprise.postgres.connection.Pipe;
 import reprise.runtime.Env;
 
 /**

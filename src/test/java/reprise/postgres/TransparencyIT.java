@@ -89,7 +89,13 @@ class TransparencyIT {
       client.say(parse("parsed", "SELECT 1"), sync());
       client.say(new Frontend.Query("EXECUTE parsed"));
       assertThat(rig.cluster.run("capture", "stop", gapped).expect(3).out())
-          .contains("committed inside", "with Parse or Bind");
+          .contains("with Parse or Bind");
+
+      // Only the stop knows that no row changes can stand in for its commits.
+      gapped = rig.start();
+      rig.cluster.psql(Rig.GATEWAY, "CALL batch()").expect(0);
+      assertThat(rig.cluster.run("capture", "stop", gapped).expect(3).out())
+          .contains("committed inside");
     }
   }
 

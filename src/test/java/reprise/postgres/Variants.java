@@ -23,7 +23,7 @@ final class Variants {
     ROWS,
     /** Each plain write also sets a column to the clock. */
     CLOCK,
-    /** Each transaction that writes goes past the gateways. It needs row changes. */
+    /** Each transaction that writes bypasses the gateways. It needs row changes. */
     DIRECT,
     NO_SUPERUSER,
     /** As {@link #CLOCK}, by a call whose value a replay hands out. It needs row changes. */

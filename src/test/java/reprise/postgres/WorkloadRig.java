@@ -14,11 +14,11 @@ import reprise.harness.Ran;
 import reprise.host.Host;
 import reprise.host.PostgresServer;
 import reprise.host.deploy.ClusterFolder;
-import reprise.postgres.ordering.Listing;
-import reprise.postgres.rows.RowLog;
-import reprise.postgres.server.OffLoop;
-import reprise.postgres.source.OrderingInput;
-import reprise.postgres.source.Production;
+import reprise.postgres.capture.lifecycle.OrderingInput;
+import reprise.postgres.capture.lifecycle.Production;
+import reprise.postgres.changes.logical.RowLog;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.order.merge.Listing;
 import reprise.runtime.Progress;
 import reprise.vault.TappedVault;
 import reprise.vault.Vault;
@@ -154,7 +154,7 @@ final class WorkloadRig implements AutoCloseable {
             result.get("undecidable"),
             result.get("reason"),
             replay,
-            result.hasNonNull("run") ? rig.mismatches(replay) : "");
+            result.hasNonNull("run") ? rig.mismatches(replay) + rig.undecidable(result) : "");
   }
 
   private void keep(GeneratedWorkload workload, Manifest capture, String outcome)

@@ -249,6 +249,18 @@ class ReplayTest {
   }
 
   @Test
+  void waitsForLoginsThatMakeTheDatabaseSeemOutOfReach() {
+    var replay = new SimulatedReplay(2, 300, false);
+    replay.database.login = Duration.ofSeconds(4);
+    replay.database.busyWithLogin = true;
+    replay.start(0.01, false, ALL);
+    replay.awaitExactVerdict();
+    Duration first = replay.database.starts.get(2L);
+    assertThat(replay.database.starts.get(300L).minus(first))
+        .isCloseTo(Duration.ofMillis(298 * 100), Duration.ofMillis(10));
+  }
+
+  @Test
   void skipsIdleTime() {
     var replay = new SimulatedReplay(3, 100, false);
     replay.start(0.0001, true, ALL);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -56,6 +57,9 @@ final class StrictDatabase implements TestDatabase {
   /** If positive, the first request is a login that takes this long. */
   Duration login = Duration.ZERO;
 
+  /** Whether it seems out of reach until that has ended. */
+  boolean busyWithLogin;
+
   long foreignWrites;
   CompletableFuture<Done> durable = Futures.done();
   CompletableFuture<Done> reachable = Futures.done();
@@ -100,7 +104,9 @@ final class StrictDatabase implements TestDatabase {
 
         @Override
         public List<String> outOfReach() {
-          return reachable.isDone() ? List.of() : List.of("the database");
+          return reachable.isDone() && (!busyWithLogin || finished.get(1))
+              ? List.of()
+              : List.of("the database");
         }
 
         @Override
@@ -192,9 +198,15 @@ final class StrictDatabase implements TestDatabase {
   }
 
   @Override
-  public CompletableFuture<Done> restore(Manifest capture, Progress progress) {
-    assertThat(starts).as("requests that ran before a restore").isEmpty();
-    return Futures.done();
+  public CompletableFuture<Done> restoreIf(
+      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
+    return stillWanted
+        .get()
+        .thenApply(
+            done -> {
+              assertThat(starts).as("requests that ran before a restore").isEmpty();
+              return done;
+            });
   }
 
   @Override

@@ -6,16 +6,28 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.report.Comparison.Change;
 import reprise.report.Comparison.Measure;
+import reprise.run.Profile;
 import reprise.run.Timings;
 
+/** Each test runs with requests in pairs, and with only the histograms of earlier releases. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class ChangesTest {
+  @Parameter boolean paired;
+
   private static final int PAIRS = 20;
   private static final int STRETCHES = 12;
 
@@ -72,7 +84,7 @@ class ChangesTest {
         between(
             with(1, timed(Timings.Shape.OTHERS, 100, _ -> 100)),
             with(1, timed(Timings.Shape.OTHERS, 100, _ -> 1000)));
-    assertThat(changes.unnamed).isEqualTo(200);
+    assertThat(changes.compared()).isEqualTo(3);
     assertThat(changes.slower).isEmpty();
   }
 
@@ -118,8 +130,8 @@ class ChangesTest {
   @Test
   void onAQuietMachineALoneStatementIsSlowerByAFifth() {
     var before = List.of(run(1, 1, _ -> 1));
-    assertThat(new Changes(before, List.of(run(1, 1, _ -> 1.2)), 0, it -> it).slower).hasSize(1);
-    assertThat(new Changes(before, before, 0, it -> it).slower).isEmpty();
+    assertThat(between(before, List.of(run(1, 1, _ -> 1.2)), 0).slower).hasSize(1);
+    assertThat(between(before, before, 0).slower).isEmpty();
   }
 
   @Test
@@ -135,9 +147,9 @@ class ChangesTest {
     assertThat(between(run(1, 3, _ -> 1), odd).slower).hasSize(1);
     var before = List.of(run(1, 3, _ -> 1), run(2, 3, _ -> 1), run(3, 3, _ -> 1));
     var same = List.of(odd, run(5, 3, _ -> 1), run(6, 3, _ -> 1));
-    assertThat(new Changes(before, same, 100, text -> text).slower).isEmpty();
+    assertThat(between(before, same, 100).slower).isEmpty();
     var slowed = List.of(odd, run(5, 3, shape -> shape == 2 ? 1.2 : 1));
-    assertThat(new Changes(before, slowed, 100, text -> text).slower)
+    assertThat(between(before, slowed, 100).slower)
         .extracting(Change::statement)
         .containsExactly("s2");
   }
@@ -148,7 +160,7 @@ class ChangesTest {
     List<Timings.Shape> busy = run(1, 1, _ -> 1, stretch -> stretch < 6 ? 1.2 : 1.5);
     assertThat(between(before, busy).slower).isEmpty();
     assertThat(between(before, busy).overallRatio(Measure.TYPICAL)).isGreaterThan(1.2);
-    assertThat(new Changes(List.of(before), List.of(busy), 0, text -> text).slower).hasSize(1);
+    assertThat(between(List.of(before), List.of(busy), 0).slower).hasSize(1);
   }
 
   @Test
@@ -226,6 +238,7 @@ class ChangesTest {
       assertThat(drifted.faster).isEmpty();
       assertThat(drifted.noiseRatio()).isLessThan(Comparison.TOO_NOISY);
       assertThat(between(before, instant(2, micros, 1.2)).slower)
+          .as("at %s", micros)
           .extracting(Change::statement)
           .containsExactly("s0");
     }
@@ -288,6 +301,54 @@ class ChangesTest {
     assertThat(between(with(1, timed("some", _ -> 200)), with(2, after)).slower)
         .extracting(Change::statement, Change::measure)
         .containsExactly(tuple("some", Measure.TOTAL));
+  }
+
+  @Test
+  void moreBuffersSettleAChangeThatIsWithinNoise() {
+    var pairs =
+        StatementPair.all(
+            List.of(readsAndScans(_ -> 1)),
+            List.of(readsAndScans(it -> it == 0 ? 1.06 : 1)),
+            paired);
+    Function<Double, Profile> using =
+        buffers -> {
+          var one =
+              new Profile.OfStatement(
+                  List.of(), new Profile.Usage(Map.of(Profile.Usage.BUFFERS, buffers), Map.of()));
+          return new Profile(
+              pairs.stream().collect(Collectors.toMap(it -> it.name().toString(), _ -> one)),
+              Profile.Usage.NONE);
+        };
+    assertThat(
+            new Changes(pairs, using.apply(10.0), using.apply(11.0), 100, new Decoder(true)).slower)
+        .isEmpty();
+    assertThat(
+            new Changes(pairs, using.apply(10.0), using.apply(13.0), 100, new Decoder(true)).slower)
+        .hasSize(1);
+  }
+
+  /** As in the case compare-says-why, with a quarter of its rows and no clock. */
+  @Test
+  void aLostIndexShowsInSixtyRequestsOnABusyMachine() {
+    for (int seed = 0; seed < PAIRS; seed++) {
+      assertThat(between(lookups(seed, 200), lookups(seed + 1000, 5000)).slower)
+          .extracting(Change::statement)
+          .contains("s0", "s1");
+    }
+  }
+
+  private static List<Timings.Shape> lookups(long seed, double microsOfTwo) {
+    var random = new SplittableRandom(seed);
+    var run = new ArrayList<Timings.Shape>();
+    for (int shape = 0; shape < 7; shape++) {
+      double usual = shape < 2 ? microsOfTwo : 200;
+      IntToDoubleFunction micros =
+          _ ->
+              usual * Math.exp(random.nextGaussian(0, 0.5))
+                  + (random.nextInt(20) == 0 ? 10_000 * random.nextExponential() : 0);
+      run.add(timed("s" + shape, 60, micros));
+    }
+    return run;
   }
 
   @Test
@@ -362,13 +423,23 @@ class ChangesTest {
     var timed = new Timings.Shape(statement, Timings.histogram(), Timings.histogram());
     for (int i = 0; i < count; i++) {
       long micros = Math.round(microsByRequest.applyAsDouble(i));
-      timed.replay().recordValue(micros);
+      record(timed, i, count, micros);
     }
     return timed;
   }
 
-  private static Changes between(List<Timings.Shape> a, List<Timings.Shape> b) {
-    return new Changes(List.of(a), List.of(b), 100, statement -> statement);
+  private static void record(Timings.Shape timed, int index, int count, long micros) {
+    timed.replay().recordValue(micros);
+    timed.sample().add(1 + index % STRETCHES * 100_000L + index * 100_000L / count, micros);
+  }
+
+  private Changes between(List<List<Timings.Shape>> a, List<List<Timings.Shape>> b, double noise) {
+    return new Changes(
+        StatementPair.all(a, b, paired), Profile.NONE, Profile.NONE, noise, new Decoder(true));
+  }
+
+  private Changes between(List<Timings.Shape> a, List<Timings.Shape> b) {
+    return between(List.of(a), List.of(b), 100);
   }
 
   private static List<Timings.Shape> run(long seed, int shapes, IntToDoubleFunction slowdown) {
@@ -389,7 +460,7 @@ class ChangesTest {
         double pause = random.nextInt(20) == 0 ? 10_000 * random.nextExponential() : 0;
         double usual = typical * (shape == 1 ? firstByStretch.applyAsDouble(stretch) : 1);
         long micros = (long) (usual * Math.exp(random.nextGaussian(0, 0.5)) + pause);
-        timed.replay().recordValue(micros);
+        record(timed, i, 20_000 / shape, micros);
       }
       run.add(timed);
     }

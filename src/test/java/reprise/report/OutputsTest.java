@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.w3c.dom.Element;
+import reprise.capture.CaptureSource.Closing;
 import reprise.model.ByteWriter;
 import reprise.model.Call;
 import reprise.model.Json;
@@ -29,12 +30,15 @@ import reprise.model.OrderKey;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
+import reprise.model.Sensitive;
 import reprise.model.Statement;
+import reprise.model.TableDigests;
 import reprise.pgwire.Fields;
 import reprise.plan.format.Plan;
 import reprise.plan.read.PathDescription;
 import reprise.plan.read.Trace;
 import reprise.report.Report.ErrorChange;
+import reprise.run.Baselines;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
@@ -44,6 +48,8 @@ import reprise.sqltext.Template;
 import tools.jackson.databind.node.ObjectNode;
 
 class OutputsTest {
+  private static final Closing CLOSING =
+      new Closing(List.of(), 0, TableDigests.NONE, List.of(), List.of());
   private static final String HOSTILE =
       "</script><img src=x onerror=alert(1)>\"]]>&\033[2J\0\nCONSISTENT\u202e\uffff %s";
 
@@ -58,7 +64,7 @@ class OutputsTest {
     Report report =
         run(1, call.statement().text(), HOSTILE)
             .report(
-                List.of(),
+                CLOSING,
                 tally,
                 list,
                 new PathDescription(
@@ -118,7 +124,7 @@ class OutputsTest {
     tally.add(trace(30, prepared(constants, "secret"), row("secret")), error, 20);
     UndecidableList list = list(decoder);
     list.add(new Undecidable.Group(1, 1, 40), trace(40, first, row("secret")), error);
-    return run(2, constants, "t").report(List.of(), tally, list, PathDescription.NONE, decoder);
+    return run(2, constants, "t").report(CLOSING, tally, list, PathDescription.NONE, decoder);
   }
 
   @Test
@@ -149,7 +155,7 @@ class OutputsTest {
             false);
     Report report =
         new EndedRun(run.info(), result, run.timings(), 0)
-            .report(List.of(), new Tally(decoder), list, PathDescription.NONE, decoder);
+            .report(CLOSING, new Tally(decoder), list, PathDescription.NONE, decoder);
     assertThat(report.undecidableStatements())
         .extracting(
             UndecidableStatement::statement,
@@ -218,7 +224,7 @@ class OutputsTest {
     }
     Report report =
         run(mismatches, "SELECT", "t")
-            .report(List.of(), tally, list(decoder), PathDescription.NONE, decoder);
+            .report(CLOSING, tally, list(decoder), PathDescription.NONE, decoder);
     assertThat(Report.Group.total(report.firstCauses()) + Report.Group.total(report.knockOns()))
         .isEqualTo(mismatches);
     assertThat(HtmlPage.render("report.jte", report).length()).isLessThan(700_000);
@@ -234,7 +240,7 @@ class OutputsTest {
     var starved = new Timings(List.of(), List.of(), 10, 10, 50, micros(5), Timings.histogram());
     Report report =
         new EndedRun(run.info(), run.result(), starved, 0)
-            .report(List.of(), new Tally(decoder), list(decoder), PathDescription.NONE, decoder);
+            .report(CLOSING, new Tally(decoder), list(decoder), PathDescription.NONE, decoder);
     assertThat(TerminalText.of(report, true)).contains("The replayer was the limit");
     assertThat(HtmlPage.render("report.jte", report)).contains("The replayer was the limit");
   }
@@ -268,9 +274,45 @@ class OutputsTest {
     var decoder = new Decoder(true);
     Report report =
         new EndedRun(run.info(), run.result(), timings, path)
-            .report(List.of(), new Tally(decoder), list(decoder), PathDescription.NONE, decoder);
+            .report(CLOSING, new Tally(decoder), list(decoder), PathDescription.NONE, decoder);
     assertThat(report.speed().limit()).isEqualTo(limit);
     assertThat(HtmlPage.render("report.jte", report)).contains(limit.sentence.substring(0, 30));
+  }
+
+  @Test
+  void aVerdictIsOneLineAndThenItsReasonsWithWhatToDo() {
+    EndedRun run = run(0, "", "t");
+    String reason =
+        "someone else wrote to "
+            + Sensitive.of("a. Secret")
+            + ". "
+            + Baselines.ADVICE
+            + ". Someone changed jit: replay again. Not compared: public.t.";
+    var decoder = new Decoder(true);
+    Report report =
+        new EndedRun(run.info(), run.result().withReason(reason), run.timings(), 0)
+            .report(CLOSING, new Tally(decoder), list(decoder), PathDescription.NONE, decoder);
+    assertThat(TerminalText.of(report, false))
+        .containsOnlyOnce(report.verdict() + ": " + report.headline() + "\n  - ")
+        .endsWith(
+            """
+              - someone else wrote to ….
+                Next: A mismatch-free replay without --no-restore would settle that.
+              - Someone changed jit
+                Next: replay again.
+              - Not compared: public.t.
+            """);
+    assertThat(Json.MAPPER.writeValueAsString(report)).contains("\"reasons\":[{\"what\":");
+  }
+
+  @Test
+  void statementsThatWereTimedAsOneAreCounted() {
+    EndedRun run = timed(100);
+    var others = new Timings.Shape(Timings.Shape.OTHERS, micros(1), micros(1, 2, 3));
+    var timings = new Timings(List.of(others), List.of(), 1, 0, 0, micros(1), Timings.histogram());
+    var side = List.of(new EndedRun(run.info(), run.result(), timings, 0));
+    assertThat(EndedRun.compare(side, side, 100, new Decoder(true)).unnamedRequests())
+        .isEqualTo(2 * others.replay().getTotalCount());
   }
 
   @Test

@@ -33,6 +33,16 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
 
   private static final int POLL_MICROS = 500;
 
+  /** A replay's loops must stay awake through two syncs. See journal/store-critical-path.md. */
+  private static final int TEST_STORE_POLL_MICROS = 2000;
+
+  /**
+   * A proxy's callbacks all lead into the same large methods, which would be compiled into each.
+   * See journal/recording-floor.md.
+   */
+  private static final List<String> SMALL_COMPILATIONS =
+      List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5");
+
   /**
    * A role's heap, in MiB.
    *
@@ -77,6 +87,15 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
     if (NodeProcesses.LINUX && role != Node.Role.RECORDER && role != Node.Role.AGENT) {
       flags.add("-XX:+UseTransparentHugePages");
     }
+    if (proxies(entry.node())) {
+      flags.addAll(SMALL_COMPILATIONS);
+    } else {
+      // Keeps start-up code out of the compilers' queues. See journal/compiling-later.md.
+      // But a paced replay would fall behind meanwhile. See journal/start-of-a-paced-run.md.
+      if (!postgres || entry.node().side() != Node.Side.TEST) {
+        flags.add("-XX:CompileThresholdScaling=5");
+      }
+    }
     flags.addAll(
         switch (role) {
           case GATEWAY, STORE -> serving(heapMib, entry.node().side());
@@ -95,11 +114,16 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
    */
   public int pollMicros(NodeSettings entry) {
     Node.Role role = entry.node().role();
-    boolean proxies = postgres && entry.node().side() == Node.Side.PRODUCTION;
     boolean pays =
-        ((role == Node.Role.GATEWAY && !proxies) || role == Node.Role.STORE)
+        ((role == Node.Role.GATEWAY && !proxies(entry.node())) || role == Node.Role.STORE)
             && hasSpareCores(entry.node().side());
-    return entry.pollMicros().orElse(pays ? POLL_MICROS : 0);
+    boolean replays = role == Node.Role.STORE && entry.node().side() == Node.Side.TEST;
+    int micros = replays ? TEST_STORE_POLL_MICROS : POLL_MICROS;
+    return entry.pollMicros().orElse(pays ? micros : 0);
+  }
+
+  private boolean proxies(Node node) {
+    return postgres && node.side() == Node.Side.PRODUCTION;
   }
 
   int heapMib(Node.Role role) {

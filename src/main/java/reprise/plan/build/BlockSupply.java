@@ -9,7 +9,7 @@ import reprise.capture.Captures;
 import reprise.capture.block.BlockReader;
 import reprise.plan.input.BlockFetch;
 import reprise.plan.input.Ranks;
-import reprise.plan.stages.Job;
+import reprise.plan.stages.StageJob;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
@@ -27,7 +27,7 @@ final class BlockSupply {
   private final Captures captures;
   private final Spill spill;
   private final boolean keeps;
-  private final Allowance turns;
+  private final BuildAllowance turns;
   private final Map<Chunk, CompletableFuture<?>> prefetching = new HashMap<>();
 
   /** {@code keeps} is false beside a recorder, where a second copy would only cost disk. */
@@ -35,16 +35,17 @@ final class BlockSupply {
     captures = new Captures(env, vault);
     this.spill = spill;
     this.keeps = keeps;
-    turns = new Allowance(env, CHUNKS_AT_ONCE);
+    turns = new BuildAllowance(env, CHUNKS_AT_ONCE);
   }
 
-  CompletableFuture<List<BlockReader>> read(Job job, Ranks.Slice slice, BlockReader.Need need) {
+  CompletableFuture<List<BlockReader>> read(
+      StageJob job, Ranks.Slice slice, BlockReader.Need need) {
     return prefetching
         .getOrDefault(new Chunk(job.folder(), slice.first()), Futures.done())
         .thenCompose(_ -> BlockFetch.of(captures, cache(job), job.capture(), slice, need));
   }
 
-  void prefetchCalls(Job job, Ranks.Slice slice) {
+  void prefetchCalls(StageJob job, Ranks.Slice slice) {
     var chunk = new Chunk(job.folder(), slice.first());
     if (keeps && !prefetching.containsKey(chunk)) {
       CompletableFuture<?> done =
@@ -60,11 +61,11 @@ final class BlockSupply {
     }
   }
 
-  private BlockFetch.Cache cache(Job job) {
+  private BlockFetch.Cache cache(StageJob job) {
     return keeps ? new Kept(job, spill) : BlockFetch.Cache.NONE;
   }
 
-  private record Kept(Job job, Spill spill) implements BlockFetch.Cache {
+  private record Kept(StageJob job, Spill spill) implements BlockFetch.Cache {
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
       return spill.read(new PlannerCalls.Name(job.folder(), key));

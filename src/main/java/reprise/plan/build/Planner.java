@@ -40,9 +40,9 @@ public final class Planner {
   private final BlockSupply blocks;
   private final Address self;
   private final PlannerLinks links;
-  private final Allowance memory;
-  private final Allowance reading;
-  private final Allowance storing;
+  private final BuildAllowance memory;
+  private final BuildAllowance reading;
+  private final BuildAllowance storing;
   private final Map<Key, CompletableFuture<Task.Result>> underWay = new HashMap<>();
   private long tasksRun;
 
@@ -54,9 +54,9 @@ public final class Planner {
     self = node.control();
     links = new PlannerLinks(env);
     // The rest of the heap is slack for the collector, and for estimates that are too low.
-    memory = new Allowance(env, Runtime.getRuntime().maxMemory() / 3 * 2);
-    reading = new Allowance(env, TRANSFERS);
-    storing = new Allowance(env, TRANSFERS);
+    memory = new BuildAllowance(env, Runtime.getRuntime().maxMemory() / 3 * 2);
+    reading = new BuildAllowance(env, TRANSFERS);
+    storing = new BuildAllowance(env, TRANSFERS);
   }
 
   /** Adds its handlers to {@code control}, and completes once the node may listen. */

@@ -10,7 +10,7 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
 import reprise.model.Done;
-import reprise.plan.stages.Job;
+import reprise.plan.stages.StageJob;
 import reprise.plan.stages.Task;
 import reprise.runtime.Address;
 import reprise.runtime.Method;
@@ -33,13 +33,13 @@ final class PlannerCalls {
   record Name(String folder, String key) {}
 
   /** Some of the blobs that a task left. The last such batch says that the task has finished. */
-  record Copy(Job job, Map<String, byte[]> blobs, @Nullable Finished finished) {}
+  record Copy(StageJob job, Map<String, byte[]> blobs, @Nullable Finished finished) {}
 
   record Finished(Task.Id id, Task.Result result) {}
 
   record Holdings(List<Finished> tasks) {}
 
-  private static final Codec<Job> JOB = Codec.json(Job.class);
+  private static final Codec<StageJob> JOB = Codec.json(StageJob.class);
   private static final Codec<Finished> FINISHED = Codec.json(Finished.class);
 
   static final Method<Run, Task.Result> RUN =
@@ -81,7 +81,7 @@ final class PlannerCalls {
   }
 
   private static Copy readCopy(ByteReader in) {
-    Job job = in.value(JOB);
+    StageJob job = in.value(JOB);
     var blobs = new LinkedHashMap<String, byte[]>();
     for (int left = in.count(); left > 0; left--) {
       blobs.put(in.string(), in.bytes());

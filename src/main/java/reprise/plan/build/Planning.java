@@ -16,7 +16,7 @@ import reprise.plan.format.Plan;
 import reprise.plan.format.PlanFolders;
 import reprise.plan.format.Step;
 import reprise.plan.input.Ranks;
-import reprise.plan.stages.Job;
+import reprise.plan.stages.StageJob;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -29,6 +29,11 @@ public final class Planning {
   private static final int MAX_CHUNKS = 10_000;
   private static final long CHUNK_REQUESTS = 900_000;
 
+  /** A capture with fewer chunks than this would leave cores idle, so it gets small ones. */
+  private static final int FEW_CHUNKS = 16;
+
+  private static final long SMALL_CHUNK_REQUESTS = 200_000;
+
   /** Of compressed requests, samples aside. It cuts captures of large requests finer. */
   private static final long CHUNK_BYTES = 48 << 20;
 
@@ -36,7 +41,7 @@ public final class Planning {
 
   /**
    * @param workers tasks at once over all planners, or 0 for as many as they have cores for
-   * @param chunks 0 for about a million requests each
+   * @param chunks 0 for at most about a million requests each
    */
   public record Options(int workers, int chunks, Plan.Granularity objects) {
     public static final Options DEFAULT = new Options(0, 0, Plan.Granularity.ROW);
@@ -100,7 +105,7 @@ public final class Planning {
    */
   public static CompletableFuture<Plan> build(
       Env env, Cluster cluster, Vault vault, Manifest capture, Options options, Progress progress) {
-    return build(env, cluster, vault, capture, options, progress, null, false, Build::run);
+    return build(env, cluster, vault, capture, options, progress, null, false, StagedBuild::run);
   }
 
   /**
@@ -138,7 +143,7 @@ public final class Planning {
       Progress progress,
       @Nullable Plan lost,
       boolean earlierLayout,
-      Function<Build, CompletableFuture<Plan>> run) {
+      Function<StagedBuild, CompletableFuture<Plan>> run) {
     List<Node> planners = cluster.nodes(Node.Role.PLANNER);
     if (planners.isEmpty()) {
       return failedFuture(Failure.badInput("the cluster has no planner"));
@@ -155,14 +160,15 @@ public final class Planning {
                       : folders.chooseForRepair(lost, earlierLayout, env.random()))
                   .thenCompose(
                       chosen -> {
-                        Job job = job(capture, options, chosen.folder(), chunks, earlierLayout);
+                        StageJob job =
+                            job(capture, options, chosen.folder(), chunks, earlierLayout);
                         var dispatcher = new Dispatcher(env, planners, options.workers);
                         var tasks = new Tasks(dispatcher, job, ranks, capture);
                         return (chosen.begunBefore()
                                 ? dispatcher.carryOn(job.folder())
                                 : Futures.done())
                             .thenCompose(
-                                _ -> run.apply(new Build(env, vault, job, tasks, progress)))
+                                _ -> run.apply(new StagedBuild(env, vault, job, tasks, progress)))
                             .whenComplete(
                                 (_, _) -> dispatcher.close(Failure.failed("planning has ended")));
                       });
@@ -174,13 +180,16 @@ public final class Planning {
         Math.max(
             Math.ceilDiv(requests, CHUNK_REQUESTS),
             Math.ceilDiv(capture.bytes() - capture.rowBytes(), CHUNK_BYTES));
+    long least = Math.min(FEW_CHUNKS, requests / SMALL_CHUNK_REQUESTS);
     return Math.clamp(
-        options.chunks > 0 ? options.chunks : usual, 1, Math.clamp(requests, 1, MAX_CHUNKS));
+        options.chunks > 0 ? options.chunks : Math.max(usual, least),
+        1,
+        Math.clamp(requests, 1, MAX_CHUNKS));
   }
 
-  private static Job job(
+  private static StageJob job(
       Manifest capture, Options options, String folder, Chunks chunks, boolean earlierLayout) {
-    return new Job(
+    return new StageJob(
         capture.folder(),
         folder,
         chunks,

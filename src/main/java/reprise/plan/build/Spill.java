@@ -18,7 +18,7 @@ import reprise.model.Hashes;
 import reprise.plan.build.PlannerCalls.Finished;
 import reprise.plan.build.PlannerCalls.Name;
 import reprise.plan.format.PlanFolders;
-import reprise.plan.stages.Job;
+import reprise.plan.stages.StageJob;
 import reprise.plan.stages.Task;
 import reprise.runtime.Disk;
 import reprise.runtime.Env;
@@ -126,7 +126,7 @@ final class Spill {
     return builds.values().stream().mapToLong(held -> held.file.size()).sum();
   }
 
-  private Held open(Job job) {
+  private Held open(StageJob job) {
     String path = FOLDER + "/" + ++files;
     var held = new Held(path, env.disk().open(path), new HashMap<>(), new LinkedHashMap<>());
     dropOnceEnded(job, held);
@@ -134,7 +134,7 @@ final class Spill {
   }
 
   /** The vault is asked, since the command may be killed before it can tell. */
-  private void dropOnceEnded(Job job, Held held) {
+  private void dropOnceEnded(StageJob job, Held held) {
     var folders = new PlanFolders(vault, job.capture());
     Futures.repeat(
             () ->

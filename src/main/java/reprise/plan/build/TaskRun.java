@@ -24,10 +24,10 @@ import reprise.plan.input.Ranks;
 import reprise.plan.stages.ChunkLayout;
 import reprise.plan.stages.ChunkOrder;
 import reprise.plan.stages.ChunkScan;
-import reprise.plan.stages.Job;
 import reprise.plan.stages.ObjectSeam;
 import reprise.plan.stages.SessionSeam;
 import reprise.plan.stages.Stage;
+import reprise.plan.stages.StageJob;
 import reprise.plan.stages.Task;
 import reprise.runtime.Address;
 import reprise.runtime.Env;
@@ -48,7 +48,7 @@ final class TaskRun {
   private final Task task;
   private final List<List<Address>> holders;
   private final @Nullable Address backup;
-  private final Job job;
+  private final StageJob job;
   private final int index;
   private final List<Task.Id> lost = new ArrayList<>();
   private final CompletableFuture<Task.Result> result = new CompletableFuture<>();
@@ -84,7 +84,8 @@ final class TaskRun {
   }
 
   /** The result does not wait for the backup, but the task holds its memory until then. */
-  CompletableFuture<Task.Result> run(Allowance memory, Allowance reading, Allowance storing) {
+  CompletableFuture<Task.Result> run(
+      BuildAllowance memory, BuildAllowance reading, BuildAllowance storing) {
     if (task.id().stage() == Stage.SCAN && !task.again()) {
       supply.prefetchCalls(job, slice());
     }
@@ -101,7 +102,8 @@ final class TaskRun {
     return result;
   }
 
-  private CompletableFuture<Done> finish(Callable<Task.Output> computation, Allowance storing) {
+  private CompletableFuture<Done> finish(
+      Callable<Task.Output> computation, BuildAllowance storing) {
     if (!lost.isEmpty()) {
       result.complete(new Task.Result(lost, 0, List.of(), Map.of(), null));
       return Futures.done();

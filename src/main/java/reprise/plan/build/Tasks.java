@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.plan.input.Ranks;
-import reprise.plan.stages.Job;
 import reprise.plan.stages.Stage;
+import reprise.plan.stages.StageJob;
 import reprise.plan.stages.Task;
 import reprise.runtime.Futures;
 
@@ -27,7 +27,7 @@ final class Tasks {
   private static final int MAX_LOSSES = 20;
 
   private final Dispatcher dispatcher;
-  private final Job job;
+  private final StageJob job;
   private final Ranks ranks;
 
   /** The share of the blocks' bytes that is not samples. */
@@ -38,7 +38,7 @@ final class Tasks {
   private final long[] edgeBytes;
   private final Map<Task.Id, CompletableFuture<Task.Result>> redoing = new HashMap<>();
 
-  Tasks(Dispatcher dispatcher, Job job, Ranks ranks, Manifest capture) {
+  Tasks(Dispatcher dispatcher, StageJob job, Ranks ranks, Manifest capture) {
     this.dispatcher = dispatcher;
     this.job = job;
     this.ranks = ranks;

@@ -46,6 +46,12 @@ public record Step(long position, long session, long[] predecessors, @Nullable W
         Request.Check check) {
       this(kind, opens, closes, lastOfSession, startMicros, call, expected, check, false);
     }
+
+    /** A call that a replay adds, and that neither opens nor closes a transaction. */
+    public static Work auxiliary(Call call, Outcome expected) {
+      return new Work(
+          Request.Kind.AUXILIARY, false, false, false, 0, call, expected, Request.Check.EXACT);
+    }
   }
 
   /** What stands for a request's snapshot node among positions. */

@@ -27,6 +27,7 @@ public final class StepOutline<T> {
   private int flags;
   private long position;
   private long session;
+  private long startMicros;
   private @Nullable Outcome expected;
 
   /** Takes a statement's {@link CallFormat} bytes where they lie. */
@@ -65,7 +66,7 @@ public final class StepOutline<T> {
     if (!isJoin()) {
       request++;
       flags = in.int8();
-      in.varint(); // When it started.
+      startMicros += in.signed();
       long digest = Flags.hasDigest(flags) ? in.int64() : 0;
       CallFormat.skipCall(in);
       expected = CallFormat.readOutcome(in, digest, CallFormat.NO_BYTES);
@@ -88,6 +89,10 @@ public final class StepOutline<T> {
 
   public boolean isLastOfSession() {
     return (head & PageBuilder.LAST_OF_SESSION) != 0;
+  }
+
+  public long startMicros() {
+    return startMicros;
   }
 
   /** See {@link Flags}. */

@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
@@ -25,16 +27,35 @@ public final class PlanRepair {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int TRIES = 5;
 
+  /** Time for the agents to ask again, so that their old complaints start no second build. */
+  private static final Duration GRACE = Duration.ofSeconds(3);
+
   private final Env env;
   private final Cluster cluster;
   private final Vault vault;
+
+  /** The one that builds, if that is on another loop. */
+  private final @Nullable PlanRepair builder;
+
   private CompletableFuture<Done> building = Futures.done();
+  private long graceEndsNanos;
 
   /** For one plan at a time. */
   public PlanRepair(Env env, Cluster cluster, Vault vault) {
+    this(env, cluster, vault, null);
+  }
+
+  private PlanRepair(Env env, Cluster cluster, Vault vault, @Nullable PlanRepair builder) {
+    this.builder = builder;
+    graceEndsNanos = env.nanoTime();
     this.env = env;
     this.cluster = cluster;
     this.vault = vault;
+  }
+
+  /** For another loop, with its own vault. They share this one's builds. */
+  public PlanRepair on(Env loop, Vault ofLoop) {
+    return new PlanRepair(loop, cluster, ofLoop, this);
   }
 
   /** A reader that repairs what it finds lost, and goes on. */
@@ -42,8 +63,19 @@ public final class PlanRepair {
     return new Plans(env, vault, cluster, this);
   }
 
+  /** For a part that an agent has missed, which may have been before the last build ended. */
+  public CompletableFuture<Done> takeComplaint(Plan plan) {
+    if (builder != null) {
+      return ask(builder, it -> it.takeComplaint(plan));
+    }
+    return env.nanoTime() - graceEndsNanos < 0 ? Futures.done() : rebuild(plan);
+  }
+
   /** Joins the build that is under way, if there is one. */
   public CompletableFuture<Done> rebuild(Plan plan) {
+    if (builder != null) {
+      return ask(builder, it -> it.rebuild(plan));
+    }
     if (building.isDone()) {
       LOG.warn("part of the plan is lost: building it again");
       building =
@@ -54,9 +86,17 @@ public final class PlanRepair {
                           ? Futures.done()
                           : failedFuture(
                               Failure.failed(
-                                  "the plan is lost, and this release plans differently")));
+                                  "the plan is lost, and this release plans differently")))
+              .whenComplete((_, _) -> graceEndsNanos = env.nanoTime() + GRACE.toNanos());
     }
     return building;
+  }
+
+  private CompletableFuture<Done> ask(
+      PlanRepair other, Function<PlanRepair, CompletableFuture<Done>> work) {
+    return completedFuture(other)
+        .thenComposeAsync(work, other.env)
+        .whenCompleteAsync((_, _) -> {}, env);
   }
 
   /**

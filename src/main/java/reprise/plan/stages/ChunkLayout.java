@@ -40,7 +40,7 @@ public final class ChunkLayout {
   private final ByteWriter scratch = new ByteWriter();
   private int joinsDealt;
 
-  private ChunkLayout(Job job, int chunk, List<byte[]> ofSessions, Packing packing) {
+  private ChunkLayout(StageJob job, int chunk, List<byte[]> ofSessions, Packing packing) {
     this.chunk = chunk;
     this.packing = packing;
     long first = job.chunks().first(chunk);
@@ -49,8 +49,8 @@ public final class ChunkLayout {
     int lane = 0;
     for (byte[] part : ofSessions) {
       for (var in = new ByteReader(part); in.hasMore(); lane++) {
-        readJoins(Runs.next(in), first);
-        edges[lane] = new SettledEdges(Runs.next(in), first);
+        readJoins(SortedRuns.next(in), first);
+        edges[lane] = new SettledEdges(SortedRuns.next(in), first);
         lanes[lane] =
             new PageBuilder(
                 statements, Math.min(Page.MAX_STEPS, size / Step.LANES), job.earlierLayout());
@@ -60,7 +60,11 @@ public final class ChunkLayout {
   }
 
   public static Task.Output run(
-      Job job, int chunk, Ranks.Slice slice, List<BlockReader> blocks, List<byte[]> ofSessions) {
+      StageJob job,
+      int chunk,
+      Ranks.Slice slice,
+      List<BlockReader> blocks,
+      List<byte[]> ofSessions) {
     try (var packing = new Packing()) {
       var layout = new ChunkLayout(job, chunk, ofSessions, packing);
       MergedBlocks.visit(slice, blocks, layout::open);

@@ -34,7 +34,8 @@ public final class ChunkOrder {
     this.granularity = granularity;
   }
 
-  public static Task.Output run(Job job, int chunk, Ranks.Slice slice, List<BlockReader> blocks) {
+  public static Task.Output run(
+      StageJob job, int chunk, Ranks.Slice slice, List<BlockReader> blocks) {
     var order = new ChunkOrder(job.objects());
     MergedBlocks.visit(slice, blocks, order::open);
     List<String> names = List.copyOf(order.tables.keySet());

@@ -29,7 +29,7 @@ public final class ChunkScan {
   private final ObjectMemo memo;
   private final SeamLog log;
 
-  private ChunkScan(Job job, int chunk) {
+  private ChunkScan(StageJob job, int chunk) {
     int size = job.chunks().size(chunk);
     firstId = job.chunks().first(chunk);
     firstSettledPhase = chunk == 0 ? 0 : ObjectMemo.FIRST_SETTLED_PHASE;
@@ -40,7 +40,7 @@ public final class ChunkScan {
     log = new SeamLog(sessions, firstSettledPhase, chunk == job.chunks().count() - 1);
   }
 
-  public static Task.Output run(Job job, int chunk, Map<String, Long> survey, byte[] stamps) {
+  public static Task.Output run(StageJob job, int chunk, Map<String, Long> survey, byte[] stamps) {
     var scan = new ChunkScan(job, chunk);
     scan.group(new Stamps(stamps), new ObjectMap(survey));
     scan.spans.write(scan.edges::lane);

@@ -25,15 +25,17 @@ final class LaneEdges implements EdgeSink {
     return lanes[lane].out;
   }
 
-  /** The other blobs, and one for each part, with a {@link Runs run} for each of its lanes. */
-  Task.Output output(Job job, Map<Task.Id, byte[]> others) {
+  /**
+   * The other blobs, and one for each part, with a {@link SortedRuns run} for each of its lanes.
+   */
+  Task.Output output(StageJob job, Map<Task.Id, byte[]> others) {
     var blobs = new LinkedHashMap<>(others);
     var sizes = new ArrayList<Integer>();
     var out = new ByteWriter();
     for (int part = 0; part < job.parts(); part++) {
       out.truncate(0);
       for (int lane = job.firstOfPart(part); lane < job.firstOfPart(part + 1); lane++) {
-        Runs.write(lane(lane), out);
+        SortedRuns.write(lane(lane), out);
       }
       blobs.put(new Task.Id(Stage.SESSIONS, part), out.toArray());
       sizes.add(out.size());

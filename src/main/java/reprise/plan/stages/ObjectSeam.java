@@ -27,12 +27,12 @@ public final class ObjectSeam {
     memo = new ObjectMemo(edges);
   }
 
-  public static Task.Output run(Job job, int part, List<byte[]> ofChunks) {
+  public static Task.Output run(StageJob job, int part, List<byte[]> ofChunks) {
     List<ByteReader> exports = ofChunks.stream().map(ByteReader::new).toList();
     var seam = new ObjectSeam(exports.stream().mapToInt(ByteReader::remaining).sum());
     for (int group = job.firstOfPart(part); group < job.firstOfPart(part + 1); group++) {
       for (int chunk = 0; chunk < exports.size(); chunk++) {
-        seam.add(Runs.next(exports.get(chunk)), job.chunks().first(chunk));
+        seam.add(SortedRuns.next(exports.get(chunk)), job.chunks().first(chunk));
       }
       seam.memo.clear();
     }

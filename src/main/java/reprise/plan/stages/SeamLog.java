@@ -67,7 +67,7 @@ final class SeamLog {
     places.add((long) slot << 32 | phase << 1 | (beginsPhase ? 1 : 0));
   }
 
-  /** Ends a group, which the memo has scanned, and adds its exports as a {@link Runs run}. */
+  /** Ends a group, which the memo has scanned, and adds its exports as a {@link SortedRuns run}. */
   void export(Accesses group, ObjectMemo memo, ByteWriter part) {
     kinds = ByteArrays.grow(kinds, group.size(), 0);
     ofObject = IntArrays.grow(ofObject, memo.slotLimit(), 0);
@@ -76,7 +76,7 @@ final class SeamLog {
     write(group);
     Arrays.fill(ofObject, 0, memo.slotLimit(), 0);
     places.clear();
-    Runs.write(out, part);
+    SortedRuns.write(out, part);
   }
 
   private void write(Accesses group) {

@@ -20,7 +20,7 @@ public final class SessionSeam implements EdgeSink {
   /** In place of a source's position, marks the last request of a session. */
   private static final long ENDING = 0;
 
-  private final Job job;
+  private final StageJob job;
   private final PairMemo pairs = new PairMemo();
 
   /** By chunk: the lane's edges that the merge by object made. */
@@ -38,14 +38,16 @@ public final class SessionSeam implements EdgeSink {
   private long firstId;
   private int lastOffset;
 
-  private SessionSeam(Job job) {
+  private SessionSeam(StageJob job) {
     this.job = job;
     crossingInto = new EdgeWriter[job.chunks().count()];
     Arrays.setAll(crossingInto, _ -> new EdgeWriter(0));
   }
 
-  /** Leaves for each chunk two {@link Runs} a lane: its joins, and its {@link SettledEdges}. */
-  public static Task.Output run(Job job, int part, List<byte[]> ofProducers) {
+  /**
+   * Leaves for each chunk two {@link SortedRuns} a lane: its joins, and its {@link SettledEdges}.
+   */
+  public static Task.Output run(StageJob job, int part, List<byte[]> ofProducers) {
     List<ByteReader> inputs = ofProducers.stream().map(ByteReader::new).toList();
     List<ByteReader> local = inputs.subList(0, job.chunks().count());
     List<ByteReader> crossing = inputs.subList(local.size(), inputs.size());
@@ -53,8 +55,8 @@ public final class SessionSeam implements EdgeSink {
     var seam = new SessionSeam(job);
     for (int lane = job.firstOfPart(part); lane < job.firstOfPart(part + 1); lane++) {
       seam.lane(
-          local.stream().map(Runs::next).toList(),
-          crossing.stream().map(Runs::next).toList(),
+          local.stream().map(SortedRuns::next).toList(),
+          crossing.stream().map(SortedRuns::next).toList(),
           chunks);
     }
     var blobs = new LinkedHashMap<Task.Id, byte[]>();
@@ -84,8 +86,8 @@ public final class SessionSeam implements EdgeSink {
       crossingInto[chunk].drain(this);
       endings.subMap(firstId, lastId + 1).forEach((id, session) -> edge(session, id, 0, ENDING));
       settleChunk();
-      Runs.write(joins, chunks.get(chunk));
-      Runs.write(requests, chunks.get(chunk));
+      SortedRuns.write(joins, chunks.get(chunk));
+      SortedRuns.write(requests, chunks.get(chunk));
     }
   }
 

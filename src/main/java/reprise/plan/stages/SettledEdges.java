@@ -6,8 +6,8 @@ import reprise.plan.format.Pairs;
 
 /**
  * One lane's final edges into the requests of one chunk, in ID order. A request that has any, or
- * that ends its session, has a record: its step in ID, its head as in a page, and a {@link Runs
- * run} of {@link Pairs}. So the layout copies predecessors without decoding them.
+ * that ends its session, has a record: its step in ID, its head as in a page, and a {@link
+ * SortedRuns run} of {@link Pairs}. So the layout copies predecessors without decoding them.
  */
 final class SettledEdges {
   private final ByteReader in;
@@ -27,7 +27,7 @@ final class SettledEdges {
 
   /** {@code step} counts from the record before, or from the chunk's first ID. */
   static void write(long step, int head, ByteWriter pairs, ByteWriter out) {
-    Runs.write(pairs, out.varint(step).varint(head));
+    SortedRuns.write(pairs, out.varint(step).varint(head));
   }
 
   /** Must be called for each of the lane's requests in turn. */

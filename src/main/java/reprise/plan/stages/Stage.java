@@ -20,7 +20,7 @@ public enum Stage {
     this.activity = activity;
   }
 
-  public int tasks(Job job) {
+  public int tasks(StageJob job) {
     return isByChunk() ? job.chunks().count() : job.parts();
   }
 

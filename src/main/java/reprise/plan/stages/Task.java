@@ -18,7 +18,7 @@ import reprise.plan.objects.Survey;
  * @param again true to run it even if it has finished before, because an output was lost
  */
 public record Task(
-    Job job,
+    StageJob job,
     Id id,
     Ranks.@Nullable Slice slice,
     Map<String, Long> survey,

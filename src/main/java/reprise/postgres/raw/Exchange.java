@@ -13,10 +13,10 @@ import reprise.model.OrderKey;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
-import reprise.postgres.server.Raised;
-import reprise.postgres.server.ResultColumns;
-import reprise.postgres.server.RowOrder;
-import reprise.postgres.server.Warnings;
+import reprise.postgres.result.NoticeDigest;
+import reprise.postgres.result.ResultColumns;
+import reprise.postgres.result.RowOrder;
+import reprise.postgres.result.Warnings;
 
 /**
  * One record of a gateway's raw stream: mostly a statement, with what probes found around it. The
@@ -35,27 +35,37 @@ public final class Exchange {
   /** Set in the first byte since format 4: the optional fields come before the COPY data. */
   private static final int HAS_OPTIONAL = 0x80;
 
-  private static final Codec<Set<Flag>> FLAGS = Codecs.setOf(Flag.class);
+  private static final Codec<Set<Flag>> FLAGS = RecordCodecs.setOf(Flag.class);
   private static final OptionalFields<Exchange> OPTIONAL =
       new OptionalFields<>(new Exchange(Type.STATEMENT, 0))
-          .with(Codecs.DIGEST, e -> e.orderHash, (e, v) -> e.orderHash = v)
+          .with(RecordCodecs.DIGEST, e -> e.orderHash, (e, v) -> e.orderHash = v)
           .with(Codec.BYTES, e -> e.chosenRows, (e, v) -> e.chosenRows = v)
-          .with(Codecs.DIGEST, e -> e.notices, (e, v) -> e.notices = v)
-          .with(Codecs.DIGEST, e -> e.commitNotices, (e, v) -> e.commitNotices = v)
-          .with(Codecs.listOf(Codecs.HASH), e -> e.modifiers, (e, v) -> e.modifiers = v)
+          .with(RecordCodecs.DIGEST, e -> e.notices, (e, v) -> e.notices = v)
+          .with(RecordCodecs.DIGEST, e -> e.commitNotices, (e, v) -> e.commitNotices = v)
+          .with(RecordCodecs.listOf(RecordCodecs.HASH), e -> e.modifiers, (e, v) -> e.modifiers = v)
           .with(
-              Codecs.listOf(Codecs.HASH),
+              RecordCodecs.listOf(RecordCodecs.HASH),
               e -> e.describedParameters,
               (e, v) -> e.describedParameters = v)
-          .with(Codecs.listOf(Codec.STRING), e -> e.warnings, (e, v) -> e.warnings = v)
-          .with(Codecs.NATURAL, e -> e.endedWhileBinding, (e, v) -> e.endedWhileBinding = v)
+          .with(RecordCodecs.listOf(Codec.STRING), e -> e.warnings, (e, v) -> e.warnings = v)
+          .with(RecordCodecs.NATURAL, e -> e.endedWhileBinding, (e, v) -> e.endedWhileBinding = v)
           .with(Codec.LONG, e -> e.loggedFrom, (e, v) -> e.loggedFrom = v)
           .with(Codec.LONG, e -> e.loggedTo, (e, v) -> e.loggedTo = v)
           .with(Codec.BYTES, e -> e.columnSums, (e, v) -> e.columnSums = v)
-          .with(Codecs.listOf(Codec.STRING), e -> e.commitWarnings, (e, v) -> e.commitWarnings = v)
-          .with(Codecs.listOf(Codecs.HASH), e -> e.keptParameters, (e, v) -> e.keptParameters = v)
-          .with(Codecs.listOf(Codec.STRING), e -> e.portals, (e, v) -> e.portals = v)
-          .with(Codec.BYTES, e -> e.keyCells, (e, v) -> e.keyCells = v);
+          .with(
+              RecordCodecs.listOf(Codec.STRING),
+              e -> e.commitWarnings,
+              (e, v) -> e.commitWarnings = v)
+          .with(
+              RecordCodecs.listOf(RecordCodecs.HASH),
+              e -> e.keptParameters,
+              (e, v) -> e.keptParameters = v)
+          .with(RecordCodecs.listOf(Codec.STRING), e -> e.portals, (e, v) -> e.portals = v)
+          .with(Codec.BYTES, e -> e.keyCells, (e, v) -> e.keyCells = v)
+          .with(
+              RecordCodecs.listOf(RecordCodecs.NATURAL),
+              e -> e.versionColumns,
+              (e, v) -> e.versionColumns = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -114,7 +124,13 @@ public final class Exchange {
     /** One of its draws had no room above any bound, so that sequence has gone back unseen. */
     MET_SET_BACK,
     /** Its record has {@link #bound}. */
-    PROBED_AFTER_BIND
+    PROBED_AFTER_BIND,
+    /** It prepared its transaction for two-phase commit. */
+    PREPARES,
+    /** It is a CALL or DO that may have ended transactions of its own, which no probe saw. */
+    COMMITS_INSIDE,
+    /** A goodbye's session goes on in a gap. A statement may have run beside sessions that did. */
+    NEAR_GAP
   }
 
   /**
@@ -193,6 +209,9 @@ public final class Exchange {
   /** The server's own {@link Warnings}. */
   public List<String> warnings = List.of();
 
+  /** The columns of its result that are masked as rows' versions. */
+  public List<Integer> versionColumns = List.of();
+
   public List<Integer> sortColumns = List.of();
   public List<Origin> origins = List.of();
   public List<Draw> draws = List.of();
@@ -213,7 +232,7 @@ public final class Exchange {
   /** A hash of the order of its rows, if it has no ORDER BY. */
   public long orderHash;
 
-  /** What it {@link Raised} short of an error. */
+  /** What it {@link NoticeDigest} short of an error. */
   public long notices;
 
   /** What the commit raised, if its transaction ended with it and no COMMIT. */
@@ -242,6 +261,13 @@ public final class Exchange {
   public static Exchange cutOff(long session) {
     var goodbye = new Exchange(Type.GOODBYE, session);
     goodbye.start = Long.MAX_VALUE;
+    return goodbye;
+  }
+
+  /** A record of no session, which only carries a horizon. */
+  public static Exchange heartbeat(long time) {
+    var goodbye = new Exchange(Type.GOODBYE, 0);
+    goodbye.start = time;
     return goodbye;
   }
 
@@ -286,7 +312,7 @@ public final class Exchange {
     if (is(Flag.DESCRIBED)) {
       out.int32(columnNames);
     }
-    out.list(sortColumns, Codecs.NATURAL).list(origins, Origin.CODEC).list(draws, Draw.CODEC);
+    out.list(sortColumns, RecordCodecs.NATURAL).list(origins, Origin.CODEC).list(draws, Draw.CODEC);
     OPTIONAL.write(this, out);
     var call = new Call(statement, arguments, out.bytes(copyData).raw(rowOrder).toArray());
     return new Request(
@@ -330,14 +356,14 @@ public final class Exchange {
     exchange.after = in.bool() ? snapshots.read(in, start) : null;
     exchange.bound = exchange.is(Flag.PROBED_AFTER_BIND) ? snapshots.read(in, start) : null;
     exchange.columnNames = exchange.is(Flag.DESCRIBED) ? in.int32() : 0;
-    exchange.sortColumns = in.list(Codecs.NATURAL);
+    exchange.sortColumns = in.list(RecordCodecs.NATURAL);
     exchange.origins = in.list(Origin.CODEC);
     exchange.draws = in.list(Draw.CODEC);
     if ((first & HAS_OPTIONAL) != 0) {
       OPTIONAL.read(exchange, in);
     } else {
-      exchange.notices = Raised.UNKNOWN;
-      exchange.commitNotices = Raised.UNKNOWN;
+      exchange.notices = NoticeDigest.UNKNOWN;
+      exchange.commitNotices = NoticeDigest.UNKNOWN;
     }
     exchange.copyData = in.bytes();
     exchange.rowOrder = in.raw(in.remaining());

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.regex.Pattern;
 import reprise.model.Outcome;
-import reprise.postgres.text.Credentials;
+import reprise.postgres.sql.text.PasswordMask;
 
 /** How a result may show a password that the server keeps. Each is worse than the one before. */
 public enum Exposure {
@@ -52,7 +52,7 @@ public enum Exposure {
   public Outcome censor(Outcome outcome) {
     boolean shows =
         this == BARE
-            || (this != NONE && Credentials.areIn(new String(outcome.sample(), ISO_8859_1)));
+            || (this != NONE && PasswordMask.areIn(new String(outcome.sample(), ISO_8859_1)));
     return shows
         ? new Outcome(
             outcome.sqlState(), outcome.rowCount(), outcome.digest(), new byte[0], outcome.micros())

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import reprise.postgres.text.GivenCommands;
-import reprise.postgres.text.Tokens;
+import reprise.postgres.sql.text.GivenCommands;
+import reprise.postgres.sql.text.Tokens;
 import reprise.sqltext.Token;
 
 /**

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import reprise.postgres.text.GivenCommands;
-import reprise.postgres.text.Repeatable;
-import reprise.postgres.text.Tokens;
+import reprise.postgres.sql.text.GivenCommands;
+import reprise.postgres.sql.text.Repeatable;
+import reprise.postgres.sql.text.Tokens;
 
 /**
  * What gateways must know of the catalog to probe well.

@@ -1,5 +1,6 @@
 package reprise.postgres.raw;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +16,12 @@ import reprise.model.Codec;
  * @param startup the settings of its start-up packet, and the older defaults that it logged in with
  * @param settings those that it had changed since
  * @param prepared its PREPARE statements
- * @param hidden true if it held what cannot be copied: a temporary table, a cursor or a lock
+ * @param hidden true if it held what cannot be copied: a temporary table, a lock, or a cursor that
+ *     is not among {@code cursors}
  * @param unsure the custom settings that a replay may give other values. None before format 5.
  * @param changedZone true if it had changed its time zone after it read code. Never before format
  *     6.
+ * @param cursors the names of those that it held. None before format 9.
  */
 public record SessionState(
     String user,
@@ -27,7 +30,8 @@ public record SessionState(
     List<String> prepared,
     boolean hidden,
     List<String> unsure,
-    Boolean changedZone) {
+    Boolean changedZone,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cursors) {
   /** Stands for the custom settings whose names are not known. */
   public static final String ANY_SETTING = "*";
 
@@ -42,6 +46,7 @@ public record SessionState(
   public SessionState {
     unsure = Objects.requireNonNullElse(unsure, List.of());
     changedZone = Objects.requireNonNullElse(changedZone, false);
+    cursors = Objects.requireNonNullElse(cursors, List.of());
   }
 
   public SessionState(
@@ -50,7 +55,7 @@ public record SessionState(
       Map<String, String> settings,
       List<String> prepared,
       boolean hidden) {
-    this(user, startup, settings, prepared, hidden, List.of(), false);
+    this(user, startup, settings, prepared, hidden, List.of(), false, List.of());
   }
 
   /** All that the client's start-up set. */
@@ -72,6 +77,7 @@ public record SessionState(
   }
 
   public SessionState as(String other) {
-    return new SessionState(other, startup, settings, prepared, hidden, unsure, changedZone);
+    return new SessionState(
+        other, startup, settings, prepared, hidden, unsure, changedZone, cursors);
   }
 }

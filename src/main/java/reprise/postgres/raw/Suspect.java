@@ -13,7 +13,7 @@ import reprise.model.Codec;
  */
 public record Suspect(int xid, long micros, String what, boolean onlyRows) {
   public static final Codec<List<Suspect>> LIST =
-      Codecs.listOf(
+      RecordCodecs.listOf(
           new Codec<>(
               (it, out) -> out.int32(it.xid).varint(it.micros).string(it.what).bool(it.onlyRows),
               in -> new Suspect(in.int32(), in.varint(), in.string(), in.bool())));

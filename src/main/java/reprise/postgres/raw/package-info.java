@@ -1,4 +1,4 @@
-/** What gateways record, before it is put in order. */
+/** What gateways are told to record, and what they record, before it is put in order. */
 @NullMarked
 package reprise.postgres.raw;
 

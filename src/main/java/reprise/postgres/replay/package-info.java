@@ -1,4 +1,4 @@
-/** Runs a capture's requests on a test server. */
+/** Replay and judge: runs a capture's requests on a test server, and compares the answers. */
 @NullMarked
 package reprise.postgres.replay;
 

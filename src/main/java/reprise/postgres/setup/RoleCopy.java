@@ -13,14 +13,14 @@ import org.postgresql.util.PasswordUtil;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
-import reprise.postgres.base.Beginning;
-import reprise.postgres.base.RoleList;
-import reprise.postgres.base.Shell;
-import reprise.postgres.replay.ControlServer;
-import reprise.postgres.replay.ProductionServer;
-import reprise.postgres.server.Database;
-import reprise.postgres.server.OffLoop;
-import reprise.postgres.server.ServerUrl;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.replay.database.ControlServer;
+import reprise.postgres.replay.database.ProductionServer;
+import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.DatabaseProperties;
+import reprise.postgres.state.describe.RoleList;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.vault.Vault;
@@ -121,7 +121,8 @@ public final class RoleCopy {
       if (made.contains(setting.getFirst())) {
         String alter = "ALTER ROLE " + Database.quote(setting.getFirst()) + " SET ";
         attemptSecret(
-            alter + setting.get(1), alter + Shell.assignment(setting.get(1), setting.get(2)));
+            alter + setting.get(1),
+            alter + DatabaseProperties.assignment(setting.get(1), setting.get(2)));
       }
     }
     server.execute("COMMIT");

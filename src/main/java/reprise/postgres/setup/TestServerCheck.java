@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import reprise.model.Failure;
-import reprise.postgres.base.CronTables;
-import reprise.postgres.base.ServerSettings;
-import reprise.postgres.replay.ProductionServer;
-import reprise.postgres.rows.RowUse;
-import reprise.postgres.server.Database;
-import reprise.postgres.server.Problems;
+import reprise.postgres.changes.logical.RowUse;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.Problems;
+import reprise.postgres.replay.database.ProductionServer;
+import reprise.postgres.state.base.CronTables;
+import reprise.postgres.state.describe.ServerSettings;
 
 /**
  * Finds what would keep a server from restoring or replaying a capture of production. It only

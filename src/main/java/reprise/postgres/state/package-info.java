@@ -1,4 +1,4 @@
-/** Production's rows and their digests at any position of a capture. */
+/** Production's database at any position of a capture. */
 @NullMarked
 package reprise.postgres.state;
 

@@ -18,6 +18,7 @@ import reprise.plan.format.PlanIndex;
 import reprise.plan.read.Plans;
 import reprise.replay.protocol.LatencyCounts;
 import reprise.replay.protocol.Poll;
+import reprise.replay.protocol.SampledRequests;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -102,9 +103,10 @@ public final class Agent {
     }
     hold(leased);
     var latencies = new LatencyCounts();
+    var sampled = new SampledRequests();
     List<Poll.LaneNews> news =
         poll.lanes().stream()
-            .map(lease -> requireNonNull(leased.get(lease.lane())).takeNews(latencies))
+            .map(lease -> requireNonNull(leased.get(lease.lane())).takeNews(latencies, sampled))
             .toList();
     judged += news.stream().mapToLong(lane -> lane.counts().requests()).sum();
     boolean recordersSilent = vault.isOutOfReach();
@@ -112,7 +114,8 @@ public final class Agent {
         leased.values().stream().anyMatch(feed -> feed.isCutOff(recordersSilent))
             || gateways.values().stream().anyMatch(GatewayFeeder::isOverdue);
     boolean planLost = leased.values().stream().anyMatch(LaneFeed::isPageLost);
-    return new Poll.Answer(news, shapes.takeUnsent(), latencies.encode(), cutOff, planLost);
+    return new Poll.Answer(
+        news, shapes.takeUnsent(), latencies.encode(), sampled.encode(), cutOff, planLost);
   }
 
   private LaneFeed take(Poll poll, Poll.Lease lease) {

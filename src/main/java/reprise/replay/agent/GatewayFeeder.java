@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
-import reprise.replay.protocol.Exchange;
+import reprise.replay.protocol.GateExchange;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
@@ -79,23 +79,23 @@ final class GatewayFeeder {
       pause(SLOWEST_MILLIS);
       return;
     }
-    var offers = new ArrayList<Exchange.Offer>();
+    var offers = new ArrayList<GateExchange.Offer>();
     int room = OFFER_BYTES;
     for (LaneFeed feed : trading) {
       offers.add(feed.offer(room));
       room -= offers.getLast().pages().stream().mapToInt(page -> page.bytes().length).sum();
     }
-    var exchange = new Exchange(trading.getFirst().attempt, offers);
+    var exchange = new GateExchange(trading.getFirst().attempt, offers);
     sentNanos = env.nanoTime();
     Futures.detach(
         env,
         gateway
-            .call(Exchange.METHOD, exchange, TIMEOUT)
+            .call(GateExchange.METHOD, exchange, TIMEOUT)
             .handle((answers, error) -> traded(trading, answers, error)));
   }
 
   private Done traded(
-      List<LaneFeed> trading, List<Exchange.Answer> answers, @Nullable Throwable error) {
+      List<LaneFeed> trading, List<GateExchange.Answer> answers, @Nullable Throwable error) {
     sentNanos = null;
     if (error != null) {
       trading.forEach(LaneFeed::missedGateway);

@@ -13,9 +13,10 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.format.Page;
 import reprise.plan.format.StepOutline;
-import reprise.replay.protocol.Exchange;
+import reprise.replay.protocol.GateExchange;
 import reprise.replay.protocol.LatencyCounts;
 import reprise.replay.protocol.Poll;
+import reprise.replay.protocol.SampledRequests;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -116,9 +117,9 @@ final class LaneFeed {
   }
 
   /** Offers the pages that the gateway lacks, until they pass {@code room} bytes. */
-  Exchange.Offer offer(int room) {
+  GateExchange.Offer offer(int room) {
     toldAt = pages.largeAfter(gatewayHas == Long.MAX_VALUE ? -1 : gatewayHas);
-    return new Exchange.Offer(
+    return new GateExchange.Offer(
         lease.lane(), lease.epoch(), resultPage, resultByte, toldAt, fitting(room));
   }
 
@@ -147,7 +148,7 @@ final class LaneFeed {
   }
 
   /** Returns whether the lane has gone so far since the last trade that it may soon run dry. */
-  boolean accept(Exchange.Answer answer) {
+  boolean accept(GateExchange.Answer answer) {
     if (answer.fenced() || closed) {
       close();
       return false;
@@ -155,11 +156,11 @@ final class LaneFeed {
     gatewayAway = false;
     gatewayHas = answer.lastPage();
     gatewayRoom = Math.max(0, answer.room());
-    boolean needed = answer.room() == Exchange.Answer.NEEDED;
+    boolean needed = answer.room() == GateExchange.Answer.NEEDED;
     neededAt = needed ? toldAt : neededAt;
     int taken = 0;
     int pagesBegun = 0;
-    for (Exchange.Results results : answer.results()) {
+    for (GateExchange.Results results : answer.results()) {
       // After a takeover the gateway can be ahead of the pages fetched so far.
       if (pages.head() == null) {
         break;
@@ -173,7 +174,7 @@ final class LaneFeed {
       resultByte = (results.page() == resultPage ? resultByte : 0) + results.bytes().length;
       resultPage = results.page();
       for (var in = new ByteReader(results.bytes()); in.hasMore(); taken++) {
-        judge.judge(requireNonNull(pages.head()), Exchange.readResult(in));
+        judge.judge(requireNonNull(pages.head()), GateExchange.readResult(in));
         pages.advance();
         moveOn();
       }
@@ -187,11 +188,11 @@ final class LaneFeed {
   }
 
   /** Throws if the lane cannot go on under any agent. */
-  Poll.LaneNews takeNews(LatencyCounts timed) {
+  Poll.LaneNews takeNews(LatencyCounts timed, SampledRequests sampled) {
     if (failure != null) {
       throw failure;
     }
-    return judge.takeNews(timed);
+    return judge.takeNews(timed, sampled);
   }
 
   void close() {
@@ -200,7 +201,7 @@ final class LaneFeed {
   }
 
   private void moveOn() {
-    StepOutline<Shape> next = pages.head();
+    StepOutline<StatementText> next = pages.head();
     LanePages.Large putOff = pages.putOff();
     if (next != null) {
       judge.arriveAt(next.position(), pages.headNumber());

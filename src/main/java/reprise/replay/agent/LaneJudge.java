@@ -13,9 +13,11 @@ import reprise.model.Request;
 import reprise.plan.format.StepOutline;
 import reprise.replay.protocol.LatencyCounts;
 import reprise.replay.protocol.Poll;
+import reprise.replay.protocol.SampledRequests;
 import reprise.run.Counts;
 import reprise.run.Finding;
 import reprise.run.Mark;
+import reprise.run.RequestSample;
 import reprise.run.Undecidable;
 
 /** Compares a lane's results with production's, in lane order, and keeps the lane's mark. */
@@ -31,6 +33,11 @@ final class LaneJudge {
   /** Three numbers a request. They stay with the lane, since its news may never be taken. */
   private final LongArrayList latencies = new LongArrayList();
 
+  /** Likewise, for the requests that a sample may keep. */
+  private final LongArrayList samples = new LongArrayList();
+
+  private long firstStart;
+  private long lastStart;
   private List<Finding> findings = new ArrayList<>();
   private List<Poll.Undecided> undecided = new ArrayList<>();
   private int findingBytes;
@@ -74,7 +81,7 @@ final class LaneJudge {
   }
 
   /** Takes the result of the step that it last arrived at. */
-  void judge(StepOutline<Shape> step, @Nullable Outcome actual) {
+  void judge(StepOutline<StatementText> step, @Nullable Outcome actual) {
     if (step.isJoin() || step.position() <= reached || (actual != null && actual.isElsewhere())) {
       return;
     }
@@ -96,7 +103,14 @@ final class LaneJudge {
     return findingBytes + latencies.size() * Long.BYTES > BACKLOG_BYTES;
   }
 
-  Poll.LaneNews takeNews(LatencyCounts timed) {
+  Poll.LaneNews takeNews(LatencyCounts timed, SampledRequests sampled) {
+    for (int i = 0; i < samples.size(); i += 3) {
+      sampled.add(samples.getLong(i), samples.getLong(i + 1), samples.getLong(i + 2));
+    }
+    if (!latencies.isEmpty()) {
+      sampled.addStart(firstStart);
+      sampled.addStart(lastStart);
+    }
     for (int i = 0; i < latencies.size(); i += 3) {
       timed.add(latencies.getLong(i), latencies.getLong(i + 1), latencies.getLong(i + 2));
     }
@@ -115,10 +129,11 @@ final class LaneJudge {
     undecided = new ArrayList<>();
     findingBytes = 0;
     latencies.clear();
+    samples.clear();
     return news;
   }
 
-  private void count(StepOutline<Shape> step, Outcome actual) {
+  private void count(StepOutline<StatementText> step, Outcome actual) {
     Outcome expected = step.expected();
     long read = Flags.kind(step.flags()) == Request.Kind.READ ? 1 : 0;
     if (Flags.check(step.flags()) == Request.Check.INTERRUPTED
@@ -127,9 +142,7 @@ final class LaneJudge {
       unmatched = unmatched.plus(new Counts(1, read, 0, 0, 0, 0, 1));
       return;
     }
-    latencies.add(shapes.mention(step.text()));
-    latencies.add(expected.micros());
-    latencies.add(actual.micros());
+    time(step, actual.micros());
     if (actual.sameResultAs(expected)) {
       matched++;
       matchedReads += read;
@@ -147,7 +160,22 @@ final class LaneJudge {
     }
   }
 
-  private Finding finding(StepOutline<Shape> step, Outcome actual) {
+  private void time(StepOutline<StatementText> step, long micros) {
+    StatementText shape = step.text();
+    long name = shapes.mention(shape);
+    lastStart = step.startMicros();
+    firstStart = latencies.isEmpty() ? lastStart : firstStart;
+    latencies.add(name);
+    latencies.add(step.expected().micros());
+    latencies.add(micros);
+    if (RequestSample.mayKeep(step.position(), shape.executions++)) {
+      samples.add(name);
+      samples.add(step.position());
+      samples.add(micros);
+    }
+  }
+
+  private Finding finding(StepOutline<StatementText> step, Outcome actual) {
     findingBytes += actual.sample().length;
     return new Finding(step.position(), step.session(), actual);
   }

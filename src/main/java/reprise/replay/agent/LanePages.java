@@ -26,7 +26,7 @@ final class LanePages {
 
   private final ShapeNames shapes;
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
-  private @Nullable StepOutline<Shape> head;
+  private @Nullable StepOutline<StatementText> head;
   private long lastNumber = -1;
   private long bytes;
   private boolean complete;
@@ -74,7 +74,7 @@ final class LanePages {
   }
 
   /** Stands on the next step. Null if that has not arrived, or the lane has ended. */
-  @Nullable StepOutline<Shape> head() {
+  @Nullable StepOutline<StatementText> head() {
     return head;
   }
 

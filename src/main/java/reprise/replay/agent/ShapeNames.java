@@ -15,15 +15,15 @@ final class ShapeNames {
   private static final int MOST_SHAPES = 20_000;
   private static final int MOST_BYTES = 16 << 20;
 
-  private final Long2ObjectOpenHashMap<Shape> known = new Long2ObjectOpenHashMap<>();
-  private final Map<String, Shape> byTokens = new HashMap<>();
+  private final Long2ObjectOpenHashMap<StatementText> known = new Long2ObjectOpenHashMap<>();
+  private final Map<String, StatementText> byTokens = new HashMap<>();
   private final Set<String> unsent = new LinkedHashSet<>();
   private long knownBytes;
   private long round;
 
-  Shape of(byte[] bytes, int offset, int length) {
+  StatementText of(byte[] bytes, int offset, int length) {
     long key = Hashes.of(bytes, offset, length);
-    Shape shape = known.get(key);
+    StatementText shape = known.get(key);
     if (shape == null) {
       if (known.size() == MOST_SHAPES) {
         known.clear();
@@ -35,16 +35,16 @@ final class ShapeNames {
   }
 
   /** Texts that differ only in comments go by the first of them. */
-  private Shape of(String label) {
+  private StatementText of(String label) {
     String key = SqlShape.key(label);
-    Shape shape = byTokens.get(key);
+    StatementText shape = byTokens.get(key);
     if (shape == null) {
       if (byTokens.size() == MOST_SHAPES || knownBytes > MOST_BYTES) {
         known.clear();
         byTokens.clear();
         knownBytes = 0;
       }
-      shape = new Shape(label);
+      shape = new StatementText(label);
       byTokens.put(key, shape);
       knownBytes += label.length() + (key.length() < label.length() ? key.length() : 0L);
     }
@@ -52,9 +52,10 @@ final class ShapeNames {
   }
 
   /** The coordinator gets the text with the next answer, unless it has had it. */
-  long mention(Shape shape) {
+  long mention(StatementText shape) {
     if (shape.sentIn != round) {
       shape.sentIn = round;
+      shape.executions = 0;
       unsent.add(shape.text);
     }
     return shape.name().hash();

@@ -39,16 +39,13 @@ final class AgentPool {
   private static final Duration LATE = Duration.ofMillis(300);
   private static final int LONGEST_REST_SECONDS = 32;
 
-  /** Time for the agents to ask again, so that their old complaints start no second build. */
-  private static final Duration REPAIR_GRACE = Duration.ofSeconds(3);
-
   /** Completes with what ends the run, if an agent meets such a thing. */
   final CompletableFuture<String> failed = new CompletableFuture<>();
 
   private final Env env;
   private final Cluster cluster;
   private final RunInfo info;
-  private final Ledger ledger;
+  private final RunLedger ledger;
   private final Confirmations confirmations;
   private final Quarantine quarantine;
   private final PlanRepair repair;
@@ -102,7 +99,7 @@ final class AgentPool {
     }
   }
 
-  AgentPool(Job job, Ledger ledger, Confirmations confirmations, Quarantine quarantine) {
+  AgentPool(Job job, RunLedger ledger, Confirmations confirmations, Quarantine quarantine) {
     this.quarantine = quarantine;
     env = job.env();
     cluster = job.cluster();
@@ -239,6 +236,7 @@ final class AgentPool {
   private void record(Member member, Poll poll, Poll.Answer answer) {
     answer.shapes().forEach(ledger.tally::addShape);
     ledger.tally.addLatencies(answer.latencies());
+    ledger.tally.addRequests(answer.sampled());
     for (int i = 0; i < poll.lanes().size(); i++) {
       int lane = poll.lanes().get(i).lane();
       ledger.add(lane, answer.lanes().get(i));
@@ -249,8 +247,7 @@ final class AgentPool {
     if (answer.planLost() && repairing.isDone()) {
       repairing =
           repair
-              .rebuild(info.plan())
-              .thenCompose(_ -> Futures.sleep(env, REPAIR_GRACE))
+              .takeComplaint(info.plan())
               .exceptionally(
                   error -> {
                     failed.complete(Failure.describe(error));

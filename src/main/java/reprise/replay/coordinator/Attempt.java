@@ -49,13 +49,14 @@ final class Attempt {
 
   private final Job job;
   private final Env env;
-  private final Ledger ledger;
+  private final RunLedger ledger;
   private final Pacer pacer;
   private final Watch watch;
   private final String name;
   private final long comparedAtStart;
   private final List<Heartbeat> links;
   private final AgentPool agents;
+  private final Confirmations confirmations;
   private final Quarantine quarantine;
   private final WriteHorizon writes;
   private final CrashSuspects suspects;
@@ -83,7 +84,7 @@ final class Attempt {
 
   Attempt(
       Job job,
-      Ledger ledger,
+      RunLedger ledger,
       Pacer pacer,
       Watch watch,
       RowChanges changes,
@@ -103,8 +104,8 @@ final class Attempt {
             .toList();
     sliceEnd = job.end();
     writes = new WriteHorizon(job, changes);
-    var confirmations = new Confirmations(job, ledger, name);
-    confirmations.refused.thenAccept(why -> ended.complete(new Ending.Lost(why, List.of())));
+    confirmations = new Confirmations(job, ledger, name);
+    confirmations.refused.thenAccept(error -> ended.complete(Ending.Lost.by(error)));
     boolean runsAgainAfterALoss =
         job.resumesAtCuts()
             || (job.cluster().usesPostgres() && job.info().triesASlice() && sliceEnd != null);
@@ -124,7 +125,8 @@ final class Attempt {
     keepUp(() -> ledger.pause(BEAT_INTERVAL), this::tellDatabase);
     if (sliceEnd != null) {
       keepUp(
-          () -> ledger.pause(BEAT_INTERVAL), () -> sliceEnd.compareIfReached(job, ledger, pacer));
+          () -> ledger.pause(BEAT_INTERVAL),
+          () -> sliceEnd.compareIfReached(job, ledger, pacer, confirmations));
     }
     return ended
         .thenCompose(this::askWhatWasLost)
@@ -203,7 +205,9 @@ final class Attempt {
       ended.complete(
           new Ending.Lost(
               link.gateway + ": " + broken.why(),
-              broken.cutOff() ? List.of(link.gateway) : List.of()));
+              broken.cause(),
+              broken.cutOff() ? List.of(link.gateway) : List.of(),
+              List.of()));
     } else if (unreached.isEmpty()) {
       link.healthyNanos = env.nanoTime();
     } else if (isOutOfPatience(link, SILENT_PATIENCE)) {
@@ -293,7 +297,7 @@ final class Attempt {
             error -> {
               // A gate that was lost with the sequencer cannot say so. It reports other failures.
               if (Failure.is(Failure.Kind.REFUSED, error)) {
-                ended.complete(new Ending.Lost(Failure.describe(error), List.of()));
+                ended.complete(Ending.Lost.by(error));
               }
               return Done.DONE;
             });
@@ -358,7 +362,8 @@ final class Attempt {
                 all.stream()
                     .reduce(Broken::and)
                     .filter(Broken::sessionLost)
-                    .<Ending>map(it -> new Ending.Lost(cut.why(), List.of(), it.underWay()))
+                    .<Ending>map(
+                        it -> new Ending.Lost(cut.why(), it.cause(), List.of(), it.underWay()))
                     .orElse(cut));
   }
 

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
-import reprise.model.Failure;
 import reprise.runtime.Futures;
 
 /**
@@ -17,14 +16,14 @@ final class Confirmations {
   private static final Duration GATHERING = Duration.ofMillis(5);
 
   /** Completes with the reason, once the database cannot confirm the attempt. */
-  final CompletableFuture<String> refused = new CompletableFuture<>();
+  final CompletableFuture<Throwable> refused = new CompletableFuture<>();
 
   private final Job job;
-  private final Ledger ledger;
+  private final RunLedger ledger;
   private final String attempt;
   private @Nullable CompletableFuture<Done> next;
 
-  Confirmations(Job job, Ledger ledger, String attempt) {
+  Confirmations(Job job, RunLedger ledger, String attempt) {
     this.job = job;
     this.ledger = ledger;
     this.attempt = attempt;
@@ -53,7 +52,7 @@ final class Confirmations {
         .whenComplete(
             (_, error) -> {
               if (error != null) {
-                refused.complete(Failure.describe(error));
+                refused.complete(error);
               }
             });
   }

@@ -78,7 +78,8 @@ public final class Control {
             runs.info(run)
                 .thenCombine(
                     database.repeatabilityOf(capture),
-                    (info, chance) -> new Check(capture, info, result, tested, log, chance))
+                    (info, repeatability) ->
+                        new Check(capture, info, result, tested, log, repeatability))
                 .thenCompose(Check::run)
                 .exceptionally(error -> Revision.unchecked(result, Failure.describe(error))));
   }
@@ -104,13 +105,15 @@ public final class Control {
     private final RunResult result;
     private final Replays tested;
     private final RunLog log;
-    private final Repeatability chance;
+    private final Repeatability repeatability;
     private final String controlRun;
     private final List<Finding> mismatches = new ArrayList<>();
     private final List<Finding> undecidable = new ArrayList<>();
     private final Map<Long, Finding> findings = new HashMap<>();
 
-    /** The undecidable requests whose differences no known chance explains, in their order. */
+    /**
+     * The undecidable requests whose differences no known nondeterminism explains, in their order.
+     */
     private final Map<Long, Request> suspects = new LinkedHashMap<>();
 
     Check(
@@ -119,13 +122,13 @@ public final class Control {
         RunResult result,
         Replays tested,
         RunLog log,
-        Repeatability chance) {
+        Repeatability repeatability) {
       this.capture = capture;
       this.info = info;
       this.result = result;
       this.tested = tested;
       this.log = log;
-      this.chance = chance;
+      this.repeatability = repeatability;
       controlRun = log.nameTry();
     }
 
@@ -148,7 +151,7 @@ public final class Control {
                   hasRegressions()
                           || !mismatches.isEmpty()
                           || !suspects.isEmpty()
-                          || result.differingTables().stream().anyMatch(chance::spares)
+                          || result.differingTables().stream().anyMatch(repeatability::spares)
                       ? log.recover().thenCompose(last -> check(last.orElseThrow()))
                       : completedFuture(result));
     }
@@ -161,9 +164,9 @@ public final class Control {
       Stream.concat(undecidable.stream(), mismatches.stream())
           .forEach(finding -> findings.put(finding.request(), finding));
       return read(
-          undecidable.stream().filter(_ -> chance.sparesRequests()),
+          undecidable.stream().filter(_ -> repeatability.sparesRequests()),
           (request, finding) -> {
-            if (chance.differ(request, request.outcome(), finding.actual())) {
+            if (repeatability.differ(request, request.outcome(), finding.actual())) {
               suspects.put(finding.request(), request);
             }
           });
@@ -222,7 +225,7 @@ public final class Control {
                 }
                 return runs.accepted(info.run())
                     .thenCombine(
-                        Evidence.read(runs, controlRun, control, chance, findings),
+                        Evidence.read(runs, controlRun, control, repeatability, findings),
                         (accepted, evidence) -> {
                           var revision = new Revision(last, mismatches, undecidable, accepted);
                           revision.judgeTables(capture, result, onTest, onControl, evidence);

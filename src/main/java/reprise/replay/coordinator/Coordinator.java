@@ -38,7 +38,7 @@ final class Coordinator {
   private final Job job;
   private final Runs runs;
   private final Env env;
-  private final Ledger ledger;
+  private final RunLedger ledger;
   private final Pacer pacer;
   private final Watch watch;
   private final FirstReplay firstReplay;
@@ -50,13 +50,14 @@ final class Coordinator {
 
   private long comparedAtLoss = -1;
   private long advancedNanos;
+  private Failure.Code stopCause = Failure.Code.NONE;
 
   Coordinator(Job job, Runs runs, Checkpoint from, Timings timings) {
     this.job = job;
     this.runs = runs;
     env = job.env();
 
-    ledger = new Ledger(job, from, timings);
+    ledger = new RunLedger(job, from, timings);
     begun = from.standing().attempt();
     pacer = new Pacer(env, job.info(), ledger::nextEpoch);
     watch = new Watch(job.info(), job.requests(), ledger, pacer, job.progress());
@@ -90,6 +91,11 @@ final class Coordinator {
   /** Ends the run with no further attempt. */
   CompletableFuture<RunResult> endWith(Ending ending) {
     return conclude(completedFuture(ending));
+  }
+
+  /** What ended the run early, if anything did. */
+  Failure.Code stopCause() {
+    return stopCause;
   }
 
   private CompletableFuture<Ending> drive() {
@@ -233,7 +239,7 @@ final class Coordinator {
 
   static Ending stoppedBy(Throwable error, boolean keepSessions) {
     if (Failure.unwrap(error) instanceof Failure) {
-      return new Ending.Stopped(Failure.describe(error), keepSessions);
+      return Ending.Stopped.by(error, keepSessions);
     }
     throw new IllegalStateException(Failure.unwrap(error));
   }
@@ -255,8 +261,8 @@ final class Coordinator {
               lost.why() + ", and this database cannot take up its open transactions again",
               false));
     }
-    if (job.database().isLasting(lost.why())) {
-      return completedFuture(new Ending.Stopped(lost.why(), false));
+    if (job.database().isLasting(lost.cause())) {
+      return completedFuture(new Ending.Stopped(lost.why(), lost.cause(), false));
     }
     if (env.nanoTime() - advancedNanos > Job.PATIENCE.toNanos()) {
       return completedFuture(new Ending.Stopped(lost.why(), true));
@@ -269,7 +275,7 @@ final class Coordinator {
         .exceptionallyCompose(
             error ->
                 Failure.is(Failure.Kind.REFUSED, error)
-                    ? completedFuture(new Ending.Stopped(Failure.describe(error), false))
+                    ? completedFuture(Ending.Stopped.by(error, false))
                     : failedFuture(error));
   }
 
@@ -296,17 +302,20 @@ final class Coordinator {
                             Verdicts.ofFinished(
                                 job, standing, ledger.saved().undecidable(), state, first)))
         .exceptionally(
-            error ->
-                Verdicts.ofStopped(
-                    job.capture(),
-                    standing,
-                    "its final state could not be read: " + Failure.describe(error),
-                    true))
+            error -> {
+              stopCause = Failure.codeOf(error);
+              return Verdicts.ofStopped(
+                  job.capture(),
+                  standing,
+                  "its final state could not be read: " + Failure.describe(error),
+                  true);
+            })
         .thenCompose(this::save)
         .thenCompose(result -> firstReplay.ended(result).thenApply(_ -> result));
   }
 
   private CompletableFuture<RunResult> stop(Ending.Stopped stopped) {
+    stopCause = stopped.cause();
     return job.log()
         .checkCurrent()
         .thenCompose(_ -> ledger.save())

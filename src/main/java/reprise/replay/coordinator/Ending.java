@@ -1,6 +1,7 @@
 package reprise.replay.coordinator;
 
 import java.util.List;
+import reprise.model.Failure;
 
 /** Why an attempt is over. */
 sealed interface Ending {
@@ -13,9 +14,14 @@ sealed interface Ending {
    * @param suspects gateways that the next attempt should avoid
    * @param underWay the requests that were running on connections which the database lost
    */
-  record Lost(String why, List<String> suspects, List<Long> underWay) implements Ending {
+  record Lost(String why, Failure.Code cause, List<String> suspects, List<Long> underWay)
+      implements Ending {
     Lost(String why, List<String> suspects) {
-      this(why, suspects, List.of());
+      this(why, Failure.Code.NONE, suspects, List.of());
+    }
+
+    static Lost by(Throwable error) {
+      return new Lost(Failure.describe(error), Failure.codeOf(error), List.of(), List.of());
     }
   }
 
@@ -26,5 +32,13 @@ sealed interface Ending {
   record Crashed(String why) implements Ending {}
 
   /** The run ends early. Unless {@code keepSessions}, the gateways let go of it. */
-  record Stopped(String why, boolean keepSessions) implements Ending {}
+  record Stopped(String why, Failure.Code cause, boolean keepSessions) implements Ending {
+    Stopped(String why, boolean keepSessions) {
+      this(why, Failure.Code.NONE, keepSessions);
+    }
+
+    static Stopped by(Throwable error, boolean keepSessions) {
+      return new Stopped(Failure.describe(error), Failure.codeOf(error), keepSessions);
+    }
+  }
 }

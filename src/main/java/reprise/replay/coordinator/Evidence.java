@@ -20,13 +20,13 @@ import reprise.runtime.Futures;
  *
  * <table>
  *   <tr><th>The control gives <th>A mismatch is <th>An undecidable request is
- *   <tr><td>production's result <td>a regression <td>a regression, beyond the reach of chance
+ *   <tr><td>production's result <td>a regression <td>a regression, beyond the reach of nondeterminism
  *   <tr><td>the test server's <td>excused <td>undecidable
- *   <tr><td>a third <td>a regression <td>a regression, if no chance can even hide in it
+ *   <tr><td>a third <td>a regression <td>a regression, if no nondeterminism can even hide in it
  * </table>
  */
 final class Evidence {
-  private final Repeatability chance;
+  private final Repeatability repeatability;
   private final RunResult control;
 
   /** The control's results that were not production's, of the requests that were asked for. */
@@ -35,14 +35,18 @@ final class Evidence {
   private List<Group> undecidable = List.of();
   private boolean hasAllResults;
 
-  private Evidence(Repeatability chance, RunResult control) {
-    this.chance = chance;
+  private Evidence(Repeatability repeatability, RunResult control) {
+    this.repeatability = repeatability;
     this.control = control;
   }
 
   static CompletableFuture<Evidence> read(
-      Runs runs, String run, RunResult control, Repeatability chance, Map<Long, Finding> wanted) {
-    var evidence = new Evidence(chance, control);
+      Runs runs,
+      String run,
+      RunResult control,
+      Repeatability repeatability,
+      Map<Long, Finding> wanted) {
+    var evidence = new Evidence(repeatability, control);
     Consumer<Finding> take =
         finding -> {
           if (wanted.containsKey(finding.request())) {
@@ -72,22 +76,23 @@ final class Evidence {
 
   boolean excuses(Request request, Finding mismatch) {
     Outcome onControl = differing.get(mismatch.request());
-    return onControl != null && chance.agree(request, mismatch.actual(), onControl);
+    return onControl != null && repeatability.agree(request, mismatch.actual(), onControl);
   }
 
-  /** For an undecidable request that differs from production beyond any known chance. */
+  /** For an undecidable request that differs from production beyond any known nondeterminism. */
   boolean convicts(Request request, Finding finding) {
     Outcome onControl = differing.get(finding.request());
     if (onControl != null) {
-      return !chance.mayHideIn(request) && chance.differ(request, finding.actual(), onControl);
+      return !repeatability.mayHideIn(request)
+          && repeatability.differ(request, finding.actual(), onControl);
     }
-    // Hidden chance may give production's result by luck, but seldom in every execution.
-    return (hasAllResults && !chance.mayHideIn(request)) || alwaysMatched(request);
+    // Hidden nondeterminism may give production's result by luck, but seldom in every execution.
+    return (hasAllResults && !repeatability.mayHideIn(request)) || alwaysMatched(request);
   }
 
   /** For a table in doubt whose final state on the test server is not production's. */
   boolean convicts(String table) {
-    return chance.spares(table) && !control.differingTables().contains(table);
+    return repeatability.spares(table) && !control.differingTables().contains(table);
   }
 
   private boolean alwaysMatched(Request request) {

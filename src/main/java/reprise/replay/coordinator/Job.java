@@ -105,7 +105,7 @@ record Job(
   }
 
   /** Deals the plan's lanes out in turn. Every coordinator of an attempt deals alike. */
-  SortedMap<Integer, String> gatewayOfLane(Ledger ledger) {
+  SortedMap<Integer, String> gatewayOfLane(RunLedger ledger) {
     List<String> names = ledger.standing().gateways();
     List<Integer> lanes = info.plan().lanes();
     var dealt = new TreeMap<Integer, String>();

@@ -60,9 +60,19 @@ public final class Replays {
   private List<Cut> cuts = List.of();
 
   public Replays(Env env, Cluster cluster, Vault vault, TestDatabase database, Progress progress) {
+    this(env, cluster, vault, database, progress, new PlanRepair(env, cluster, vault));
+  }
+
+  public Replays(
+      Env env,
+      Cluster cluster,
+      Vault vault,
+      TestDatabase database,
+      Progress progress,
+      PlanRepair repair) {
     this.env = env;
     this.cluster = cluster;
-    repair = new PlanRepair(env, cluster, vault);
+    this.repair = repair;
     runs = new Runs(env, vault);
     changes = new RowChanges(env, vault);
     this.database = database;
@@ -104,6 +114,11 @@ public final class Replays {
     return finalState == null
         ? database.finish(capture, run, attempt)
         : completedFuture(finalState);
+  }
+
+  /** See {@link TestDatabase#saveProfile}. */
+  public CompletableFuture<Done> saveProfile(String run) {
+    return database.saveProfile(run);
   }
 
   /** A run that is restoring, or waiting for a node, cannot wind down. It is safe to just leave. */
@@ -337,7 +352,7 @@ public final class Replays {
                     repair,
                     atStart,
                     end,
-                    hasCuts && slice == null,
+                    hasCuts && !info.triesASlice(),
                     gateways,
                     capture,
                     doubts,
@@ -364,7 +379,9 @@ public final class Replays {
         job.log(),
         work.thenCompose(
             result ->
-                result.attempts() > 1 && job.info().restore() && database.isLasting(result.reason())
+                result.attempts() > 1
+                        && job.info().restore()
+                        && database.isLasting(starter.stopCause())
                     ? claim(job.capture(), job.info(), job.until())
                         .thenCompose(
                             next -> toItsEnd(next, starter.startOver(next, result.reason())))

@@ -25,6 +25,7 @@ import reprise.replay.protocol.GateControl;
 import reprise.run.Checkpoint;
 import reprise.run.Finding;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.run.StatementName;
 import reprise.runtime.Futures;
 
@@ -46,11 +47,11 @@ final class Resumption {
 
   private final Job job;
   private final Runs runs;
-  private final Ledger ledger;
+  private final RunLedger ledger;
   private long judgedAtLoss = -1;
   private int lossesThere;
 
-  Resumption(Job job, Runs runs, Ledger ledger) {
+  Resumption(Job job, Runs runs, RunLedger ledger) {
     this.job = job;
     this.runs = runs;
     this.ledger = ledger;
@@ -73,7 +74,7 @@ final class Resumption {
     return job.checkInCharge()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
         .thenCompose(_ -> awaitServer(lost.why()))
-        .thenCompose(_ -> slicer.cutBelow(job.capture(), ledger.compared()))
+        .thenCompose(_ -> slicer.cutBelow(job.capture(), stretch(), ledger.compared()))
         .thenCompose(
             cut ->
                 rewind(slicer, cut.position())
@@ -85,6 +86,11 @@ final class Resumption {
                                     : Futures.done())
                                 .thenApply(_ -> next)))
         .thenCompose(drive);
+  }
+
+  private Slice stretch() {
+    Slice slice = job.info().slice();
+    return slice == null ? new Slice(1, Math.max(1, job.info().plan().requests())) : slice;
   }
 
   /** Does work on the database, and again if the server was lost meanwhile and has come back. */
@@ -146,7 +152,7 @@ final class Resumption {
     LOG.warn("going on from production's rows at request {}", cut);
     return doubtMismatches(slicer, cut)
         .thenCompose(_ -> runs.note(job.info().run(), Runs.RESUMED_AT_A_CUT))
-        .thenCompose(_ -> Ledger.origin(job, cut))
+        .thenCompose(_ -> RunLedger.origin(job, cut))
         .thenCompose(
             origin -> {
               ledger.rewind(origin.marks());

@@ -137,7 +137,7 @@ final class Revision {
       notes.add(
           "did not give the test server's "
               + what(convicted, "requests in doubt", convictedTables)
-              + ". No chance explains that, so it is a regression.");
+              + ". No nondeterminism explains that, so it is a regression.");
     }
     if (excused > 0 || !excusedTables.isEmpty()) {
       notes.add(

@@ -45,7 +45,7 @@ final class SliceEnd {
   }
 
   /** No step above this position may start. */
-  long horizon(Ledger ledger) {
+  long horizon(RunLedger ledger) {
     long judged = ledger.compared();
     boolean stillOpen = isCompared(ledger.saved().standing()) && ledger.settled() < last;
     if (stillOpen && judged >= horizon) {
@@ -54,28 +54,35 @@ final class SliceEnd {
     return horizon;
   }
 
-  boolean isReached(Ledger ledger) {
+  boolean isReached(RunLedger ledger) {
     return ledger.compared() >= last;
   }
 
   /** Only the slice's own transactions hold a lane's mark back. */
-  boolean isPassed(Ledger ledger) {
+  boolean isPassed(RunLedger ledger) {
     return hasTail()
         ? isCompared(ledger.standing()) && ledger.settled() >= last
         : isReached(ledger);
   }
 
-  CompletableFuture<Done> compareIfReached(Job job, Ledger ledger, Pacer pacer) {
+  CompletableFuture<Done> compareIfReached(
+      Job job, RunLedger ledger, Pacer pacer, Confirmations confirmations) {
     if (database == null || !isReached(ledger) || isCompared(ledger.standing())) {
       return Futures.done();
     }
     pacer.hold();
     return Futures.retry(job.env(), Job.PATIENCE, database::digests)
+        .thenApply(cut.digests()::differences)
+        // Once the attempt is over, the rows may be another command's.
         .thenCompose(
-            found -> {
+            differing ->
+                (differing.isEmpty() ? Futures.done() : confirmations.next())
+                    .thenApply(_ -> differing))
+        .thenCompose(
+            differing -> {
               // A later attempt may have got there first, and let the tail change the rows.
               if (!isCompared(ledger.standing())) {
-                ledger.noteCut(cut.digests().differences(found));
+                ledger.noteCut(differing);
               }
               return ledger.save();
             });

@@ -102,8 +102,13 @@ final class Starter {
     return latest == null ? Futures.done() : latest.saveDifferences();
   }
 
+  /** What ended the latest coordinator's run early, if anything did. */
+  Failure.Code stopCause() {
+    return latest == null ? Failure.Code.NONE : latest.stopCause();
+  }
+
   private CompletableFuture<Coordinator> atOrigin(Job job) {
-    return Ledger.origin(job)
+    return RunLedger.origin(job)
         .thenApply(origin -> latest = new Coordinator(job, runs, origin, Timings.none()));
   }
 
@@ -179,7 +184,7 @@ final class Starter {
 
   /** A checkpoint of its own term overrules any of an earlier one that is still on its way. */
   private CompletableFuture<RunResult> beginAgain(Job job) {
-    return Ledger.origin(job)
+    return RunLedger.origin(job)
         .thenCompose(job.log()::startOver)
         .thenCompose(_ -> job.gateways().clearIf(job::checkInCharge))
         .thenCompose(_ -> begin(job));
@@ -187,7 +192,7 @@ final class Starter {
 
   private CompletableFuture<Coordinator> coordinator(Job job, Checkpoint from) {
     return runs.timings(job.info().run())
-        .thenApply(Tally::new)
+        .thenApply(RunTally::new)
         .thenCompose(
             tally -> job.log().recoverSamples(tally::addSamples).thenApply(_ -> tally.timings()))
         // This also drops samples whose checkpoint was never saved. Those will come again.

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
+import reprise.model.TableDigests;
 import reprise.model.Touch;
 import reprise.replay.TestDatabase;
 import reprise.run.Acceptance;
@@ -62,11 +63,7 @@ public final class Verdicts {
     Manifest capture = job.capture();
     RunInfo info = job.info();
     List<String> differing =
-        requireNonNullElseGet(
-            standing.differingAtCut(),
-            () ->
-                requireNonNullElseGet(state.expected(), job::finalDigests)
-                    .differences(state.digests()));
+        requireNonNullElseGet(standing.differingAtCut(), () -> differing(job, state));
     FinalState finalState = differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT;
     Counts counts = standing.counts();
     String spoiled = spoiled(capture, info, counts, state);
@@ -112,6 +109,16 @@ public final class Verdicts {
             differing,
             false)
         .withNoteIfAccepted(acceptable ? state.note() : null);
+  }
+
+  /** Where a capture ends early, only rows that were overwritten before can be compared. */
+  private static List<String> differing(Job job, TestDatabase.FinalState state) {
+    boolean unknown = job.end() == null && requireNonNull(job.capture().closing()).endsEarly();
+    return requireNonNullElseGet(state.expected(), job::finalDigests)
+        .differences(state.digests())
+        .stream()
+        .filter(name -> !unknown || !TableDigests.tableOf(name).equals(name))
+        .toList();
   }
 
   /** Whether a difference that a finished run has shown can prove a regression. */

@@ -17,7 +17,7 @@ final class Watch {
 
   private final RunInfo info;
   private final long requests;
-  private final Ledger ledger;
+  private final RunLedger ledger;
   private final Pacer pacer;
   private final Progress progress;
   private final ArrayDeque<Sample> recent = new ArrayDeque<>();
@@ -26,7 +26,7 @@ final class Watch {
 
   private record Sample(long millis, long requests) {}
 
-  Watch(RunInfo info, long requests, Ledger ledger, Pacer pacer, Progress progress) {
+  Watch(RunInfo info, long requests, RunLedger ledger, Pacer pacer, Progress progress) {
     this.info = info;
     this.requests = requests;
     this.ledger = ledger;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.read.PlanRepair;
 import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Succession;
@@ -128,6 +129,7 @@ public final class Fleet {
                       runs,
                       reservedFor,
                       backend,
+                      new PlanRepair(env, cluster, vault),
                       capture,
                       run,
                       cuts,
@@ -160,6 +162,7 @@ public final class Fleet {
             runs,
             reservedFor,
             backend,
+            new PlanRepair(env, cluster, vault),
             capture,
             info.run(),
             info.cuts(),

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.read.PlanRepair;
 import reprise.replay.Cut;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Replays;
@@ -18,6 +19,7 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
+import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
 /**
@@ -30,6 +32,7 @@ final class Member {
   private final Env loop;
   private final Cluster cluster;
   private final Fleet.Backend backend;
+  private final PlanRepair repair;
   private final @Nullable String reservedFor;
 
   // These belong to its own loop.
@@ -38,11 +41,17 @@ final class Member {
 
   private record Clients(TestDatabase database, Replays replays) {}
 
-  Member(Env caller, Cluster cluster, Fleet.Backend backend, @Nullable String reservedFor) {
+  Member(
+      Env caller,
+      Cluster cluster,
+      Fleet.Backend backend,
+      PlanRepair repair,
+      @Nullable String reservedFor) {
     this.reservedFor = reservedFor;
     this.caller = caller;
     this.cluster = cluster;
     this.backend = backend;
+    this.repair = repair;
     loop =
         caller.fork(
             "test-database-"
@@ -114,7 +123,8 @@ final class Member {
               listener.accept(done);
             }
           };
-      var replays = new Replays(loop, cluster, Vaults.connect(loop, cluster), database, progress);
+      Vault vault = Vaults.connect(loop, cluster);
+      var replays = new Replays(loop, cluster, vault, database, progress, repair.on(loop, vault));
       if (reservedFor != null) {
         replays.relyOnReservationOf(reservedFor);
       }

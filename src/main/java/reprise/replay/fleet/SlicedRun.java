@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.read.PlanRepair;
 import reprise.replay.Cut;
 import reprise.replay.coordinator.Replays;
 import reprise.replay.protocol.RunStatus;
@@ -104,6 +105,7 @@ final class SlicedRun {
       Runs runs,
       @Nullable String reservedFor,
       Fleet.Backend backend,
+      PlanRepair repair,
       Manifest capture,
       String name,
       List<Long> positions,
@@ -121,7 +123,7 @@ final class SlicedRun {
     schedule = new Schedule(positions.size() - 1);
     for (int seat = 1; seat <= atOnce; seat++) {
       for (Cluster one : cluster.onSeat(atOnce == 1 ? 0 : seat).testDatabases()) {
-        seats.add(new Seat(new Member(env, one, backend, reservedFor)));
+        seats.add(new Seat(new Member(env, one, backend, repair, reservedFor)));
       }
     }
   }

@@ -199,10 +199,15 @@ final class Totals {
         : new Judgement(Verdict.INCONCLUSIVE, why);
   }
 
+  /** Leaves out each that another has in it, since all repeat what holds of the whole capture. */
   private static String reasons(Stream<RunResult> some) {
+    List<String> all = some.map(RunResult::reason).distinct().toList();
     return String.join(
         "; ",
-        some.map(RunResult::reason).filter(why -> !why.isEmpty()).distinct().limit(3).toList());
+        all.stream()
+            .filter(why -> all.stream().filter(other -> other.contains(why)).count() == 1)
+            .limit(3)
+            .toList());
   }
 
   private Stream<RunResult> all() {

@@ -14,13 +14,13 @@ import reprise.capture.ReplayedChanges;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.replay.ReplayBackend;
-import reprise.replay.protocol.Exchange;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Beat;
 import reprise.replay.protocol.GateControl.Claim;
 import reprise.replay.protocol.GateControl.Holding;
 import reprise.replay.protocol.GateControl.Join;
 import reprise.replay.protocol.GateControl.Report;
+import reprise.replay.protocol.GateExchange;
 import reprise.replay.protocol.Oversight;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -29,7 +29,7 @@ import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
-/** A node's door for replays. It holds one attempt on each {@link Seat}. */
+/** A node's door for replays. It holds one attempt on each {@link GateSeat}. */
 public final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
 
@@ -38,7 +38,7 @@ public final class Gate {
   private final ReplayBackend backend;
   private final Map<Env, Vault> vaults = new ConcurrentHashMap<>();
   private final Steering steering;
-  private final Map<Integer, Seat> seats = new ConcurrentSkipListMap<>();
+  private final Map<Integer, GateSeat> seats = new ConcurrentSkipListMap<>();
   private final LongAdder replayed = new LongAdder();
 
   private Gate(Env env, Cluster cluster, ReplayBackend backend) {
@@ -58,9 +58,9 @@ public final class Gate {
         .answer(GateControl.INQUIRE, _ -> gate.inquire())
         .answer(GateControl.WISH, gate.steering::wish)
         .answer(Oversight.METHOD, gate.steering::oversee)
-        .on(Exchange.METHOD, exchange -> gate.attempt(exchange.attempt()).exchange(exchange))
-        .answer(Peers.NOTICES, notices -> gate.attempt(notices.attempt()).hear(notices))
-        .answer(Peers.ASK, question -> gate.attempt(question.attempt()).answer(question));
+        .on(GateExchange.METHOD, exchange -> gate.attempt(exchange.attempt()).exchange(exchange))
+        .answer(GatePeers.NOTICES, notices -> gate.attempt(notices.attempt()).hear(notices))
+        .answer(GatePeers.ASK, question -> gate.attempt(question.attempt()).answer(question));
     env.metrics()
         .counter(
             "replayed_requests",
@@ -78,8 +78,8 @@ public final class Gate {
     return seats.values().stream().flatMap(seat -> Stream.ofNullable(seat.held));
   }
 
-  private Seat seat(int number) {
-    return seats.computeIfAbsent(number, Seat::new);
+  private GateSeat seat(int number) {
+    return seats.computeIfAbsent(number, GateSeat::new);
   }
 
   private Holding fence(Claim newer) {
@@ -96,7 +96,7 @@ public final class Gate {
   }
 
   private CompletableFuture<Done> join(Join join) {
-    Seat seat = seat(join.claim().seat());
+    GateSeat seat = seat(join.claim().seat());
     obey(seat, join.claim());
     if (join.number() > seat.attemptNumber) {
       LOG.info(
@@ -140,7 +140,7 @@ public final class Gate {
   }
 
   /** Slices that run side by side get a loop each, so that no step waits for another thread. */
-  private List<Env> loopsOf(Seat seat, Join join) {
+  private List<Env> loopsOf(GateSeat seat, Join join) {
     int count = seat.claim.seat() == 0 ? backend.loopsFor(join.parallelism()) : 1;
     while (seat.loops.size() < count) {
       seat.loops.add(env.fork("replay"));
@@ -161,7 +161,7 @@ public final class Gate {
   }
 
   private boolean obeyIfOfItsRun(Claim next) {
-    Seat seat = seat(next.seat());
+    GateSeat seat = seat(next.seat());
     boolean same = next.run().equals(seat.claim.run());
     if (same) {
       obey(seat, next);
@@ -169,20 +169,20 @@ public final class Gate {
     return same;
   }
 
-  private void obey(Seat seat, Claim next) {
+  private void obey(GateSeat seat, Claim next) {
     if (seat.obey(next)) {
       steering.forgetWish();
     }
   }
 
-  private Holding holding(Seat seat) {
+  private Holding holding(GateSeat seat) {
     List<Claim> claims = seats.values().stream().map(it -> it.claim).toList();
     return new Holding(
         seat.claim, seat.attemptName(), steering.status(), backend.canJoin(), claims);
   }
 
   private HeldAttempt attempt(String name) {
-    for (Seat seat : seats.values()) {
+    for (GateSeat seat : seats.values()) {
       HeldAttempt held = seat.held;
       if (held != null && held.name.equals(name)) {
         return held;
@@ -191,7 +191,7 @@ public final class Gate {
     throw Failure.refused("the node no longer holds the run's sessions");
   }
 
-  private void dropAttempt(Seat seat) {
+  private void dropAttempt(GateSeat seat) {
     seat.dropAttempt();
     steering.forgetStatus();
   }

@@ -16,12 +16,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.replay.ReplayBackend;
-import reprise.replay.protocol.Exchange;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Beat;
 import reprise.replay.protocol.GateControl.Join;
 import reprise.replay.protocol.GateControl.Report;
 import reprise.replay.protocol.GateControl.Wish;
+import reprise.replay.protocol.GateExchange;
 import reprise.replay.protocol.GateTimes;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -101,16 +101,16 @@ final class HeldAttempt {
     return askAll(_ -> Done.DONE).thenApply(_ -> Done.DONE);
   }
 
-  CompletableFuture<List<Exchange.Answer>> exchange(Exchange exchange) {
-    List<Exchange.Offer> offers = exchange.lanes();
-    var answers = new Exchange.Answer[offers.size()];
+  CompletableFuture<List<GateExchange.Answer>> exchange(GateExchange exchange) {
+    List<GateExchange.Offer> offers = exchange.lanes();
+    var answers = new GateExchange.Answer[offers.size()];
     var parts = new ArrayList<CompletableFuture<Void>>();
     for (Member member : members) {
       int[] places =
           IntStream.range(0, offers.size())
               .filter(place -> member.equals(memberOfLane.get(offers.get(place).lane())))
               .toArray();
-      List<Exchange.Offer> own = Arrays.stream(places).mapToObj(offers::get).toList();
+      List<GateExchange.Offer> own = Arrays.stream(places).mapToObj(offers::get).toList();
       if (!own.isEmpty()) {
         parts.add(
             ask(member, group -> group.exchange(own, ANSWER_BYTES / members.size()))
@@ -132,12 +132,12 @@ final class HeldAttempt {
     return askAll(group -> group.beat(beat)).thenApply(all -> report(all, wish));
   }
 
-  Done hear(Peers.Notices notices) {
+  Done hear(GatePeers.Notices notices) {
     notices.tell(progress, env);
     return Done.DONE;
   }
 
-  long[] answer(Peers.Question question) {
+  long[] answer(GatePeers.Question question) {
     return Arrays.stream(question.sessions()).map(progress::of).toArray();
   }
 

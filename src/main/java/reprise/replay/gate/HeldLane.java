@@ -6,8 +6,8 @@ import reprise.model.Outcome;
 import reprise.plan.format.Page;
 import reprise.plan.format.StatementCache;
 import reprise.plan.format.Step;
-import reprise.replay.protocol.Exchange;
 import reprise.replay.protocol.GateControl.Oldest;
+import reprise.replay.protocol.GateExchange;
 import reprise.replay.protocol.PageQueue;
 import reprise.run.Mark;
 import reprise.runtime.Env;
@@ -55,9 +55,9 @@ final class HeldLane {
     idleSince = env.nanoTime();
   }
 
-  Exchange.Answer exchange(Exchange.Offer offer, int room) {
+  GateExchange.Answer exchange(GateExchange.Offer offer, int room) {
     if (offer.epoch() < epoch) {
-      return Exchange.Answer.FENCED;
+      return GateExchange.Answer.FENCED;
     }
     epoch = offer.epoch();
     if (isStarved() && !offer.pages().isEmpty()) {
@@ -82,10 +82,10 @@ final class HeldLane {
       }
     }
     admit();
-    return new Exchange.Answer(
+    return new GateExchange.Answer(
         false,
         pages.lastNumber(),
-        needed ? Exchange.Answer.NEEDED : budget.room(isStarved()),
+        needed ? GateExchange.Answer.NEEDED : budget.room(isStarved()),
         results.from(offer.fromPage(), offer.fromByte(), room));
   }
 

@@ -6,11 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.plan.format.StatementCache;
 import reprise.replay.ReplayBackend;
-import reprise.replay.protocol.Exchange;
 import reprise.replay.protocol.GateControl.Beat;
 import reprise.replay.protocol.GateControl.Broken;
 import reprise.replay.protocol.GateControl.Join;
 import reprise.replay.protocol.GateControl.Oldest;
+import reprise.replay.protocol.GateExchange;
 import reprise.replay.protocol.GateTimes;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -18,7 +18,7 @@ import reprise.runtime.HeapShare;
 
 /** The lanes of an attempt that run on one loop, and the parts that run them. */
 final class LaneGroup {
-  final Peers peers;
+  final GatePeers peers;
 
   private final ReplayBackend.Sessions database;
   private final Scheduler scheduler;
@@ -50,7 +50,7 @@ final class LaneGroup {
       Runnable onReplayed) {
     this.database = database;
     var waiters = new Waiters(loop, number, progress);
-    peers = new Peers(loop, cluster, join, progress, waiters);
+    peers = new GatePeers(loop, cluster, join, progress, waiters);
     scheduler =
         new Scheduler(
             loop, database, progress, waiters, peers, deadlines, join.unordered(), onReplayed);
@@ -71,10 +71,10 @@ final class LaneGroup {
   }
 
   /** Stops adding results to the answers once they pass {@code room} bytes. */
-  List<Exchange.Answer> exchange(List<Exchange.Offer> offers, int room) {
-    var answers = new ArrayList<Exchange.Answer>();
-    for (Exchange.Offer offer : offers) {
-      Exchange.Answer answer = lanes.get(offer.lane()).exchange(offer, room);
+  List<GateExchange.Answer> exchange(List<GateExchange.Offer> offers, int room) {
+    var answers = new ArrayList<GateExchange.Answer>();
+    for (GateExchange.Offer offer : offers) {
+      GateExchange.Answer answer = lanes.get(offer.lane()).exchange(offer, room);
       room -= answer.results().stream().mapToInt(results -> results.bytes().length).sum();
       answers.add(answer);
     }
@@ -98,7 +98,8 @@ final class LaneGroup {
     }
     List<String> outOfReach = database.outOfReach();
     // A login that the database turns away may need others to run and leave first.
-    starved |= scheduler.isLoggingIn() && outOfReach.isEmpty();
+    // But one that is only busy with thousands of logins seems out of reach too.
+    starved |= scheduler.isLoggingIn() && (outOfReach.isEmpty() || scheduler.isMovingOn());
     return new Standing(
         furthestBehind == null ? Oldest.NONE : furthestBehind.oldest(),
         scheduler.nextDueMicros(),

@@ -7,7 +7,7 @@ import java.util.List;
 import reprise.model.ByteWriter;
 import reprise.model.Outcome;
 import reprise.plan.format.Step;
-import reprise.replay.protocol.Exchange;
+import reprise.replay.protocol.GateExchange;
 
 /**
  * A lane's results, kept until a saved mark has passed them, so that no agent takes one with it.
@@ -63,17 +63,17 @@ final class LaneResults {
       page.sampleBytes += outcome.sample().length;
       budget.bytesLeft -= outcome.sample().length;
     }
-    Exchange.writeResult(outcome, page.entries);
+    GateExchange.writeResult(outcome, page.entries);
   }
 
   /** The results from a place on, in whole entries, until they pass {@code room} bytes. */
-  List<Exchange.Results> from(long fromPage, int fromByte, int room) {
-    var found = new ArrayList<Exchange.Results>();
+  List<GateExchange.Results> from(long fromPage, int fromByte, int room) {
+    var found = new ArrayList<GateExchange.Results>();
     for (PageResults page : pages) {
       int start = page.number == fromPage ? fromByte : 0;
       if (room > 0 && page.number >= fromPage && start < page.entries.size()) {
         found.add(
-            new Exchange.Results(
+            new GateExchange.Results(
                 page.number, Arrays.copyOfRange(page.entries.array(), start, page.entries.size())));
         room -= page.entries.size() - start;
       }

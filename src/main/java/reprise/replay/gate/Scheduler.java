@@ -36,11 +36,13 @@ final class Scheduler {
   /** A run that begins with this many steps on one loop would fall behind on cold code. */
   private static final int BUSY_STEPS = 2 * HeldLane.WINDOW;
 
+  private static final long LATELY_NANOS = 5_000_000_000L;
+
   private final Env env;
   private final ReplayBackend.Sessions database;
   private final SessionProgress progress;
   private final Waiters waiters;
-  private final Peers peers;
+  private final GatePeers peers;
   private final boolean unordered;
   private final Runnable onReplayed;
   private final Timetable<HeldSession> timetable;
@@ -55,6 +57,7 @@ final class Scheduler {
   private GateTimes times = new GateTimes();
   private volatile @Nullable Broken broken;
   private long admitted;
+  private long movedNanos;
   private int running;
   private int stepsLeft;
 
@@ -111,7 +114,7 @@ final class Scheduler {
       ReplayBackend.Sessions database,
       SessionProgress progress,
       Waiters waiters,
-      Peers peers,
+      GatePeers peers,
       Deadlines deadlines,
       boolean unordered,
       Runnable onReplayed) {
@@ -123,6 +126,7 @@ final class Scheduler {
     this.peers = peers;
     this.unordered = unordered;
     this.onReplayed = onReplayed;
+    movedNanos = env.nanoTime() - LATELY_NANOS;
     timetable = new Timetable<>(env, this::enqueue);
   }
 
@@ -179,6 +183,11 @@ final class Scheduler {
   /** Whether a paced run's clock should wait, since sessions are still logging in. */
   boolean isLoggingIn() {
     return running > 0 && isBeforePacedStart();
+  }
+
+  /** Whether a login has lately begun, or a step has returned. */
+  boolean isMovingOn() {
+    return env.nanoTime() - movedNanos < LATELY_NANOS;
   }
 
   private boolean isBeforePacedStart() {
@@ -292,6 +301,7 @@ final class Scheduler {
     } else if (work == null) {
       return finish(session, null);
     } else if (!timetable.hasStarted() && database.isLogin(work)) {
+      movedNanos = now;
       return send(session, held.step.position(), work);
     } else if (!timetable.isDue(work.startMicros(), now)) {
       timetable.hold(work.startMicros(), session);
@@ -399,6 +409,7 @@ final class Scheduler {
   private boolean returned(HeldSession session, Outcome outcome, @Nullable Throwable error) {
     running--;
     now = env.nanoTime();
+    movedNanos = now;
     if (error != null && !closed) {
       Broken earlier = broken;
       Broken by = Broken.by(error, session.steps.element().step.position());

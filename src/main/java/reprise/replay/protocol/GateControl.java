@@ -140,12 +140,14 @@ public final class GateControl {
    * @param sessionLost whether a connection to it has ended
    * @param underWay the steps that were running on such connections
    */
-  public record Broken(String why, boolean cutOff, boolean sessionLost, List<Long> underWay) {
+  public record Broken(
+      String why, Failure.Code cause, boolean cutOff, boolean sessionLost, List<Long> underWay) {
     public static Broken by(Throwable error, long position) {
-      Failure.Code code = Failure.unwrap(error) instanceof Failure it ? it.code : Failure.Code.NONE;
+      Failure.Code code = Failure.codeOf(error);
       boolean ran = code == Failure.Code.REQUEST_LOST;
       return new Broken(
           Failure.describe(error),
+          code,
           Failure.is(Failure.Kind.UNREACHABLE, error),
           ran || code == Failure.Code.SESSION_LOST,
           ran ? List.of(position) : List.of());
@@ -154,6 +156,7 @@ public final class GateControl {
     public Broken and(Broken later) {
       return new Broken(
           why,
+          cause,
           cutOff,
           sessionLost || later.sessionLost,
           Stream.concat(underWay.stream(), later.underWay.stream()).toList());

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.LongFunction;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.run.Timings;
@@ -61,20 +62,23 @@ public final class LatencyCounts {
     return out.toArray();
   }
 
-  /** Adds what {@link #encode} gave to the histograms of each hash. */
-  public static void addTo(LongFunction<Timings.Shape> shapes, byte[] taken) {
+  /** Adds what {@link #encode} gave to the histograms of each hash, and to all of production's. */
+  public static void addTo(LongFunction<Timings.Shape> shapes, Histogram production, byte[] taken) {
     for (var in = new ByteReader(taken); in.hasMore(); ) {
       Timings.Shape shape = shapes.apply(in.int64());
-      addRow(shape.production(), in);
-      addRow(shape.replay(), in);
+      addRow(shape.production(), production, in);
+      addRow(shape.replay(), null, in);
     }
   }
 
-  private static void addRow(Histogram histogram, ByteReader in) {
+  private static void addRow(Histogram histogram, @Nullable Histogram all, ByteReader in) {
     long micros = 0;
     for (long count = in.varint(); count > 0; count = in.varint()) {
       micros += in.varint();
       histogram.recordValueWithCount(micros, count);
+      if (all != null) {
+        all.recordValueWithCount(micros, count);
+      }
     }
   }
 }

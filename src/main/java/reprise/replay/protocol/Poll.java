@@ -108,11 +108,17 @@ public record Poll(
                   out.list(answer.lanes, NEWS)
                       .list(answer.shapes, Codec.STRING)
                       .bytes(answer.latencies)
+                      .bytes(answer.sampled)
                       .bool(answer.cutOff)
                       .bool(answer.planLost),
               in ->
                   new Answer(
-                      in.list(NEWS), in.list(Codec.STRING), in.bytes(), in.bool(), in.bool())));
+                      in.list(NEWS),
+                      in.list(Codec.STRING),
+                      in.bytes(),
+                      in.bytes(),
+                      in.bool(),
+                      in.bool())));
 
   /** One lane, and where the coordinator knows it to be. */
   public record Lease(int lane, long epoch, String gateway, Mark mark) {}
@@ -121,6 +127,7 @@ public record Poll(
    * @param lanes one for each lease, in order
    * @param shapes statement texts that the latencies mention for the first time
    * @param latencies the {@link LatencyCounts} of the requests that these news count
+   * @param sampled their {@link SampledRequests}
    * @param cutOff true if the agent cannot reach a gateway or the recorders
    * @param planLost true if a page that it needs is gone, until the plan is built again
    */
@@ -128,6 +135,7 @@ public record Poll(
       List<LaneNews> lanes,
       List<String> shapes,
       byte[] latencies,
+      byte[] sampled,
       boolean cutOff,
       boolean planLost) {}
 

@@ -17,6 +17,14 @@ import reprise.runtime.Env;
 import reprise.runtime.HeapShare;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
+import reprise.store.backend.record.Clock;
+import reprise.store.backend.record.CrossLoopSink;
+import reprise.store.backend.record.RequestSink;
+import reprise.store.backend.record.StoreSource;
+import reprise.store.backend.replay.BesideSequencer;
+import reprise.store.backend.replay.TestStore;
+import reprise.store.backend.serve.RemoteGateways;
+import reprise.store.backend.serve.StoreGateway;
 import reprise.store.cluster.CachingClient;
 import reprise.store.cluster.StoreClient;
 import reprise.store.cluster.StoreNode;
@@ -59,11 +67,11 @@ public final class StoreBackend {
             incarnation,
             cluster.password(),
             folder ->
-                new HandedTape(
+                new CrossLoopSink(
                     env,
                     writer,
                     () ->
-                        Tape.of(
+                        RequestSink.of(
                             new StreamWriter(
                                 writer, vault.join(), folder, incarnation.name(), requestBuffer))))
         .open(

@@ -61,7 +61,7 @@ final class Batcher {
     if (record instanceof LogRecord.Origin) {
       flush();
     }
-    Records.write(record, batch);
+    StoreRecords.write(record, batch);
     if (record instanceof LogRecord.Timed timed) {
       batchTimestamp = timed.timestamp();
     }
@@ -147,7 +147,7 @@ final class Batcher {
     CompletableFuture<Done> done =
         batchConfirmed == null ? new CompletableFuture<>() : batchConfirmed;
     byte[] payload = batch.toArray();
-    if (payload.length > 4 * BATCH_BYTES) {
+    if (batch.array().length > BATCH_BYTES) {
       batch = new ByteWriter();
     }
     batch.truncate(0);

@@ -19,7 +19,7 @@ import reprise.runtime.Futures;
 import reprise.store.cluster.ShardCalls.TableKey;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowCache;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 
 /**
  * One loop's reads through a {@link RowCache}. It fetches what the cache lacks in batches, and
@@ -71,7 +71,7 @@ final class CachedRows {
   }
 
   CompletableFuture<List<byte @Nullable []>> get(
-      Snapshot snapshot, String table, List<byte[]> keys) {
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     if (keys.size() > MAX_KEYS) {
       return shards.get(snapshot, table, keys);
     }
@@ -90,7 +90,7 @@ final class CachedRows {
 
   /** A short range of integers is a list of keys, of which the cache knows the absent ones too. */
   CompletableFuture<List<Row>> scanIntegers(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     List<byte[]> keys = integers(from, to);
     if (keys.isEmpty()) {
       return shards.scanPage(snapshot, table, from, to, limit);
@@ -122,7 +122,7 @@ final class CachedRows {
 
   /** Null unless the cache has them all. */
   private @Nullable List<byte @Nullable []> lookUp(
-      Snapshot snapshot, String table, List<byte[]> keys) {
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     RowCache.Table rows = cache.table(table);
     var values = new ArrayList<byte @Nullable []>(keys.size());
     for (int i = 0; i < keys.size(); i++) {

@@ -10,8 +10,8 @@ import reprise.store.kv.LogRecord;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowCache;
 import reprise.store.kv.SentCommit;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.WriteSet;
 
 /**
@@ -37,7 +37,7 @@ public final class CachingClient implements Storage {
 
   /** The store had confirmed no later timestamp at that time. */
   private record Latest(long timestamp, long nanos) {
-    boolean vouchesFor(Snapshot snapshot, long now) {
+    boolean vouchesFor(StoreSnapshot snapshot, long now) {
       return snapshot.timestamp() >= timestamp && now - nanos < 2 * PERIOD_NANOS;
     }
   }
@@ -53,12 +53,12 @@ public final class CachingClient implements Storage {
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot() {
+  public CompletableFuture<StoreSnapshot> snapshot() {
     long asked = env.nanoTime();
     return store.sequencer.follow(applied).thenApply(answer -> catchUp(answer, asked));
   }
 
-  private Snapshot catchUp(Followed answer, long asked) {
+  private StoreSnapshot catchUp(Followed answer, long asked) {
     if (asked - newer.nanos() >= PERIOD_NANOS) {
       older = newer;
       newer = new Latest(answer.snapshot().timestamp(), asked);
@@ -88,44 +88,44 @@ public final class CachingClient implements Storage {
     rows = new CachedRows(env, cache, store.shards);
   }
 
-  private boolean isRecent(Snapshot snapshot) {
+  private boolean isRecent(StoreSnapshot snapshot) {
     long now = env.nanoTime();
     return newer.vouchesFor(snapshot, now) || older.vouchesFor(snapshot, now);
   }
 
   @Override
-  public void release(Snapshot snapshot) {
+  public void release(StoreSnapshot snapshot) {
     store.release(snapshot);
   }
 
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
-      Snapshot snapshot, String table, List<byte[]> keys) {
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     return isRecent(snapshot) ? rows.get(snapshot, table, keys) : store.get(snapshot, table, keys);
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return store.scan(snapshot, table, from, to, limit);
   }
 
   @Override
   public CompletableFuture<List<Row>> scanPage(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return store.scanPage(snapshot, table, from, to, limit);
   }
 
   @Override
   public CompletableFuture<List<Row>> scanIntegers(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return isRecent(snapshot)
         ? rows.scanIntegers(snapshot, table, from, to, limit)
         : scanPage(snapshot, table, from, to, limit);
   }
 
   @Override
-  public SentCommit send(Snapshot snapshot, WriteSet writes) {
+  public SentCommit send(StoreSnapshot snapshot, WriteSet writes) {
     return store.send(snapshot, writes);
   }
 

@@ -13,9 +13,9 @@ import reprise.runtime.Futures;
 import reprise.store.cluster.ShardCalls.Walk;
 import reprise.store.consensus.Entry;
 import reprise.store.consensus.Log;
-import reprise.store.kv.Checkpoint;
-import reprise.store.kv.Checkpoint.Place;
 import reprise.store.kv.Ledger;
+import reprise.store.kv.PendingCheckpoint;
+import reprise.store.kv.PendingCheckpoint.Place;
 import reprise.store.kv.VersionedRows.Cursor;
 
 /** Writes the state into the log again, rows from the shards, so that all before it can go. */
@@ -95,7 +95,7 @@ final class Checkpoints {
 
   /** How far the log is past the size at which a checkpoint is due, not counting its images. */
   private long excess() {
-    Checkpoint begun = ledger.checkpoint();
+    PendingCheckpoint begun = ledger.checkpoint();
     long rows =
         begun == null
             ? ledger.bulkBytes() * 3 / 2
@@ -105,7 +105,7 @@ final class Checkpoints {
 
   /** Null unless there is a checkpoint to go on with. */
   private @Nullable Place nextPlace() {
-    Checkpoint begun = ledger.checkpoint();
+    PendingCheckpoint begun = ledger.checkpoint();
     Place next = begun == null ? null : begun.next();
     return next != null && next.holdsFor(partitions) ? next : null;
   }
@@ -143,7 +143,7 @@ final class Checkpoints {
 
   /** Returns whether there is more to do. */
   private CompletableFuture<Boolean> copyNext(long origin) {
-    Checkpoint begun = ledger.checkpoint();
+    PendingCheckpoint begun = ledger.checkpoint();
     Place at = nextPlace();
     if (begun == null || at == null || at.partition() == partitions) {
       return continuing(origin, ledger::completeCheckpoint).thenApply(_ -> false);

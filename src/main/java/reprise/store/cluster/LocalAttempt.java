@@ -17,7 +17,7 @@ import reprise.store.consensus.Leader;
 import reprise.store.kv.Ledger;
 import reprise.store.kv.LogRecord;
 import reprise.store.kv.RowCache;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Ticket;
 
 /**
@@ -38,8 +38,8 @@ final class LocalAttempt {
   private final Queue<Runnable> requests = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainDue = new AtomicBoolean();
   private final List<AtomicLong> floors = new CopyOnWriteArrayList<>();
-  private volatile Snapshot decided;
-  private volatile Snapshot confirmed;
+  private volatile StoreSnapshot decided;
+  private volatile StoreSnapshot confirmed;
   private volatile boolean over;
 
   LocalAttempt(
@@ -95,7 +95,7 @@ final class LocalAttempt {
     return !over && leader.holdsLease();
   }
 
-  Snapshot latest(boolean asyncCommit) {
+  StoreSnapshot latest(boolean asyncCommit) {
     return asyncCommit ? decided : confirmed;
   }
 

@@ -10,14 +10,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
-import reprise.store.kv.Allowance;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.LastWrite;
 import reprise.store.kv.OpenSnapshots;
 import reprise.store.kv.PlantedFault;
+import reprise.store.kv.ReplayAllowance;
 import reprise.store.kv.ReplayStorage;
 import reprise.store.kv.Row;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 
@@ -39,6 +39,9 @@ public final class LocalStore implements ReplayStorage {
   private final AtomicLong floor;
   private boolean closed;
 
+  /** Whether this loop's last commit needs a sync. Only the sequencer's loop uses it. */
+  private boolean awaitsSync;
+
   LocalStore(
       Env loop,
       LocalAttempt shared,
@@ -55,10 +58,15 @@ public final class LocalStore implements ReplayStorage {
     raiseFloor();
   }
 
-  /** Has the commits so far synced now, and not with later ones. */
+  /** Has the last commit synced now, unless it lost a conflict and has its answer already. */
   public void hurryCommits() {
     if (!asyncCommit) {
-      shared.tell(Sequencer::flushIfAwaited);
+      shared.tell(
+          sequencer -> {
+            if (awaitsSync) {
+              sequencer.flushIfAwaited();
+            }
+          });
     }
   }
 
@@ -68,65 +76,65 @@ public final class LocalStore implements ReplayStorage {
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot() {
+  public CompletableFuture<StoreSnapshot> snapshot() {
     return shared.serves()
         ? completedFuture(hold(shared.latest(asyncCommit)))
         : call(_ -> completedFuture(shared.latest(asyncCommit))).thenApply(this::hold);
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot(Ticket ticket) {
+  public CompletableFuture<StoreSnapshot> snapshot(Ticket ticket) {
     if (ticket.position() < shared.attempt.firstNewPosition() || !shared.serves()) {
       return call(sequencer ->
               completedFuture(
                   sequencer.snapshotFor(ticket, shared.latest(asyncCommit).timestamp())))
           .thenApply(this::hold);
     }
-    Snapshot latest = shared.latest(asyncCommit);
+    StoreSnapshot latest = shared.latest(asyncCommit);
     shared.logSnapshot(ticket, latest.timestamp());
     PlantedFault fault = shared.attempt.fault();
     return completedFuture(
         hold(
             fault == null
                 ? latest
-                : new Snapshot(
+                : new StoreSnapshot(
                     latest.timestamp(),
                     latest.schemaTimestamp(),
                     null,
                     fault.at(ticket.position()))));
   }
 
-  private Snapshot hold(Snapshot snapshot) {
+  private StoreSnapshot hold(StoreSnapshot snapshot) {
     open.hold(snapshot.timestamp());
     return snapshot;
   }
 
   @Override
-  public void release(Snapshot snapshot) {
+  public void release(StoreSnapshot snapshot) {
     open.release(snapshot.timestamp());
   }
 
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
-      Snapshot snapshot, String table, List<byte[]> keys) {
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     return sample.takesNext() ? shards.get(snapshot, table, keys) : rows.get(snapshot, table, keys);
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return shards.scan(snapshot, table, from, to, limit);
   }
 
   @Override
   public CompletableFuture<List<Row>> scanPage(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return shards.scanPage(snapshot, table, from, to, limit);
   }
 
   @Override
   public CompletableFuture<List<Row>> scanIntegers(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return sample.takesNext()
         ? scanPage(snapshot, table, from, to, limit)
         : rows.scanIntegers(snapshot, table, from, to, limit);
@@ -143,12 +151,13 @@ public final class LocalStore implements ReplayStorage {
   }
 
   @Override
-  public CompletableFuture<LastWrite> lastWrite(Snapshot snapshot, String table, byte[] key) {
+  public CompletableFuture<LastWrite> lastWrite(StoreSnapshot snapshot, String table, byte[] key) {
     return shards.lastWrite(snapshot, table, key);
   }
 
   @Override
-  public CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes, Ticket ticket) {
+  public CompletableFuture<CommitResult> commit(
+      StoreSnapshot snapshot, WriteSet writes, Ticket ticket) {
     long timestamp = snapshot.timestamp();
     return StoreClient.sized(
         voters,
@@ -158,11 +167,16 @@ public final class LocalStore implements ReplayStorage {
                 sequencer ->
                     asyncCommit
                         ? completedFuture(sequencer.commitAsync(ticket, timestamp, writes))
-                        : sequencer.commitGathered(ticket, timestamp, writes)));
+                        : noteWait(sequencer.commitGathered(ticket, timestamp, writes))));
+  }
+
+  private CompletableFuture<CommitResult> noteWait(CompletableFuture<CommitResult> commit) {
+    awaitsSync = !commit.isDone();
+    return commit;
   }
 
   @Override
-  public CompletableFuture<Allowance> allowance(long attempt, Allowance known) {
+  public CompletableFuture<ReplayAllowance> allowance(long attempt, ReplayAllowance known) {
     return call(sequencer -> sequencer.runAhead(attempt).next(known));
   }
 

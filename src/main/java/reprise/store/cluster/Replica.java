@@ -29,7 +29,7 @@ import reprise.store.kv.LogRecord;
  */
 final class Replica implements Voter.Listener {
   private final Env env;
-  private final Layout layout;
+  private final StoreLayout layout;
   private final Tuning tuning;
   private final RpcServer server;
   private final Voter voter;
@@ -49,7 +49,7 @@ final class Replica implements Voter.Listener {
   private @Nullable Leader leader;
   private volatile @Nullable Sequencer sequencer;
 
-  Replica(Env env, Layout layout, int number, Tuning tuning, RpcServer server) {
+  Replica(Env env, StoreLayout layout, int number, Tuning tuning, RpcServer server) {
     this.env = env;
     this.layout = layout;
     this.tuning = tuning;
@@ -154,7 +154,7 @@ final class Replica implements Voter.Listener {
       throw Failure.unreachable("the store has no sequencer: too few of its nodes are up");
     } else if (seen > ledger.timestamp()) {
       throw new Halt(
-          "the store has lost commits: its log ends at timestamp %d, and a gateway had %d confirmed. See \"When two disks go wrong\" in docs/store.md"
+          "the store has lost commits: its log ends at timestamp %d, and a gateway had %d confirmed. See \"When two disks go wrong\" in docs/internals/store.md"
               .formatted(ledger.timestamp(), seen));
     }
     return sequencer;
@@ -229,7 +229,7 @@ final class Replica implements Voter.Listener {
   private void apply(List<Entry> entries) {
     reading = false;
     for (Entry entry : entries) {
-      Records.forEach(
+      StoreRecords.forEach(
           entry,
           record -> {
             ledger.apply(record);

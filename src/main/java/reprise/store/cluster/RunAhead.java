@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.util.concurrent.CompletableFuture;
-import reprise.store.kv.Allowance;
+import reprise.store.kv.ReplayAllowance;
 import reprise.store.kv.WriteSet;
 
 /**
@@ -48,8 +48,8 @@ final class RunAhead {
   private long firstJudged = Long.MAX_VALUE;
   private long saved;
   private long expectedEnd;
-  private Allowance allowance = Allowance.NONE;
-  private CompletableFuture<Allowance> next = new CompletableFuture<>();
+  private ReplayAllowance allowance = ReplayAllowance.NONE;
+  private CompletableFuture<ReplayAllowance> next = new CompletableFuture<>();
 
   private static final class Page {
     final int[] bytes = new int[PAGE];
@@ -62,12 +62,12 @@ final class RunAhead {
   }
 
   /** Completes once the allowance is another, or at the next {@link #announce}. */
-  CompletableFuture<Allowance> next(Allowance known) {
+  CompletableFuture<ReplayAllowance> next(ReplayAllowance known) {
     return known.equals(allowance) ? next : completedFuture(allowance);
   }
 
   void announce() {
-    CompletableFuture<Allowance> awaited = next;
+    CompletableFuture<ReplayAllowance> awaited = next;
     next = new CompletableFuture<>();
     awaited.complete(allowance);
   }
@@ -116,7 +116,7 @@ final class RunAhead {
     firstBeyond = unsavedBytes > budget ? findFirstBeyond() : Long.MAX_VALUE;
     long limit = Math.min(expectedEnd, firstBeyond);
     if (limit != allowance.limit() || saved != allowance.saved()) {
-      allowance = new Allowance(saved, limit);
+      allowance = new ReplayAllowance(saved, limit);
       announce();
     }
   }

@@ -22,8 +22,8 @@ import reprise.store.kv.CommitResult;
 import reprise.store.kv.Ledger;
 import reprise.store.kv.LogRecord;
 import reprise.store.kv.RowCache;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.StoreFull;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.Window;
 import reprise.store.kv.WriteSet;
@@ -107,9 +107,9 @@ final class Sequencer {
     return confirmed > 0 && leader.holdsLease();
   }
 
-  CompletableFuture<Snapshot> snapshot(Begin begin) {
+  CompletableFuture<StoreSnapshot> snapshot(Begin begin) {
     holds.lower(begin.client(), confirmed);
-    Snapshot snapshot = ledger.snapshotAt(confirmed);
+    StoreSnapshot snapshot = ledger.snapshotAt(confirmed);
     String gateway = begin.incarnation();
     Window window = snapshot.window();
     if (window == null) {
@@ -219,7 +219,7 @@ final class Sequencer {
   }
 
   /** The ticket's first snapshot, which is at {@code timestamp} if it has none yet. */
-  Snapshot snapshotFor(Ticket ticket, long timestamp) {
+  StoreSnapshot snapshotFor(Ticket ticket, long timestamp) {
     return ledger.snapshotFor(ticket, timestamp);
   }
 
@@ -277,8 +277,8 @@ final class Sequencer {
         () -> told(lost.incarnation(), ledger.settle(lost.snapshot(), lost.transaction())));
   }
 
-  private Snapshot told(String gateway, Snapshot it) {
-    return new Snapshot(it.timestamp(), it.schemaTimestamp(), told(gateway, it.window()));
+  private StoreSnapshot told(String gateway, StoreSnapshot it) {
+    return new StoreSnapshot(it.timestamp(), it.schemaTimestamp(), told(gateway, it.window()));
   }
 
   private CommitResult told(String gateway, CommitResult it) {

@@ -9,19 +9,19 @@ import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.runtime.Lineage;
 import reprise.runtime.Method;
-import reprise.store.kv.Codecs;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.KvCodecs;
 import reprise.store.kv.LogRecord;
 import reprise.store.kv.RowPack;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.Window;
 import reprise.store.kv.WriteSet;
 
 /** What clients ask of the sequencer. A voter that is not the sequencer answers "unreachable". */
 final class SequencerCalls {
-  private static final Codec<Snapshot> SNAPSHOT_CODEC =
+  private static final Codec<StoreSnapshot> SNAPSHOT_CODEC =
       new Codec<>(SequencerCalls::writeSnapshot, SequencerCalls::readSnapshot);
 
   private static final Codec<CommitResult> RESULT =
@@ -36,12 +36,12 @@ final class SequencerCalls {
 
   private static final Codec<LogRecord.Committed> COMMITTED =
       new Codec<>(
-          (it, out) -> out.varint(it.timestamp()).value(it.writes(), Codecs.WRITES),
+          (it, out) -> out.varint(it.timestamp()).value(it.writes(), KvCodecs.WRITES),
           in ->
               new LogRecord.Committed(
-                  in.varint(), 0, LogRecord.NO_TICKET, in.value(Codecs.WRITES)));
+                  in.varint(), 0, LogRecord.NO_TICKET, in.value(KvCodecs.WRITES)));
 
-  static final Method<Begin, Snapshot> SNAPSHOT =
+  static final Method<Begin, StoreSnapshot> SNAPSHOT =
       Method.of("store.snapshot", BEGIN, SNAPSHOT_CODEC);
 
   /** A snapshot for a client that caches rows. */
@@ -64,11 +64,11 @@ final class SequencerCalls {
                     .string(it.incarnation)
                     .int64(it.transaction)
                     .varint(it.snapshot);
-                out.value(it.writes, Codecs.WRITES);
+                out.value(it.writes, KvCodecs.WRITES);
               },
               in ->
                   new Commit(
-                      in.int64(), in.string(), in.int64(), in.varint(), in.value(Codecs.WRITES))),
+                      in.int64(), in.string(), in.int64(), in.varint(), in.value(KvCodecs.WRITES))),
           RESULT);
 
   static final Method<Settle, CommitResult> SETTLE =
@@ -93,16 +93,16 @@ final class SequencerCalls {
           Codec.LONG);
 
   static final Method<Done, Map<String, Long>> SEQUENCES =
-      Method.of("store.sequences", Codec.DONE, Codecs.SEQUENCES);
+      Method.of("store.sequences", Codec.DONE, KvCodecs.SEQUENCES);
 
   static final Method<Map<String, Long>, Done> ADVANCE_SEQUENCES =
-      Method.of("store.advanceSequences", Codecs.SEQUENCES);
+      Method.of("store.advanceSequences", KvCodecs.SEQUENCES);
 
   static final Method<Done, String> IDENTITY =
       Method.of("store.identity", Codec.DONE, Codec.STRING);
   static final Method<Done, Lineage> LINEAGE =
       Method.of("store.lineage", Codec.DONE, Codec.json(Lineage.class));
-  static final Method<String, Snapshot> OPEN_WINDOW =
+  static final Method<String, StoreSnapshot> OPEN_WINDOW =
       Method.of("store.openWindow", Codec.STRING, SNAPSHOT_CODEC);
   static final Method<Done, String> OPEN_FOLDER =
       Method.of("store.openFolder", Codec.DONE, Codec.STRING);
@@ -182,7 +182,7 @@ final class SequencerCalls {
   record Follow(Begin begin, long applied) {}
 
   /** The commits are in order, up to the snapshot. The oldest, or all, may be missing. */
-  record Followed(Snapshot snapshot, List<LogRecord.Committed> commits) {}
+  record Followed(StoreSnapshot snapshot, List<LogRecord.Committed> commits) {}
 
   record Commit(
       long client, String incarnation, long transaction, long snapshot, WriteSet writes) {}
@@ -214,20 +214,20 @@ final class SequencerCalls {
   private static void writeWindow(@Nullable Window window, ByteWriter out) {
     out.bool(window != null);
     if (window != null) {
-      out.value(window, Codecs.WINDOW).varint(window.ageMicros()).varint(window.seat());
+      out.value(window, KvCodecs.WINDOW).varint(window.ageMicros()).varint(window.seat());
     }
   }
 
   private static @Nullable Window readWindow(ByteReader in) {
-    return in.bool() ? in.value(Codecs.WINDOW).asTold(in.varint(), in.smallVarint()) : null;
+    return in.bool() ? in.value(KvCodecs.WINDOW).asTold(in.varint(), in.smallVarint()) : null;
   }
 
-  private static void writeSnapshot(Snapshot snapshot, ByteWriter out) {
+  private static void writeSnapshot(StoreSnapshot snapshot, ByteWriter out) {
     out.varint(snapshot.timestamp()).signed(snapshot.schemaTimestamp());
     writeWindow(snapshot.window(), out);
   }
 
-  private static Snapshot readSnapshot(ByteReader in) {
-    return new Snapshot(in.varint(), in.signed(), readWindow(in));
+  private static StoreSnapshot readSnapshot(ByteReader in) {
+    return new StoreSnapshot(in.varint(), in.signed(), readWindow(in));
   }
 }

@@ -24,7 +24,7 @@ import reprise.store.cluster.SequencerCalls.Followed;
 import reprise.store.cluster.SequencerCalls.Hold;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.OpenSnapshots;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.WriteSet;
 
 /**
@@ -68,7 +68,7 @@ final class SequencerClient {
   private @Nullable CompletableFuture<Done> found;
 
   /** {@code onReplaced} is told the number of a node that has lost its place as the sequencer. */
-  SequencerClient(Env env, Layout layout, String incarnation, IntConsumer onReplaced) {
+  SequencerClient(Env env, StoreLayout layout, String incarnation, IntConsumer onReplaced) {
     this.env = env;
     this.onReplaced = onReplaced;
     this.incarnation = incarnation;
@@ -89,7 +89,7 @@ final class SequencerClient {
     return Futures.retry(env, StoreClient.PATIENCE, this::found, () -> callOnce(method, request));
   }
 
-  CompletableFuture<Snapshot> snapshot() {
+  CompletableFuture<StoreSnapshot> snapshot() {
     return held(() -> call(SequencerCalls.SNAPSHOT, new Begin(id, incarnation)), it -> it);
   }
 
@@ -100,7 +100,7 @@ final class SequencerClient {
   }
 
   private <T> CompletableFuture<T> held(
-      Supplier<CompletableFuture<T>> ask, Function<T, Snapshot> snapshot) {
+      Supplier<CompletableFuture<T>> ask, Function<T, StoreSnapshot> snapshot) {
     takesSnapshots = true;
     long floor = confirmed;
     open.hold(floor);
@@ -114,7 +114,7 @@ final class SequencerClient {
             });
   }
 
-  void release(Snapshot snapshot) {
+  void release(StoreSnapshot snapshot) {
     open.release(snapshot.timestamp());
   }
 

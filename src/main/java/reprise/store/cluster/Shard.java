@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
@@ -42,9 +43,9 @@ final class Shard {
   private static final Duration LONGEST_WAIT = Duration.ofMillis(200);
 
   private final Env env;
-  private final Layout layout;
+  private final StoreLayout layout;
   private final int node;
-  private final long historyBytes;
+  private final Tuning tuning;
   private final Int2ObjectMap<VersionedRows> partitions = new Int2ObjectArrayMap<>();
 
   /** The reads that are ahead of the log, by timestamp. */
@@ -54,6 +55,11 @@ final class Shard {
   private long originIndex;
 
   private long imagesEnd = UNKNOWN;
+  private LookAhead lookAhead;
+
+  /** Null unless the shard is looking ahead. */
+  private LookAhead.@Nullable Bookmark bookmark;
+
   private int waitingReads;
   private long appliedIndex;
   private long appliedTerm;
@@ -68,9 +74,10 @@ final class Shard {
 
   private long peakSinceOrigin;
 
-  Shard(Env env, Layout layout, int node, long historyBytes) {
+  Shard(Env env, StoreLayout layout, int node, Tuning tuning) {
     this.env = env;
-    this.historyBytes = historyBytes;
+    this.tuning = tuning;
+    this.lookAhead = new LookAhead(tuning, this::liveBytes);
     this.layout = layout;
     this.node = node;
   }
@@ -175,23 +182,18 @@ final class Shard {
     if (isOfAnotherHistory(append)) {
       LOG.warn("the store was started afresh or restored, so the shard builds its rows again");
       partitions.clear();
-      imagesEnd = UNKNOWN;
-      appliedIndex = 0;
-      appliedTerm = 0;
+      startOverAfter(0, 0);
     }
     if (append.previousIndex() > appliedIndex) {
       if (!append.beginsLog()) {
         return new Ack(0, false, appliedIndex);
       }
-      imagesEnd = UNKNOWN;
-      appliedIndex = append.previousIndex();
-      appliedTerm = append.previousTerm();
+      startOverAfter(append.previousIndex(), append.previousTerm());
     }
+    lookAhead.committed(append.commitIndex());
     for (Entry entry : append.entries()) {
       if (entry.index() == appliedIndex + 1) {
-        appliedIndex = entry.index();
-        appliedTerm = entry.term();
-        Records.forEach(entry, imagesEnd == UNKNOWN ? this::restore : this::apply);
+        take(entry);
       }
     }
     while (hasRows() && !waiting.isEmpty() && waiting.firstKey() <= timestamp) {
@@ -202,6 +204,45 @@ final class Shard {
     return appliedIndex < append.endIndex()
         ? new Ack(0, false, appliedIndex)
         : new Ack(0, true, append.endIndex());
+  }
+
+  private void startOverAfter(long index, long term) {
+    imagesEnd = UNKNOWN;
+    bookmark = null;
+    lookAhead = new LookAhead(tuning, this::liveBytes);
+    goOnAfter(index, term);
+  }
+
+  private void goOnAfter(long index, long term) {
+    appliedIndex = index;
+    appliedTerm = term;
+  }
+
+  private void take(Entry entry) {
+    goOnAfter(entry.index(), entry.term());
+    if (bookmark != null) {
+      evictFor(entry, bookmark);
+      return;
+    }
+    StoreRecords.forEach(entry, imagesEnd == UNKNOWN ? this::restore : this::apply);
+    if (lookAhead.isDueAfter(appliedIndex, entry.payload().length)) {
+      LOG.info("the rows at entry {} do not fit, so the shard looks ahead", appliedIndex);
+      bookmark = new LookAhead.Bookmark(appliedIndex, appliedTerm);
+      if (imagesEnd == UNKNOWN) {
+        goOnAfter(originIndex, originTerm);
+      }
+    }
+  }
+
+  private void evictFor(Entry later, LookAhead.Bookmark from) {
+    StoreRecords.forEach(
+        later, record -> partitions.values().forEach(rows -> rows.evictFor(record)));
+    if (lookAhead.endsAt(later.index())) {
+      partitions.values().forEach(VersionedRows::sweep);
+      lookAhead.finished();
+      bookmark = null;
+      goOnAfter(from.index(), from.term());
+    }
   }
 
   /** Whether the sender's log lacks the last entry that was applied here. */
@@ -220,7 +261,7 @@ final class Shard {
    * Images lack versions that were let go while they were taken. The log says which by their end.
    */
   private boolean hasRows() {
-    return appliedIndex >= imagesEnd;
+    return bookmark == null && appliedIndex >= imagesEnd;
   }
 
   private void apply(LogRecord record) {
@@ -267,7 +308,8 @@ final class Shard {
         partitions.put(
             partition,
             new VersionedRows(
-                (table, key) -> layout.partitionOf(table, key) == partition, historyBytes));
+                (table, key) -> layout.partitionOf(table, key) == partition,
+                tuning.historyBytes()));
       }
     }
   }

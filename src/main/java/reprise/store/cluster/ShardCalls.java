@@ -11,7 +11,7 @@ import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.TableDigests.Digest;
 import reprise.runtime.Method;
-import reprise.store.kv.Codecs;
+import reprise.store.kv.KvCodecs;
 import reprise.store.kv.LastWrite;
 import reprise.store.kv.RowCache;
 import reprise.store.kv.RowCache.Fetched;
@@ -30,8 +30,9 @@ final class ShardCalls {
               out.varint(it.partition)
                   .varint(it.timestamp)
                   .varint(it.budget)
-                  .value(it.from, Codecs.CURSOR),
-          in -> new Walk(in.smallVarint(), in.varint(), in.smallVarint(), in.value(Codecs.CURSOR)));
+                  .value(it.from, KvCodecs.CURSOR),
+          in ->
+              new Walk(in.smallVarint(), in.varint(), in.smallVarint(), in.value(KvCodecs.CURSOR)));
 
   private static final Codec<Get> KEYS =
       new Codec<>(
@@ -90,8 +91,8 @@ final class ShardCalls {
                       in.nullableBytes(),
                       in.smallVarint())),
           new Codec<>(
-              (it, out) -> out.list(it.rows(), Codecs.ROW).bool(it.cut()),
-              in -> new Scanned(in.list(Codecs.ROW), in.bool())));
+              (it, out) -> out.list(it.rows(), KvCodecs.ROW).bool(it.cut()),
+              in -> new Scanned(in.list(KvCodecs.ROW), in.bool())));
 
   static final Method<Walk, Step<SortedMap<String, Digest>>> DIGEST =
       Method.of(
@@ -105,8 +106,8 @@ final class ShardCalls {
           WALK,
           step(
               new Codec<Image>(
-                  (it, out) -> out.list(it.pages(), Codecs.PAGE).varint(it.horizon()),
-                  in -> new Image(in.list(Codecs.PAGE), in.varint()))));
+                  (it, out) -> out.list(it.pages(), KvCodecs.PAGE).varint(it.horizon()),
+                  in -> new Image(in.list(KvCodecs.PAGE), in.varint()))));
 
   /** Answered once the shard could serve a snapshot at this timestamp. */
   static final Method<Long, Long> REACHED = Method.of("store.reached", Codec.LONG, Codec.LONG);
@@ -125,8 +126,8 @@ final class ShardCalls {
           "store.measure",
           new Codec<>(
               (it, out) ->
-                  out.varint(it.partition).varint(it.timestamp).value(it.writes, Codecs.WRITES),
-              in -> new Measure(in.smallVarint(), in.varint(), in.value(Codecs.WRITES))),
+                  out.varint(it.partition).varint(it.timestamp).value(it.writes, KvCodecs.WRITES),
+              in -> new Measure(in.smallVarint(), in.varint(), in.value(KvCodecs.WRITES))),
           new Codec<>(
               (it, out) -> out.varint(it.bytes()).signed(it.growth()),
               in -> new RowSizes(in.varint(), in.signed())));
@@ -163,10 +164,10 @@ final class ShardCalls {
           Cursor next = step.next();
           out.bool(next != null);
           if (next != null) {
-            out.value(next, Codecs.CURSOR);
+            out.value(next, KvCodecs.CURSOR);
           }
         },
-        in -> new Step<>(in.value(found), in.bool() ? in.value(Codecs.CURSOR) : null));
+        in -> new Step<>(in.value(found), in.bool() ? in.value(KvCodecs.CURSOR) : null));
   }
 
   private static void writeValues(Values found, ByteWriter out) {

@@ -28,7 +28,7 @@ import reprise.store.kv.Row;
 import reprise.store.kv.RowCache;
 import reprise.store.kv.RowSizes;
 import reprise.store.kv.RowSource;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.VersionedRows.Cursor;
 import reprise.store.kv.VersionedRows.Image;
 import reprise.store.kv.VersionedRows.Scanned;
@@ -49,7 +49,7 @@ final class ShardClient {
   private static final int EXTRA_ROWS = 1024;
 
   private final Env env;
-  final Layout layout;
+  final StoreLayout layout;
   private final List<RpcClient> shards;
   private final KeyLists lists;
 
@@ -58,7 +58,7 @@ final class ShardClient {
 
   private long newestAsked;
 
-  ShardClient(Env env, Layout layout) {
+  ShardClient(Env env, StoreLayout layout) {
     this.env = env;
     this.layout = layout;
     this.lists = new KeyLists(env);
@@ -67,7 +67,7 @@ final class ShardClient {
   }
 
   CompletableFuture<List<byte @Nullable []>> get(
-      Snapshot snapshot, String table, List<byte[]> keys) {
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     if (keys.size() == 1) {
       return get(
           new Get(layout.partitionOf(table, keys.getFirst()), snapshot.timestamp(), table, keys));
@@ -83,7 +83,7 @@ final class ShardClient {
         .thenApply(found -> found.values());
   }
 
-  CompletableFuture<LastWrite> lastWrite(Snapshot snapshot, String table, byte[] key) {
+  CompletableFuture<LastWrite> lastWrite(StoreSnapshot snapshot, String table, byte[] key) {
     var get = new Get(layout.partitionOf(table, key), snapshot.timestamp(), table, List.of(key));
     return read(get.partition(), get.snapshot(), ShardCalls.LAST_WRITE, get);
   }
@@ -93,18 +93,18 @@ final class ShardClient {
   }
 
   CompletableFuture<List<Row>> scan(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return scan(snapshot, table, from, to, limit, _ -> false);
   }
 
   /** See {@link RowSource#scanPage}. */
   CompletableFuture<List<Row>> scanPage(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return scan(snapshot, table, from, to, limit, RowSource::fillPage);
   }
 
   private CompletableFuture<List<Row>> scan(
-      Snapshot snapshot,
+      StoreSnapshot snapshot,
       String table,
       byte[] from,
       byte @Nullable [] to,

@@ -19,9 +19,9 @@ import reprise.store.kv.CommitResult;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.SentCommit;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.VersionedRows;
 import reprise.store.kv.WriteSet;
@@ -48,42 +48,42 @@ public final class StoreClient implements Storage, StoreAdmin {
 
   /** {@code incarnation} is a gateway's name on rosters, or empty for a client that is none. */
   public StoreClient(Env env, Cluster cluster, Node.Side side, String incarnation) {
-    Layout layout = Layout.of(cluster, side);
+    StoreLayout layout = StoreLayout.of(cluster, side);
     this.shards = new ShardClient(env, layout);
     this.sequencer = new SequencerClient(env, layout, incarnation, shards::avoid);
     this.partitions = layout.partitions().size();
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot() {
+  public CompletableFuture<StoreSnapshot> snapshot() {
     return sequencer.snapshot();
   }
 
   @Override
-  public void release(Snapshot snapshot) {
+  public void release(StoreSnapshot snapshot) {
     sequencer.release(snapshot);
   }
 
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
-      Snapshot snapshot, String table, List<byte[]> keys) {
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     return shards.get(snapshot, table, keys);
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return shards.scan(snapshot, table, from, to, limit);
   }
 
   @Override
   public CompletableFuture<List<Row>> scanPage(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return shards.scanPage(snapshot, table, from, to, limit);
   }
 
   @Override
-  public SentCommit send(Snapshot snapshot, WriteSet writes) {
+  public SentCommit send(StoreSnapshot snapshot, WriteSet writes) {
     long transaction = sequencer.newRequest();
     return new SentCommit(
         sized(sequencer, writes, () -> commitInTurn(transaction, snapshot, writes)),
@@ -92,7 +92,7 @@ public final class StoreClient implements Storage, StoreAdmin {
 
   /** The voters are warned again once a large one has room, which may take a while. */
   private CompletableFuture<CommitResult> commitInTurn(
-      long transaction, Snapshot snapshot, WriteSet writes) {
+      long transaction, StoreSnapshot snapshot, WriteSet writes) {
     long bytes = writes.bytes(LENGTH_BYTES_PER_ROW);
     return bytes <= STALLING_BYTES
         ? sequencer.commit(transaction, snapshot.timestamp(), writes)
@@ -148,7 +148,7 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<TableDigests> digests(Snapshot snapshot) {
+  public CompletableFuture<TableDigests> digests(StoreSnapshot snapshot) {
     var total = new TreeMap<String, TableDigests.Digest>();
     return shards
         .walk(
@@ -164,7 +164,7 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Snapshot> openWindow(String folder) {
+  public CompletableFuture<StoreSnapshot> openWindow(String folder) {
     return sequencer.call(SequencerCalls.OPEN_WINDOW, folder);
   }
 

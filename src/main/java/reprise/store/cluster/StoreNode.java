@@ -15,13 +15,13 @@ import reprise.store.consensus.Voter;
 
 /** A store node: a shard on a loop of its own and, on a side's first three nodes, a voter. */
 public final class StoreNode {
-  private final Layout layout;
+  private final StoreLayout layout;
   private final @Nullable Replica replica;
   private final Map<Env, Clients> clientsOfLoop = new ConcurrentHashMap<>();
 
   private record Clients(ShardClient shards, SequencerClient voters) {}
 
-  private StoreNode(Layout layout, @Nullable Replica replica) {
+  private StoreNode(StoreLayout layout, @Nullable Replica replica) {
     this.layout = layout;
     this.replica = replica;
   }
@@ -35,7 +35,7 @@ public final class StoreNode {
 
   static CompletableFuture<StoreNode> start(
       Env env, Cluster cluster, Node node, RpcServer control, Tuning tuning) {
-    Layout layout = Layout.of(cluster, node.side());
+    StoreLayout layout = StoreLayout.of(cluster, node.side());
     int number = layout.nodes().indexOf(node);
     if (number >= Voter.COUNT && Voter.hasLog(env.disk())) {
       throw Failure.badInput(
@@ -48,8 +48,7 @@ public final class StoreNode {
             env,
             Futures.done()
                 .thenComposeAsync(
-                    _ -> new Shard(shardLoop, layout, number, tuning.historyBytes()).listen(),
-                    shardLoop))
+                    _ -> new Shard(shardLoop, layout, number, tuning).listen(), shardLoop))
         .thenCompose(
             _ -> {
               if (number >= Voter.COUNT) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,8 @@ public final class Log {
   private final Env env;
   private final Sizes sizes;
   private final LongConsumer onDamage;
-  private final TreeMap<Long, Segment> segments = new TreeMap<>();
-  private final Set<Segment> dirty = new LinkedHashSet<>();
+  private final TreeMap<Long, LogSegment> segments = new TreeMap<>();
+  private final Set<LogSegment> dirty = new LinkedHashSet<>();
   private final Long2ObjectOpenHashMap<Entry> cache = new Long2ObjectOpenHashMap<>();
   private long cachedBytes;
   private long firstIndex = 1;
@@ -48,6 +49,7 @@ public final class Log {
 
   private CompletableFuture<Done> syncing = Futures.done();
   private @Nullable CompletableFuture<Done> nextSync;
+  private CompletableFuture<Done> largeRead = Futures.done();
   private CompletableFuture<Done> trashEmptied = Futures.done();
 
   /**
@@ -67,10 +69,10 @@ public final class Log {
   /** Reads the files, and drops everything from the first torn or damaged entry on. */
   CompletableFuture<Done> open() {
     env.disk().list(TRASH).forEach(item -> deleteLater(TRASH + "/" + item));
-    var found = new ArrayList<Segment>();
+    var found = new ArrayList<LogSegment>();
     for (String folder : numbered(FOLDER)) {
       for (String file : numbered(FOLDER + "/" + folder)) {
-        found.add(new Segment(env.disk(), Long.parseLong(folder), Long.parseLong(file)));
+        found.add(new LogSegment(env.disk(), Long.parseLong(folder), Long.parseLong(file)));
       }
     }
     return Futures.forEach(found, 1, this::recover)
@@ -91,11 +93,11 @@ public final class Log {
     return env.disk().list(folder).stream().filter(name -> name.matches("\\d{16}")).toList();
   }
 
-  private boolean holds(Segment segment) {
+  private boolean holds(LogSegment segment) {
     return Objects.equals(segments.get(segment.first), segment);
   }
 
-  private CompletableFuture<Done> recover(Segment segment) {
+  private CompletableFuture<Done> recover(LogSegment segment) {
     boolean begins = segments.isEmpty();
     if (begins ? segment.first != segment.origin || removals > 0 : segment.first != lastIndex + 1) {
       removals++;
@@ -132,7 +134,7 @@ public final class Log {
   }
 
   public long bytes() {
-    return segments.values().stream().mapToLong(Segment::bytes).sum();
+    return segments.values().stream().mapToLong(LogSegment::bytes).sum();
   }
 
   long syncedIndex() {
@@ -163,11 +165,11 @@ public final class Log {
     }
     if (entry.origin() || segmentOf(lastIndex).bytes() >= sizes.segmentBytes()) {
       long origin = entry.origin() ? entry.index() : segmentOf(lastIndex).origin;
-      segments.put(entry.index(), new Segment(env.disk(), origin, entry.index()));
+      segments.put(entry.index(), new LogSegment(env.disk(), origin, entry.index()));
       firstIndex = segments.firstKey();
     }
     lastIndex = entry.index();
-    Segment segment = segmentOf(lastIndex);
+    LogSegment segment = segmentOf(lastIndex);
     segment.append(entry);
     dirty.add(segment);
     cache.put(lastIndex, entry);
@@ -194,7 +196,7 @@ public final class Log {
     nextSync = null;
     long covered = lastIndex;
     long removalsBefore = removals;
-    var flushed = Futures.all(dirty.stream().map(Segment::flush).toList());
+    var flushed = Futures.all(dirty.stream().map(LogSegment::flush).toList());
     dirty.clear();
     Futures.detach(
         env,
@@ -233,7 +235,7 @@ public final class Log {
    * look at its bounds again.
    */
   public CompletableFuture<List<Entry>> read(long from, long upTo) {
-    Segment segment = segmentOf(from);
+    LogSegment segment = segmentOf(from);
     long oldestCached = oldestCached();
     if (from >= oldestCached) {
       var entries = new ArrayList<Entry>();
@@ -248,23 +250,38 @@ public final class Log {
 
   /** Reads some synced entries from the disk, cached or not, and counts those that are intact. */
   CompletableFuture<Integer> check(long from, long upTo) {
-    Segment segment = segmentOf(from);
+    LogSegment segment = segmentOf(from);
     if (!onDisk(() -> segment.existsOn(env.disk()))) {
       throw new Halt("a file of the store's log has been deleted");
     }
     return readFromDisk(segment, from, upTo).thenApply(List::size);
   }
 
-  private CompletableFuture<List<Entry>> readFromDisk(Segment segment, long from, long upTo) {
+  /** Large entries take turns, since at a start every shard and the ledger ask for one at once. */
+  private CompletableFuture<List<Entry>> readFromDisk(LogSegment segment, long from, long upTo) {
     long to = segment.lastWithin(from, upTo, READ_BYTES);
     long removalsBefore = removals;
+    BooleanSupplier held = () -> removals == removalsBefore && from >= firstIndex;
+    if (segment.bytesOf(from, to) <= READ_BYTES) {
+      return readWhile(held, segment, from, to);
+    }
+    var read = largeRead.thenCompose(_ -> readWhile(held, segment, from, to));
+    largeRead = read.handleAsync((_, _) -> Done.DONE, env);
+    return read;
+  }
+
+  private CompletableFuture<List<Entry>> readWhile(
+      BooleanSupplier held, LogSegment segment, long from, long to) {
+    if (!held.getAsBoolean()) {
+      return completedFuture(List.of());
+    }
     return Halt.onError(env, "cannot read the store's log", segment.read(from, to))
         .thenApply(
             entries -> {
-              if (removals == removalsBefore && from >= firstIndex && entries.size() <= to - from) {
+              if (held.getAsBoolean() && entries.size() <= to - from) {
                 onDamage.accept(from + entries.size());
               }
-              return removals == removalsBefore && from >= firstIndex ? entries : List.of();
+              return held.getAsBoolean() ? entries : List.of();
             });
   }
 
@@ -294,7 +311,7 @@ public final class Log {
       uncache(index);
     }
     while (segments.firstKey() < origin) {
-      Segment segment = segments.pollFirstEntry().getValue();
+      LogSegment segment = segments.pollFirstEntry().getValue();
       if (segment.first == segment.origin) {
         remove(segment);
       } else {
@@ -304,18 +321,18 @@ public final class Log {
     firstIndex = segments.firstKey();
   }
 
-  private void forget(Segment segment) {
+  private void forget(LogSegment segment) {
     segment.close();
     dirty.remove(segment);
   }
 
   /** An origin's segment takes its folder with it in one step, so no log begins in the middle. */
-  private void remove(Segment segment) {
+  private void remove(LogSegment segment) {
     forget(segment);
     String name =
         segment.first == segment.origin
-            ? Segment.folder(segment.origin)
-            : Segment.name(segment.origin, segment.first);
+            ? LogSegment.folder(segment.origin)
+            : LogSegment.name(segment.origin, segment.first);
     String discarded = TRASH + "/" + Long.toHexString(env.random().nextLong());
     onDisk(
         () -> {
@@ -340,7 +357,7 @@ public final class Log {
                     env, "cannot delete an old part of the store's log", env.offload(delete)));
   }
 
-  private Segment segmentOf(long index) {
+  private LogSegment segmentOf(long index) {
     return Objects.requireNonNull(segments.floorEntry(index)).getValue();
   }
 

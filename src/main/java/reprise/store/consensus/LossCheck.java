@@ -61,7 +61,7 @@ final class LossCheck {
     if (refuses && !refused) {
       LOG.error(
           "the store will not serve: the longest log, this one, ends at entry {}, and {}."
-              + " See \"When two disks go wrong\" in docs/store.md",
+              + " See \"When two disks go wrong\" in docs/internals/store.md",
           lastIndex,
           known > lastIndex
               ? "entry " + known + " was confirmed"

@@ -97,7 +97,7 @@ final class Meeting {
           env,
           "its log is of another history than the other voters', as from before the store was"
               + " started afresh or restored. If theirs is the one to keep, empty this node's"
-              + " folder. See \"Backups\" in docs/store.md");
+              + " folder. See \"Backups\" in docs/internals/store.md");
     } else if (heard.size() == peers.size()) {
       List<Account> both = List.copyOf(heard.values());
       if (both.getFirst().fits(both.getLast())) {

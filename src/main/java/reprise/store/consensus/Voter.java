@@ -152,7 +152,7 @@ public final class Voter {
               term = Math.max(termFile.term.value(), log.lastTerm());
               noteEraOf(log.lastTerm());
               lossCheck.start();
-              new Scrubber(env, log).start();
+              new LogScrubber(env, log).start();
               LOG.info("term {}, entries {} to {}", term, log.firstIndex(), log.lastIndex());
               Futures.detach(env, meeting.start().thenCompose(this::inform));
               Futures.every(env, Timeouts.TICK, this::tick);
@@ -187,7 +187,7 @@ public final class Voter {
     if (lossCheck.refuses()) {
       throw Failure.failed(
           "the store refuses to serve, since commits may be lost. See \"When two disks go wrong\""
-              + " in docs/store.md");
+              + " in docs/internals/store.md");
     }
     return new NodeStatus.Joining(leader != null || promised(), meeting.mistake());
   }

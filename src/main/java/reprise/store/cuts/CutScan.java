@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import reprise.capture.CaptureSource;
 import reprise.capture.ChangeBlock;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
@@ -87,7 +88,10 @@ final class CutScan {
       throw wrong("it has the rows of %s commits, and production made %s".formatted(found, made));
     }
     expect(capture.opening().digests(), RowBatch.BASE, "start");
-    expect(requireNonNull(capture.closing()).digests(), END, "end");
+    CaptureSource.Closing closing = requireNonNull(capture.closing());
+    if (!closing.endsEarly()) {
+      expect(closing.digests(), END, "end");
+    }
   }
 
   private void expect(TableDigests production, long commit, String end) {

@@ -135,7 +135,7 @@ final class RowBatch {
   }
 
   /**
-   * Reads {@link reprise.store.kv.Codecs#WRITES} in place: decoding takes several times as long.
+   * Reads {@link reprise.store.kv.KvCodecs#WRITES} in place: decoding takes several times as long.
    */
   private void add(long number, int hash, ByteReader in) {
     commits++;

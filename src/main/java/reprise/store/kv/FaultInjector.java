@@ -22,7 +22,7 @@ public final class FaultInjector implements RowSource {
 
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
-      Snapshot snapshot, String table, List<byte[]> keys) {
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     CompletableFuture<List<byte @Nullable []>> read = real.get(snapshot, table, keys);
     PlantedFault fault = snapshot.fault();
     if (fault == null) {
@@ -44,14 +44,14 @@ public final class FaultInjector implements RowSource {
 
   @Override
   public CompletableFuture<List<Row>> scan(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return spoilScan(
         snapshot, table, from, limit, (first, most) -> real.scan(snapshot, table, first, to, most));
   }
 
   @Override
   public CompletableFuture<List<Row>> scanPage(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return spoilScan(
         snapshot,
         table,
@@ -62,7 +62,7 @@ public final class FaultInjector implements RowSource {
 
   @Override
   public CompletableFuture<List<Row>> scanIntegers(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return spoilScan(
         snapshot,
         table,
@@ -73,7 +73,7 @@ public final class FaultInjector implements RowSource {
 
   /** Reads on in the place of the rows that it drops, since a short answer ends a scan. */
   private CompletableFuture<List<Row>> spoilScan(
-      Snapshot snapshot,
+      StoreSnapshot snapshot,
       String table,
       byte[] from,
       int limit,
@@ -116,7 +116,7 @@ public final class FaultInjector implements RowSource {
 
   private CompletableFuture<Answer> spoil(
       PlantedFault fault,
-      Snapshot snapshot,
+      StoreSnapshot snapshot,
       String table,
       byte[] key,
       byte @Nullable [] value,

@@ -30,7 +30,7 @@ public final class Ledger {
   private long lastReset;
   private long bulkBytes;
   private long originBytes;
-  private @Nullable Checkpoint checkpoint;
+  private @Nullable PendingCheckpoint checkpoint;
   private long oldestWriter;
   private Retention retention = Retention.EVERYTHING;
   private long attempt;
@@ -69,18 +69,18 @@ public final class Ledger {
     }
   }
 
-  public Snapshot snapshotAt(long at) {
-    return new Snapshot(at, schemaAt(at), windowAt(at));
+  public StoreSnapshot snapshotAt(long at) {
+    return new StoreSnapshot(at, schemaAt(at), windowAt(at));
   }
 
   /** The ticket's first snapshot, which is at {@code at} if this is the first call. */
-  public Snapshot snapshotFor(Ticket ticket, long at) {
+  public StoreSnapshot snapshotFor(Ticket ticket, long at) {
     Run current = liveRun(ticket.attempt());
     if (!current.isAnswered(ticket)) {
       decide(new LogRecord.TicketSnapshot(ticket.position(), at));
     }
     long taken = current.firstSnapshot(ticket);
-    return new Snapshot(taken, schemaAt(taken), null, current.faultAt(ticket.position()));
+    return new StoreSnapshot(taken, schemaAt(taken), null, current.faultAt(ticket.position()));
   }
 
   /** A repeat, known by its ticket or else by {@code transaction}, gets the first answer. */
@@ -157,7 +157,7 @@ public final class Ledger {
     last.forEach((name, value) -> decide(new LogRecord.SequenceAdvanced(name, value)));
   }
 
-  public Snapshot openWindow(String folder, long wallMicros) {
+  public StoreSnapshot openWindow(String folder, long wallMicros) {
     Windows.Span open = windows.current();
     if (open != null && !open.window.folder().equals(folder)) {
       throw Failure.refused("another capture is recording: " + open.window.folder());
@@ -330,7 +330,7 @@ public final class Ledger {
     advance(Math.max(oldestWriter, horizon), horizon);
   }
 
-  public void addImage(VersionedRows.Image image, Checkpoint.Place next) {
+  public void addImage(VersionedRows.Image image, PendingCheckpoint.Place next) {
     giveUpBelow(image.horizon());
     decide(new LogRecord.Image(image.pages(), next));
   }
@@ -350,7 +350,7 @@ public final class Ledger {
   }
 
   /** Null once the last origin has all its images. */
-  public @Nullable Checkpoint checkpoint() {
+  public @Nullable PendingCheckpoint checkpoint() {
     return checkpoint;
   }
 
@@ -475,14 +475,16 @@ public final class Ledger {
     conflicts.write(out);
     windows.write(out);
     schemaChanges.write(out);
-    out.value(sequences, Codecs.SEQUENCES);
+    out.value(sequences, KvCodecs.SEQUENCES);
     return new LogRecord.Origin(timestamp, empty, retention, out.toArray());
   }
 
   private void beginAt(LogRecord.Origin origin) {
     long prior = checkpoint == null ? bulkBytes : checkpoint.priorBulkBytes();
     checkpoint =
-        origin.empty() ? null : new Checkpoint(origin.timestamp(), prior, Checkpoint.Place.START);
+        origin.empty()
+            ? null
+            : new PendingCheckpoint(origin.timestamp(), prior, PendingCheckpoint.Place.START);
     bulkBytes = 0;
     originBytes = origin.ledger().length;
   }
@@ -501,6 +503,6 @@ public final class Ledger {
     windows = Windows.read(in);
     schemaChanges = SchemaChanges.read(in);
     sequences.clear();
-    sequences.putAll(in.value(Codecs.SEQUENCES));
+    sequences.putAll(in.value(KvCodecs.SEQUENCES));
   }
 }

@@ -22,7 +22,7 @@ public sealed interface LogRecord {
       implements Timed {}
 
   /** Some of the rows at the last origin. Before version 4 of the log, {@code next} is null. */
-  record Image(List<RowPage> pages, Checkpoint.@Nullable Place next) implements LogRecord {}
+  record Image(List<RowPage> pages, PendingCheckpoint.@Nullable Place next) implements LogRecord {}
 
   /** The last origin has all its images, so the log before it can go. */
   record ImagesComplete() implements LogRecord {}

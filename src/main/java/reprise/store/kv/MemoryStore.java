@@ -32,16 +32,16 @@ public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot() {
+  public CompletableFuture<StoreSnapshot> snapshot() {
     return answer(() -> hold(ledger.snapshotAt(ledger.timestamp())));
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot(Ticket ticket) {
+  public CompletableFuture<StoreSnapshot> snapshot(Ticket ticket) {
     return answer(() -> hold(ledger.snapshotFor(ticket, ledger.timestamp())));
   }
 
-  private Snapshot hold(Snapshot taken) {
+  private StoreSnapshot hold(StoreSnapshot taken) {
     open.hold(taken.timestamp());
     return taken;
   }
@@ -54,40 +54,41 @@ public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   public void prefetchIntegers(String table, byte[] from, byte @Nullable [] to) {}
 
   @Override
-  public CompletableFuture<Allowance> allowance(long attempt, Allowance known) {
-    return CompletableFuture.completedFuture(Allowance.ALL);
+  public CompletableFuture<ReplayAllowance> allowance(long attempt, ReplayAllowance known) {
+    return CompletableFuture.completedFuture(ReplayAllowance.ALL);
   }
 
   @Override
-  public void release(Snapshot snapshot) {
+  public void release(StoreSnapshot snapshot) {
     open.release(snapshot.timestamp());
   }
 
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
-      Snapshot snapshot, String table, List<byte[]> keys) {
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     return answer(() -> rows.get(snapshot.timestamp(), table, keys));
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return answer(
         () -> rows.scan(snapshot.timestamp(), table, from, to, limit, Long.MAX_VALUE).rows());
   }
 
   @Override
-  public CompletableFuture<LastWrite> lastWrite(Snapshot snapshot, String table, byte[] key) {
+  public CompletableFuture<LastWrite> lastWrite(StoreSnapshot snapshot, String table, byte[] key) {
     return answer(() -> rows.lastWrite(snapshot.timestamp(), table, key));
   }
 
   @Override
-  public CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes, Ticket ticket) {
+  public CompletableFuture<CommitResult> commit(
+      StoreSnapshot snapshot, WriteSet writes, Ticket ticket) {
     return decide(snapshot, writes, ticket);
   }
 
   private CompletableFuture<CommitResult> decide(
-      Snapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
+      StoreSnapshot snapshot, WriteSet writes, @Nullable Ticket ticket) {
     if (++requests % COMMITS_PER_COLLECTION == 0) {
       ledger.collect(open.oldest(snapshot.timestamp()));
     }
@@ -95,7 +96,7 @@ public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   }
 
   @Override
-  public SentCommit send(Snapshot snapshot, WriteSet writes) {
+  public SentCommit send(StoreSnapshot snapshot, WriteSet writes) {
     CompletableFuture<CommitResult> answer = decide(snapshot, writes, null);
     return new SentCommit(answer, () -> answer);
   }
@@ -131,7 +132,7 @@ public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<TableDigests> digests(Snapshot snapshot) {
+  public CompletableFuture<TableDigests> digests(StoreSnapshot snapshot) {
     return answer(
         () ->
             new TableDigests(
@@ -140,7 +141,7 @@ public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Snapshot> openWindow(String folder) {
+  public CompletableFuture<StoreSnapshot> openWindow(String folder) {
     return answer(() -> ledger.openWindow(folder, 0));
   }
 

@@ -8,19 +8,19 @@ import java.util.concurrent.CompletableFuture;
  * over, because a new one began or the sequencer changed, fails as refused.
  */
 public interface ReplayStorage extends RowSource, Prefetcher {
-  CompletableFuture<Snapshot> snapshot(Ticket ticket);
+  CompletableFuture<StoreSnapshot> snapshot(Ticket ticket);
 
   /** For a commit that reads nothing, and so needs no first answer. */
-  CompletableFuture<Snapshot> snapshot();
+  CompletableFuture<StoreSnapshot> snapshot();
 
   /** As {@link Storage#release}. */
-  void release(Snapshot snapshot);
+  void release(StoreSnapshot snapshot);
 
   /** As {@link Storage#commit}. */
-  CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes, Ticket ticket);
+  CompletableFuture<CommitResult> commit(StoreSnapshot snapshot, WriteSet writes, Ticket ticket);
 
-  CompletableFuture<LastWrite> lastWrite(Snapshot snapshot, String table, byte[] key);
+  CompletableFuture<LastWrite> lastWrite(StoreSnapshot snapshot, String table, byte[] key);
 
   /** Completes once an attempt's allowance is not the known one, or after a short while. */
-  CompletableFuture<Allowance> allowance(long attempt, Allowance known);
+  CompletableFuture<ReplayAllowance> allowance(long attempt, ReplayAllowance known);
 }

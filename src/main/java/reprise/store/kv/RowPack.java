@@ -87,13 +87,13 @@ public final class RowPack {
       Rows rows =
           table.equals(SEQUENCES)
               ? (bytes, _, _, at, length) ->
-                  visitor.sequences(new ByteReader(bytes, at, length).value(Codecs.SEQUENCES))
+                  visitor.sequences(new ByteReader(bytes, at, length).value(KvCodecs.SEQUENCES))
               : visitor.run(table, emptied);
       readRows(in, version > 1 ? 1 : 0, rows);
     }
   }
 
-  /** Reads a list of changes, in the form that it also has in {@link Codecs#WRITES}. */
+  /** Reads a list of changes, in the form that it also has in {@link KvCodecs#WRITES}. */
   public static void readChanges(ByteReader in, Rows rows) {
     readRows(in, 1, rows);
   }
@@ -155,7 +155,7 @@ public final class RowPack {
     }
 
     public Builder addSequences(Map<String, Long> last) {
-      return add(SEQUENCES, List.of(new Row(new byte[0], Codecs.SEQUENCES.encode(last))));
+      return add(SEQUENCES, List.of(new Row(new byte[0], KvCodecs.SEQUENCES.encode(last))));
     }
 
     /** The bytes held so far, before compression. */

@@ -10,21 +10,21 @@ public interface RowSource {
 
   /** Each key's value, or null where there is no row. */
   CompletableFuture<List<byte @Nullable []>> get(
-      Snapshot snapshot, String table, List<byte[]> keys);
+      StoreSnapshot snapshot, String table, List<byte[]> keys);
 
   /** The first rows from {@code from} up to but without {@code to}, in unsigned key order. */
   CompletableFuture<List<Row>> scan(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit);
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit);
 
   /** A {@link #scan} that may end early, once its rows {@linkplain #fillPage fill a page}. */
   default CompletableFuture<List<Row>> scanPage(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return scan(snapshot, table, from, to, limit);
   }
 
   /** A {@link #scanPage} of a table in which every key has eight bytes, as an integer's has. */
   default CompletableFuture<List<Row>> scanIntegers(
-      Snapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
     return scanPage(snapshot, table, from, to, limit);
   }
 

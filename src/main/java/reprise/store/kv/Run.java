@@ -66,8 +66,7 @@ final class Run {
   /** A request whose answer may have been forgotten is {@link SnapshotTooOld} to be repeated. */
   boolean isAnswered(Ticket ticket) {
     if (ticket.position() < forgottenBelow) {
-      throw Failure.refused(
-          SnapshotTooOld.MESSAGE + ". It was told to forget request " + ticket.position());
+      throw SnapshotTooOld.ofForgotten(ticket.position());
     }
     return answer(ticket.position()).kind() != Kind.UNANSWERED;
   }

@@ -11,18 +11,18 @@ public interface Storage extends RowSource {
   String CATALOG = "";
 
   /** Sees every commit that was confirmed before the call, through any gateway. */
-  CompletableFuture<Snapshot> snapshot();
+  CompletableFuture<StoreSnapshot> snapshot();
 
   /** Lets the snapshot's versions be collected. Call it once for each snapshot. */
-  void release(Snapshot snapshot);
+  void release(StoreSnapshot snapshot);
 
   /** The first committer wins. Either answer comes only once it, or the winner, is durable. */
-  default CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes) {
+  default CompletableFuture<CommitResult> commit(StoreSnapshot snapshot, WriteSet writes) {
     return send(snapshot, writes).answer();
   }
 
   /** A {@link #commit} that can be settled if its answer is lost. */
-  SentCommit send(Snapshot snapshot, WriteSet writes);
+  SentCommit send(StoreSnapshot snapshot, WriteSet writes);
 
   /** Reserves {@code count} values of a sequence that starts at 1, and returns the first. */
   CompletableFuture<Long> nextValues(String sequence, int count);

@@ -21,13 +21,13 @@ public interface StoreAdmin {
   CompletableFuture<Lineage> lineage();
 
   /** Each table that has rows at the snapshot, the catalog included. */
-  CompletableFuture<TableDigests> digests(Snapshot snapshot);
+  CompletableFuture<TableDigests> digests(StoreSnapshot snapshot);
 
   /**
    * Opens a window, or is refused while another is open. The base is pinned: it stays readable
    * until unpinned, or until it is {@link SnapshotTooOld}.
    */
-  CompletableFuture<Snapshot> openWindow(String folder);
+  CompletableFuture<StoreSnapshot> openWindow(String folder);
 
   /** The folder of the window that is open, or nothing. */
   CompletableFuture<String> openFolder();
@@ -95,5 +95,5 @@ public interface StoreAdmin {
    * @param roster names each gateway incarnation that was told of the window
    * @param commits how many took effect in it
    */
-  record ClosedWindow(Snapshot end, List<String> roster, long commits) {}
+  record ClosedWindow(StoreSnapshot end, List<String> roster, long commits) {}
 }

@@ -151,6 +151,64 @@ public final class VersionedRows {
     drops.takeUpTo(horizon(), this::forget);
   }
 
+  /**
+   * Lets go of the rows that a record will replace or remove once it is applied. If there are any,
+   * that gives up the snapshots before it. Call {@link #sweep} after the last such record.
+   */
+  public void evictFor(LogRecord later) {
+    switch (later) {
+      case LogRecord.Committed commit -> {
+        for (WriteSet.TableWrites writes : commit.writes().tables()) {
+          if (writes.scope() == WriteSet.Scope.CLEAR) {
+            evictAll(writes.table(), commit.timestamp());
+          }
+          writes.changes().forEach(it -> evict(writes.table(), it.key(), commit.timestamp()));
+        }
+      }
+      case LogRecord.Loaded load ->
+          load.rows()
+              .forEach(
+                  (table, emptied) -> {
+                    if (emptied) {
+                      evictAll(table, load.timestamp());
+                    }
+                    return (bytes, at, length, _, _) ->
+                        evict(table, Arrays.copyOfRange(bytes, at, at + length), load.timestamp());
+                  });
+      case LogRecord.Origin origin when origin.empty() ->
+          names.forEach(table -> evictAll(table, origin.timestamp()));
+      default -> {}
+    }
+  }
+
+  /** Frees all that no snapshot can read. */
+  public void sweep() {
+    retain(retention, Integer.MAX_VALUE);
+  }
+
+  private void evictAll(String table, long clearedAt) {
+    RowTree tree = readable(Long.MAX_VALUE, table);
+    if (tree != null && tree.bytes() > 0) {
+      giveUpBelow(clearedAt);
+      trees(table).replaceAll((_, _) -> new RowTree(this::sweepLater));
+    }
+  }
+
+  private void evict(String table, byte[] key, long writtenAt) {
+    RowTree tree = readable(Long.MAX_VALUE, table);
+    if (tree != null && tree.liveBytes(key) > 0) {
+      giveUpBelow(writtenAt);
+      Leaf leaf = tree.put(key, timestamp, Leaf.Value.of(null), retention, scratch).leaf();
+      if (!leaf.queued) {
+        sweepLater(tree, leaf);
+      }
+    }
+  }
+
+  private void giveUpBelow(long snapshot) {
+    retention = new Retention(Math.max(horizon(), snapshot), false);
+  }
+
   /** Adds versions that {@link #image} gave: after their origin, and before any later commit. */
   public void restore(RowPage page) {
     Long cleared = trees(page.table()).higherKey(page.clearedAt());

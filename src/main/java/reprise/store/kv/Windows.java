@@ -84,7 +84,7 @@ final class Windows {
   void write(ByteWriter out) {
     out.varint(spans.size());
     for (Span span : spans) {
-      out.value(span.window, Codecs.WINDOW);
+      out.value(span.window, KvCodecs.WINDOW);
       out.varint(span.end).bool(span.basePinned).bool(span.endPinned);
       out.list(span.roster, Codec.STRING);
     }
@@ -93,7 +93,7 @@ final class Windows {
   static Windows read(ByteReader in) {
     var windows = new Windows();
     for (int left = in.count(); left > 0; left--) {
-      var span = new Span(in.value(Codecs.WINDOW));
+      var span = new Span(in.value(KvCodecs.WINDOW));
       span.end = in.varint();
       span.basePinned = in.bool();
       span.endPinned = in.bool();

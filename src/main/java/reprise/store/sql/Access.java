@@ -9,13 +9,13 @@ import reprise.model.Touch;
 import reprise.pgtypes.PgType;
 import reprise.store.kv.Prefetcher;
 import reprise.store.sql.expr.Binder;
-import reprise.store.sql.expr.Expr;
-import reprise.store.sql.expr.Expr.Bound;
-import reprise.store.sql.expr.Frame;
-import reprise.store.sql.expr.Scope;
-import reprise.store.sql.syntax.Node;
+import reprise.store.sql.expr.EvaluationFrame;
+import reprise.store.sql.expr.NameScope;
+import reprise.store.sql.expr.TypedExpr;
+import reprise.store.sql.expr.TypedExpr.Bound;
+import reprise.store.sql.syntax.SyntaxNode;
 import reprise.store.sql.table.Keys;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreTable;
 
 /**
  * The keys that a WHERE clause can match: listed values of the first key columns, and then bounds
@@ -28,12 +28,12 @@ final class Access {
   /** From {@code from} up to but without {@code to}. Its keys' heads lie between the two given. */
   record Range(byte[] from, byte @Nullable [] to, long lowHead, long highHead) {}
 
-  final Table table;
-  final @Nullable Expr filter;
-  private final List<List<Expr>> listed;
+  final StoreTable table;
+  final @Nullable TypedExpr filter;
+  private final List<List<TypedExpr>> listed;
   private final List<Bound> limits;
 
-  Access(Table table, @Nullable Expr filter) {
+  Access(StoreTable table, @Nullable TypedExpr filter) {
     this.table = table;
     this.filter = filter;
     listed = new ArrayList<>();
@@ -41,7 +41,7 @@ final class Access {
     long combinations = 1;
     List<Bound> bounds = filter == null ? List.of() : filter.bounds();
     for (int column : table.key()) {
-      List<Expr> values = null;
+      List<TypedExpr> values = null;
       for (Bound bound : bounds) {
         if (bound.column() == column && !bound.operator().equals("=")) {
           limits.add(bound);
@@ -61,16 +61,18 @@ final class Access {
   }
 
   /** The same access to another table with equal columns and key. */
-  Access(Access access, Table other) {
+  Access(Access access, StoreTable other) {
     table = other;
     filter = access.filter;
     listed = access.listed;
     limits = access.limits;
   }
 
-  static @Nullable Expr where(
-      Binder binder, @Nullable Node where, @Nullable Table table, String alias) {
-    return where == null ? null : binder.as(PgType.BOOL, where, Scope.of("WHERE", table, alias));
+  static @Nullable TypedExpr where(
+      Binder binder, @Nullable SyntaxNode where, @Nullable StoreTable table, String alias) {
+    return where == null
+        ? null
+        : binder.as(PgType.BOOL, where, NameScope.of("WHERE", table, alias));
   }
 
   /** Whether {@link #prefixes} are whole keys. */
@@ -82,10 +84,10 @@ final class Access {
     return table.key().size() == 1 && Keys.isLinear(keyType(0));
   }
 
-  void prefetch(Frame frame, Prefetcher storage) {
+  void prefetch(EvaluationFrame frame, Prefetcher storage) {
     if (isByKey()) {
       List<byte[]> keys = prefixes(frame);
-      for (int i = 0; i < Math.min(keys.size(), Plan.MAX_PREFETCHED); i++) {
+      for (int i = 0; i < Math.min(keys.size(), StatementPlan.MAX_PREFETCHED); i++) {
         storage.prefetch(table.name(), keys.get(i));
       }
     } else if (hasIntegerKeys()) {
@@ -110,7 +112,7 @@ final class Access {
   }
 
   /** Every combination of the listed values, in key order and once each. */
-  List<byte[]> prefixes(Frame frame) {
+  List<byte[]> prefixes(EvaluationFrame frame) {
     List<byte[]> prefixes = EVERY_KEY;
     for (int i = 0; i < listed.size(); i++) {
       if (prefixes.size() == 1 && listed.get(i).size() == 1) {
@@ -122,7 +124,7 @@ final class Access {
         continue;
       }
       var longer = new ArrayList<byte[]>(prefixes.size() * listed.get(i).size());
-      for (Expr item : listed.get(i)) {
+      for (TypedExpr item : listed.get(i)) {
         Object value = item.value(frame);
         for (int p = 0; value != null && p < prefixes.size(); p++) {
           longer.add(Keys.extend(prefixes.get(p), keyType(i), value));
@@ -134,7 +136,7 @@ final class Access {
   }
 
   /** The keys under a prefix that are within the bounds, or null if there can be none. */
-  @Nullable Range range(byte[] prefix, Frame frame) {
+  @Nullable Range range(byte[] prefix, EvaluationFrame frame) {
     byte[] from = prefix;
     byte[] to = Keys.afterAll(prefix);
     boolean linear = listed.isEmpty() && !limits.isEmpty() && Keys.isLinear(keyType(0));

@@ -5,19 +5,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.SqlError;
 import reprise.store.sql.expr.Binder;
-import reprise.store.sql.expr.Expr;
-import reprise.store.sql.expr.Frame;
-import reprise.store.sql.expr.Scope;
-import reprise.store.sql.syntax.Command.SetColumn;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.expr.EvaluationFrame;
+import reprise.store.sql.expr.NameScope;
+import reprise.store.sql.expr.TypedExpr;
+import reprise.store.sql.syntax.StoreCommand.SetColumn;
+import reprise.store.sql.table.StoreTable;
 
 /** The SET clause of an UPDATE or of ON CONFLICT DO UPDATE. */
 final class Assignments {
   private final List<Integer> columns = new ArrayList<>();
-  private final List<Expr> values = new ArrayList<>();
+  private final List<TypedExpr> values = new ArrayList<>();
   final boolean changeKey;
 
-  Assignments(Binder binder, Table table, List<SetColumn> items, Scope scope) {
+  Assignments(Binder binder, StoreTable table, List<SetColumn> items, NameScope scope) {
     for (SetColumn item : items) {
       int column = table.require(item.column());
       values.add(binder.stored(item.value(), table.columns().get(column), scope));
@@ -30,7 +30,7 @@ final class Assignments {
     changeKey = columns.stream().anyMatch(table.key()::contains);
   }
 
-  @Nullable Object[] apply(@Nullable Object[] old, Frame frame) {
+  @Nullable Object[] apply(@Nullable Object[] old, EvaluationFrame frame) {
     frame.row = old;
     @Nullable Object[] row = old.clone();
     for (int i = 0; i < columns.size(); i++) {

@@ -13,43 +13,43 @@ import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Draws;
-import reprise.store.sql.expr.Expr;
-import reprise.store.sql.expr.Scope;
-import reprise.store.sql.syntax.Command;
-import reprise.store.sql.syntax.Node;
+import reprise.store.sql.expr.NameScope;
+import reprise.store.sql.expr.TypedExpr;
+import reprise.store.sql.syntax.StoreCommand;
+import reprise.store.sql.syntax.SyntaxNode;
 import reprise.store.sql.table.Column;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreTable;
 
 /** COPY FROM STDIN. Lines are inserted in batches whose ends depend only on the data. */
-final class CopyFromPlan implements Plan {
+final class CopyFromPlan implements StatementPlan {
   private static final int BATCH_LINES = 1024;
   private static final int BATCH_BYTES = 1 << 20;
 
   /** Room for the largest row as bytea in hex. */
-  private static final int MAX_LINE_BYTES = 3 * Table.MAX_ROW_BYTES;
+  private static final int MAX_LINE_BYTES = 3 * StoreTable.MAX_ROW_BYTES;
 
-  private final Table table;
-  private final Command.CopyFormat format;
+  private final StoreTable table;
+  private final StoreCommand.CopyFormat format;
   private final int width;
   private final Draws draws = new Draws();
 
   /** Each column's value, from a line's fields or from its default. */
-  private final List<Expr> values = new ArrayList<>();
+  private final List<TypedExpr> values = new ArrayList<>();
 
   private final Projection nothing;
 
-  CopyFromPlan(Binder binder, Command.CopyFrom copy) {
-    table = binder.relation(copy.table(), Table.class);
+  CopyFromPlan(Binder binder, StoreCommand.CopyFrom copy) {
+    table = binder.relation(copy.table(), StoreTable.class);
     format = copy.format();
     List<Integer> targets = InsertPlan.targets(table, copy.columns());
     width = targets.size();
-    Scope scope = Scope.of("COPY", null, "").with(draws);
+    NameScope scope = NameScope.of("COPY", null, "").with(draws);
     for (int i = 0; i < table.columns().size(); i++) {
       Column column = table.columns().get(i);
       values.add(
           targets.contains(i)
               ? binder.storedFromText(targets.indexOf(i), column)
-              : binder.stored(new Node.Default(), column, scope));
+              : binder.stored(new SyntaxNode.Default(), column, scope));
     }
     nothing = Projection.returning(binder, List.of(), scope);
   }
@@ -61,15 +61,15 @@ final class CopyFromPlan implements Plan {
 
   /** With no data, it copies nothing. */
   @Override
-  public CompletableFuture<Result> run(Execution execution) {
+  public CompletableFuture<StatementResult> run(Execution execution) {
     return start(execution).finish();
   }
 
-  CopyIn start(Execution execution) {
+  CopyLoader start(Execution execution) {
     return new Load(execution);
   }
 
-  private final class Load implements CopyIn {
+  private final class Load implements CopyLoader {
     private final Execution execution;
     private final RowWriter writer;
     private final ByteWriter line = new ByteWriter();
@@ -115,7 +115,7 @@ final class CopyFromPlan implements Plan {
     }
 
     @Override
-    public CompletableFuture<Result> finish() {
+    public CompletableFuture<StatementResult> finish() {
       if (line.size() > 0) {
         endLine();
       }
@@ -166,7 +166,7 @@ final class CopyFromPlan implements Plan {
       List<@Nullable Object[]> rows = new ArrayList<>(lines.size());
       for (byte[] text : lines) {
         if (text.length > MAX_LINE_BYTES) {
-          throw Table.tooLarge();
+          throw StoreTable.tooLarge();
         }
         List<byte @Nullable []> fields = CopyLines.parse(format, text);
         if (fields.size() != width) {

@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
 import reprise.pgtypes.SqlError;
-import reprise.store.sql.expr.Expr;
-import reprise.store.sql.syntax.Command.CopyFormat;
+import reprise.store.sql.expr.TypedExpr;
+import reprise.store.sql.syntax.StoreCommand.CopyFormat;
 
 /** Reads and writes one line of COPY's text or CSV format. */
 final class CopyLines {
@@ -27,11 +27,11 @@ final class CopyLines {
   }
 
   static void emit(
-      CopyFormat format, List<Expr> items, @Nullable Object[] row, Execution execution) {
+      CopyFormat format, List<TypedExpr> items, @Nullable Object[] row, Execution execution) {
     execution.rowCount++;
     execution.frame.row = row;
     List<byte @Nullable []> fields = new ArrayList<>(items.size());
-    for (Expr item : items) {
+    for (TypedExpr item : items) {
       Object value = item.value(execution.frame);
       fields.add(value == null ? null : item.type().toText(value, execution.frame.zone));
     }

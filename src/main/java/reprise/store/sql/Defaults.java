@@ -12,21 +12,22 @@ import reprise.sqltext.Lexer;
 import reprise.sqltext.Token;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Draws;
-import reprise.store.sql.expr.Scope;
+import reprise.store.sql.expr.NameScope;
 import reprise.store.sql.syntax.Literal;
-import reprise.store.sql.syntax.Node;
-import reprise.store.sql.table.Catalog;
+import reprise.store.sql.syntax.SyntaxNode;
 import reprise.store.sql.table.Column;
+import reprise.store.sql.table.StoreCatalog;
 
 /** What a column's DEFAULT means. It is stored as text, and bound anew by each statement. */
 final class Defaults {
   private Defaults() {}
 
   static void bind(Binder binder, Column column) {
-    binder.stored(new Node.Default(), column, Scope.of("DEFAULT", null, "").with(new Draws()));
+    binder.stored(
+        new SyntaxNode.Default(), column, NameScope.of("DEFAULT", null, "").with(new Draws()));
   }
 
-  static boolean uses(Column column, String sequence, Catalog catalog) {
+  static boolean uses(Column column, String sequence, StoreCatalog catalog) {
     var binder = new Binder(catalog, List.of(), false);
     try {
       bind(binder, column);
@@ -37,7 +38,7 @@ final class Defaults {
   }
 
   /** Rewrites each timestamptz literal in UTC, so that it keeps the meaning it has in this zone. */
-  static Column withFixedInstants(Column column, Catalog catalog, Supplier<ZoneId> zone) {
+  static Column withFixedInstants(Column column, StoreCatalog catalog, Supplier<ZoneId> zone) {
     String sql = column.defaultSql();
     if (sql == null) {
       return column;
@@ -56,7 +57,7 @@ final class Defaults {
   }
 
   /** A parameter in a literal's place gets the type that the literal has there. */
-  private static boolean isInstant(byte[] text, Column withParameter, Catalog catalog) {
+  private static boolean isInstant(byte[] text, Column withParameter, StoreCatalog catalog) {
     var binder = new Binder(catalog, List.of(), false);
     try {
       PgType.TIMESTAMPTZ.fromText(text, () -> ZoneOffset.UTC);

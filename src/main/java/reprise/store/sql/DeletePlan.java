@@ -5,31 +5,31 @@ import java.util.concurrent.CompletableFuture;
 import reprise.runtime.Futures;
 import reprise.store.kv.Prefetcher;
 import reprise.store.sql.expr.Binder;
-import reprise.store.sql.expr.Frame;
-import reprise.store.sql.expr.Scope;
-import reprise.store.sql.syntax.Command;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.expr.EvaluationFrame;
+import reprise.store.sql.expr.NameScope;
+import reprise.store.sql.syntax.StoreCommand;
+import reprise.store.sql.table.StoreTable;
 
 /** DELETE. */
 final class DeletePlan implements TablePlan {
   private final Access access;
   private final Projection returning;
 
-  DeletePlan(Binder binder, Command.Delete delete) {
-    Table table = binder.relation(delete.from().table(), Table.class);
+  DeletePlan(Binder binder, StoreCommand.Delete delete) {
+    StoreTable table = binder.relation(delete.from().table(), StoreTable.class);
     String alias = delete.from().alias();
     access = new Access(table, Access.where(binder, delete.where(), table, alias));
     returning =
-        Projection.returning(binder, delete.returning(), Scope.of("RETURNING", table, alias));
+        Projection.returning(binder, delete.returning(), NameScope.of("RETURNING", table, alias));
   }
 
-  private DeletePlan(DeletePlan plan, Table other) {
+  private DeletePlan(DeletePlan plan, StoreTable other) {
     access = new Access(plan.access, other);
     returning = plan.returning;
   }
 
   @Override
-  public Plan on(Table other) {
+  public StatementPlan on(StoreTable other) {
     return new DeletePlan(this, other);
   }
 
@@ -39,12 +39,12 @@ final class DeletePlan implements TablePlan {
   }
 
   @Override
-  public void prefetch(Frame frame, Prefetcher storage) {
+  public void prefetch(EvaluationFrame frame, Prefetcher storage) {
     access.prefetch(frame, storage);
   }
 
   @Override
-  public CompletableFuture<Result> run(Execution execution) {
+  public CompletableFuture<StatementResult> run(Execution execution) {
     var writer = new RowWriter(access.table, returning, execution);
     return execution.resultAfter(
         new Scan(access, execution, Long.MAX_VALUE)

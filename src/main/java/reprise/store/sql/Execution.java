@@ -7,16 +7,16 @@ import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.model.Touch;
 import reprise.runtime.Futures;
-import reprise.store.sql.expr.Frame;
+import reprise.store.sql.expr.EvaluationFrame;
 import reprise.store.sql.table.Keys;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreTable;
 import reprise.store.sql.table.TableView;
 import reprise.store.sql.table.Workspace;
 
 /** One run of a plan: its values, where its rows go, and what it has read. */
 final class Execution {
   final Transaction transaction;
-  final Frame frame;
+  final EvaluationFrame frame;
   final RowSink sink;
   final List<Integer> resultFormats;
   final ByteWriter buffer = new ByteWriter();
@@ -32,7 +32,7 @@ final class Execution {
 
   Execution(
       Transaction transaction,
-      Frame frame,
+      EvaluationFrame frame,
       RowSink sink,
       List<Integer> resultFormats,
       @Nullable List<Touch> reads) {
@@ -44,11 +44,11 @@ final class Execution {
     this.firstRead = reads == null ? 0 : reads.size() - 1;
   }
 
-  TableView view(Table table) {
+  TableView view(StoreTable table) {
     return transaction.workspace.view(table.name());
   }
 
-  void readRow(Table table, byte[] key) {
+  void readRow(StoreTable table, byte[] key) {
     if (reads != null && rowReads <= Workspace.MAX_ROW_TOUCHES) {
       readRows(Touch.row(Touch.Mode.READ, table.name(), Keys.position(table, key)));
     }
@@ -83,7 +83,7 @@ final class Execution {
    * For work that notes its reads as it goes. If it fails, a replay on a faulty database may get
    * further, and the rows that it finds there must be ordered too.
    */
-  <T> CompletableFuture<T> readAllIfFails(Table table, CompletableFuture<T> work) {
+  <T> CompletableFuture<T> readAllIfFails(StoreTable table, CompletableFuture<T> work) {
     return work.whenComplete(
         (_, error) -> {
           if (error != null) {
@@ -111,13 +111,13 @@ final class Execution {
     return new Execution(transaction, frame, sink, resultFormats, reads);
   }
 
-  CompletableFuture<Result> resultAfter(CompletableFuture<Done> work, String command) {
+  CompletableFuture<StatementResult> resultAfter(CompletableFuture<Done> work, String command) {
     return Futures.succeeded(work)
         ? CompletableFuture.completedFuture(result(command))
         : work.thenApply(_ -> result(command));
   }
 
-  Result result(String command) {
-    return new Result(command, true, rowCount);
+  StatementResult result(String command) {
+    return new StatementResult(command, true, rowCount);
   }
 }

@@ -16,36 +16,36 @@ import reprise.runtime.Futures;
 import reprise.store.kv.Prefetcher;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Draws;
-import reprise.store.sql.expr.Expr;
-import reprise.store.sql.expr.Frame;
-import reprise.store.sql.expr.Scope;
-import reprise.store.sql.syntax.Command;
-import reprise.store.sql.syntax.Node;
+import reprise.store.sql.expr.EvaluationFrame;
+import reprise.store.sql.expr.NameScope;
+import reprise.store.sql.expr.TypedExpr;
+import reprise.store.sql.syntax.StoreCommand;
+import reprise.store.sql.syntax.SyntaxNode;
 import reprise.store.sql.table.Keys;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreTable;
 
 /** INSERT, with ON CONFLICT. */
 final class InsertPlan implements TablePlan {
-  private final Table table;
+  private final StoreTable table;
   private final Draws draws;
 
   /** For each row, an expression for every column of the table. */
-  private final List<List<Expr>> rows;
+  private final List<List<TypedExpr>> rows;
 
   private final boolean toleratesConflicts;
   private final @Nullable Assignments update;
-  private final @Nullable Expr updateIf;
+  private final @Nullable TypedExpr updateIf;
   private final Projection returning;
   private final boolean targetIsKey;
 
-  InsertPlan(Binder binder, Command.Insert insert) {
+  InsertPlan(Binder binder, StoreCommand.Insert insert) {
     draws = new Draws();
     rows = new ArrayList<>();
-    table = binder.relation(insert.into().table(), Table.class);
+    table = binder.relation(insert.into().table(), StoreTable.class);
     String alias = insert.into().alias();
     List<Integer> targets = targets(table, insert.columns());
     int width = insert.rows().getFirst().size();
-    for (List<Node> row : insert.rows()) {
+    for (List<SyntaxNode> row : insert.rows()) {
       if (row.size() != width) {
         throw new SqlError(SqlError.SYNTAX, "VALUES lists must all be the same length");
       }
@@ -55,14 +55,14 @@ final class InsertPlan implements TablePlan {
       }
       rows.add(bindRow(binder, targets, row));
     }
-    Command.OnConflict conflict = insert.onConflict();
+    StoreCommand.OnConflict conflict = insert.onConflict();
     toleratesConflicts = conflict != null;
     List<String> target = conflict == null ? List.of() : conflict.target();
     targetIsKey =
         target.isEmpty()
             || Set.copyOf(target.stream().map(table::require).toList())
                 .equals(Set.copyOf(table.key()));
-    Scope scope = Scope.of("ON CONFLICT", table, alias).withExcluded();
+    NameScope scope = NameScope.of("ON CONFLICT", table, alias).withExcluded();
     if (conflict == null || conflict.set().isEmpty()) {
       update = null;
       updateIf = null;
@@ -73,10 +73,10 @@ final class InsertPlan implements TablePlan {
       updateIf = conflict.where() == null ? null : binder.as(PgType.BOOL, conflict.where(), scope);
     }
     returning =
-        Projection.returning(binder, insert.returning(), Scope.of("RETURNING", table, alias));
+        Projection.returning(binder, insert.returning(), NameScope.of("RETURNING", table, alias));
   }
 
-  private InsertPlan(InsertPlan plan, Table other) {
+  private InsertPlan(InsertPlan plan, StoreTable other) {
     table = other;
     draws = plan.draws;
     rows = plan.rows;
@@ -88,18 +88,18 @@ final class InsertPlan implements TablePlan {
   }
 
   @Override
-  public Plan on(Table other) {
+  public StatementPlan on(StoreTable other) {
     return new InsertPlan(this, other);
   }
 
   /** The columns that a list names, or all of them if it is empty. */
-  static List<Integer> targets(Table table, List<String> names) {
+  static List<Integer> targets(StoreTable table, List<String> names) {
     return names.isEmpty()
         ? IntStream.range(0, table.columns().size()).boxed().toList()
         : table.requireDistinct(names);
   }
 
-  static @Nullable Object[] evaluate(List<Expr> row, Frame frame) {
+  static @Nullable Object[] evaluate(List<TypedExpr> row, EvaluationFrame frame) {
     @Nullable Object[] values = new Object[row.size()];
     for (int i = 0; i < values.length; i++) {
       values[i] = row.get(i).value(frame);
@@ -113,7 +113,7 @@ final class InsertPlan implements TablePlan {
   }
 
   @Override
-  public void prefetch(Frame frame, Prefetcher storage) {
+  public void prefetch(EvaluationFrame frame, Prefetcher storage) {
     if (table.key().isEmpty() || !draws.isEmpty()) {
       return;
     }
@@ -126,7 +126,7 @@ final class InsertPlan implements TablePlan {
   }
 
   @Override
-  public CompletableFuture<Result> run(Execution execution) {
+  public CompletableFuture<StatementResult> run(Execution execution) {
     if (!targetIsKey) {
       throw new SqlError(
           SqlError.INVALID_COLUMN_REFERENCE,
@@ -136,14 +136,15 @@ final class InsertPlan implements TablePlan {
         Futures.then(draws.reserve(execution.frame, 1), _ -> insert(execution)), "INSERT 0");
   }
 
-  private List<Expr> bindRow(Binder binder, List<Integer> targets, List<Node> given) {
-    Scope scope = Scope.of("VALUES", null, "").with(draws);
+  private List<TypedExpr> bindRow(Binder binder, List<Integer> targets, List<SyntaxNode> given) {
+    NameScope scope = NameScope.of("VALUES", null, "").with(draws);
     var row =
-        new ArrayList<>(Collections.<Node>nCopies(table.columns().size(), new Node.Default()));
+        new ArrayList<>(
+            Collections.<SyntaxNode>nCopies(table.columns().size(), new SyntaxNode.Default()));
     for (int i = 0; i < given.size(); i++) {
       row.set(targets.get(i), given.get(i));
     }
-    var bound = new ArrayList<Expr>(row.size());
+    var bound = new ArrayList<TypedExpr>(row.size());
     for (int i = 0; i < row.size(); i++) {
       bound.add(binder.stored(row.get(i), table.columns().get(i), scope));
     }
@@ -152,7 +153,7 @@ final class InsertPlan implements TablePlan {
 
   private CompletableFuture<Done> insert(Execution execution) {
     List<@Nullable Object[]> proposed = new ArrayList<>(rows.size());
-    for (List<Expr> row : rows) {
+    for (List<TypedExpr> row : rows) {
       proposed.add(evaluate(row, execution.frame));
     }
     var writer = new RowWriter(table, returning, execution);
@@ -170,11 +171,11 @@ final class InsertPlan implements TablePlan {
   private final class Upsert {
     private final Assignments assignments;
     private final RowWriter writer;
-    private final Frame frame;
+    private final EvaluationFrame frame;
     private final Set<byte[]> written = new TreeSet<>(Arrays::compareUnsigned);
     private CompletableFuture<Done> move = Futures.done();
 
-    Upsert(Assignments assignments, RowWriter writer, Frame frame) {
+    Upsert(Assignments assignments, RowWriter writer, EvaluationFrame frame) {
       this.assignments = assignments;
       this.writer = writer;
       this.frame = frame;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag the command tag without its count, such as UPDATE or START TRANSACTION
  * @param name the setting of a SHOW, or the statement of a DEALLOCATE. Empty for DEALLOCATE ALL.
- * @param assignments what a SET, RESET or BEGIN gives to {@link Settings#with}
+ * @param assignments what a SET, RESET or BEGIN gives to {@link SessionSettings#with}
  */
 public record Parsed(Kind kind, String tag, String name, List<Assignment> assignments) {
   /** Who runs the statement: a {@link Transaction} if it needs a snapshot, or else the session. */

@@ -9,10 +9,10 @@ import reprise.model.ByteWriter;
 import reprise.model.Statement;
 import reprise.pgtypes.SqlError;
 import reprise.store.sql.expr.Binder;
-import reprise.store.sql.expr.Expr;
-import reprise.store.sql.expr.Scope;
-import reprise.store.sql.syntax.Command.Output;
-import reprise.store.sql.syntax.Node;
+import reprise.store.sql.expr.NameScope;
+import reprise.store.sql.expr.TypedExpr;
+import reprise.store.sql.syntax.StoreCommand.Output;
+import reprise.store.sql.syntax.SyntaxNode;
 import reprise.store.sql.table.Column;
 
 /** A select list or a RETURNING list. It turns rows into the bodies of DataRow messages. */
@@ -21,18 +21,18 @@ final class Projection {
   private static final int MAX_ROW_BYTES = 64 << 20;
 
   /** The items, with each star spelt out. */
-  final List<Node> nodes = new ArrayList<>();
+  final List<SyntaxNode> nodes = new ArrayList<>();
 
   final List<String> names = new ArrayList<>();
-  final List<Expr> values = new ArrayList<>();
+  final List<TypedExpr> values = new ArrayList<>();
   private final List<ResultColumn> columns = new ArrayList<>();
 
   /** Call {@link #settle} before use. */
-  Projection(Binder binder, List<Output> outputs, Scope scope) {
+  Projection(Binder binder, List<Output> outputs, NameScope scope) {
     for (Output output : outputs) {
-      if (output.value() instanceof Node.Star(String qualifier)) {
+      if (output.value() instanceof SyntaxNode.Star(String qualifier)) {
         for (Column column : Binder.qualified(qualifier, scope).columns()) {
-          add(binder, new Node.ColumnName(null, column.name()), column.name(), scope);
+          add(binder, new SyntaxNode.ColumnName(null, column.name()), column.name(), scope);
         }
       } else {
         String name = output.alias() != null ? output.alias() : nameOf(output.value());
@@ -41,7 +41,7 @@ final class Projection {
     }
   }
 
-  static Projection returning(Binder binder, List<Output> outputs, Scope scope) {
+  static Projection returning(Binder binder, List<Output> outputs, NameScope scope) {
     return new Projection(binder, outputs, scope).settle(binder);
   }
 
@@ -49,7 +49,7 @@ final class Projection {
   Projection settle(Binder binder) {
     values.replaceAll(binder::settle);
     for (int i = 0; i < values.size(); i++) {
-      Expr value = values.get(i);
+      TypedExpr value = values.get(i);
       columns.add(
           new ResultColumn(
               names.get(i), value.type().oid, value.type().size, value.declared().modifier()));
@@ -72,7 +72,7 @@ final class Projection {
     out.truncate(0);
     out.int16(values.size());
     for (int i = 0; i < values.size(); i++) {
-      Expr item = values.get(i);
+      TypedExpr item = values.get(i);
       Object value = item.value(execution.frame);
       int lengthAt = out.size();
       out.int32(-1);
@@ -96,7 +96,7 @@ final class Projection {
     }
   }
 
-  private void add(Binder binder, Node node, String name, Scope scope) {
+  private void add(Binder binder, SyntaxNode node, String name, NameScope scope) {
     if (nodes.size() == MAX_COLUMNS) {
       throw new SqlError("54011", "target lists can have at most " + MAX_COLUMNS + " entries");
     }
@@ -105,16 +105,18 @@ final class Projection {
     values.add(binder.bind(node, scope));
   }
 
-  private static String nameOf(Node node) {
-    Node inner = node;
-    while (inner instanceof Node.Cast cast) {
+  private static String nameOf(SyntaxNode node) {
+    SyntaxNode inner = node;
+    while (inner instanceof SyntaxNode.Cast cast) {
       inner = cast.operand();
     }
     return switch (inner) {
-      case Node.ColumnName column -> column.name();
-      case Node.Call call -> call.name();
+      case SyntaxNode.ColumnName column -> column.name();
+      case SyntaxNode.Call call -> call.name();
       default ->
-          node instanceof Node.Cast cast ? cast.type().type().name().toLowerCase(ROOT) : "?column?";
+          node instanceof SyntaxNode.Cast cast
+              ? cast.type().type().name().toLowerCase(ROOT)
+              : "?column?";
     };
   }
 }

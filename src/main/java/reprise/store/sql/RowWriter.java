@@ -9,7 +9,7 @@ import reprise.model.Done;
 import reprise.model.Hashes;
 import reprise.runtime.Futures;
 import reprise.store.sql.table.Keys;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreTable;
 import reprise.store.sql.table.TableView;
 
 /** Writes one statement's rows, and checks each against the table's constraints as it goes. */
@@ -19,13 +19,13 @@ final class RowWriter {
     void resolve(byte[] key, byte[] existing, @Nullable Object[] proposed);
   }
 
-  private final Table table;
+  private final StoreTable table;
   private final Projection returning;
   private final Execution execution;
   private final TableView view;
   private Consumer<byte[]> onWrite = _ -> {};
 
-  RowWriter(Table table, Projection returning, Execution execution) {
+  RowWriter(StoreTable table, Projection returning, Execution execution) {
     this.table = table;
     this.returning = returning;
     this.execution = execution;

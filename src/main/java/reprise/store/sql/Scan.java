@@ -8,7 +8,7 @@ import reprise.model.Done;
 import reprise.model.Hashes;
 import reprise.runtime.Futures;
 import reprise.store.kv.Row;
-import reprise.store.sql.expr.Expr;
+import reprise.store.sql.expr.TypedExpr;
 import reprise.store.sql.table.TableView;
 
 /** Finds the rows that an {@link Access} matches, in key order and a page at a time. */
@@ -155,7 +155,7 @@ final class Scan {
   private void test(byte[] key, byte[] stored, List<Match> matches) {
     @Nullable Object[] row = access.table.decode(stored);
     execution.frame.row = row;
-    Expr filter = access.filter;
+    TypedExpr filter = access.filter;
     if (filter == null || filter.isTrue(execution.frame)) {
       matches.add(new Match(key, row));
       wanted--;

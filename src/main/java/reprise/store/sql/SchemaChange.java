@@ -11,14 +11,14 @@ import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
 import reprise.store.sql.expr.Binder;
-import reprise.store.sql.syntax.Command;
-import reprise.store.sql.syntax.Parser;
-import reprise.store.sql.table.Catalog;
+import reprise.store.sql.syntax.StoreCommand;
+import reprise.store.sql.syntax.StoreParser;
 import reprise.store.sql.table.Column;
 import reprise.store.sql.table.Keys;
 import reprise.store.sql.table.Relation;
 import reprise.store.sql.table.Sequence;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreCatalog;
+import reprise.store.sql.table.StoreTable;
 import reprise.store.sql.table.TableView;
 
 /** Runs one change to the schema. Like any write, it takes effect when its transaction commits. */
@@ -34,44 +34,50 @@ final class SchemaChange {
     this.transaction = execution.transaction;
   }
 
-  static Plan plan(Command.Ddl ddl) {
-    return new Plan() {
+  static StatementPlan plan(StoreCommand.Ddl ddl) {
+    return new StatementPlan() {
       @Override
       public List<ResultColumn> columns() {
         return List.of();
       }
 
       @Override
-      public CompletableFuture<Result> run(Execution execution) {
-        return new SchemaChange(execution).run(ddl).thenApply(_ -> new Result(tag(ddl), false, 0));
+      public CompletableFuture<StatementResult> run(Execution execution) {
+        return new SchemaChange(execution)
+            .run(ddl)
+            .thenApply(_ -> new StatementResult(tag(ddl), false, 0));
       }
     };
   }
 
-  static String tag(Command.Ddl ddl) {
+  static String tag(StoreCommand.Ddl ddl) {
     return switch (ddl) {
-      case Command.CreateTable _ -> "CREATE TABLE";
-      case Command.CreateSequence _ -> "CREATE SEQUENCE";
-      case Command.Drop drop -> drop.sequences() ? "DROP SEQUENCE" : "DROP TABLE";
-      case Command.Truncate _ -> "TRUNCATE TABLE";
-      case Command.AddPrimaryKey _ -> "ALTER TABLE";
+      case StoreCommand.CreateTable _ -> "CREATE TABLE";
+      case StoreCommand.CreateSequence _ -> "CREATE SEQUENCE";
+      case StoreCommand.Drop drop -> drop.sequences() ? "DROP SEQUENCE" : "DROP TABLE";
+      case StoreCommand.Truncate _ -> "TRUNCATE TABLE";
+      case StoreCommand.AddPrimaryKey _ -> "ALTER TABLE";
     };
   }
 
-  private CompletableFuture<Done> run(Command.Ddl ddl) {
+  private CompletableFuture<Done> run(StoreCommand.Ddl ddl) {
     return switch (ddl) {
-      case Command.CreateTable create -> createTable(create);
-      case Command.CreateSequence(String name, boolean ifMissing, long start, long increment) ->
+      case StoreCommand.CreateTable create -> createTable(create);
+      case StoreCommand.CreateSequence(
+              String name,
+              boolean ifMissing,
+              long start,
+              long increment) ->
           isFree(name, ifMissing)
               ? startSequences(List.of(new Sequence(name, 0, start, increment, "")))
               : Futures.done();
-      case Command.Drop drop -> drop(drop);
-      case Command.Truncate truncate -> truncate(truncate);
-      case Command.AddPrimaryKey add -> addPrimaryKey(add);
+      case StoreCommand.Drop drop -> drop(drop);
+      case StoreCommand.Truncate truncate -> truncate(truncate);
+      case StoreCommand.AddPrimaryKey add -> addPrimaryKey(add);
     };
   }
 
-  private CompletableFuture<Done> createTable(Command.CreateTable create) {
+  private CompletableFuture<Done> createTable(StoreCommand.CreateTable create) {
     String name = create.name();
     if (create.ifMissing() && !isFree(name, true)) {
       return Futures.done();
@@ -81,7 +87,7 @@ final class SchemaChange {
     }
     var columns = new ArrayList<Column>();
     var sequences = new ArrayList<Sequence>();
-    for (Command.ColumnDefinition column : create.columns()) {
+    for (StoreCommand.ColumnDefinition column : create.columns()) {
       String defaultSql = column.defaultSql();
       if (column.serial()) {
         sequences.add(new Sequence(sequenceName(name, column.name(), sequences), 0, 1, 1, name));
@@ -89,18 +95,18 @@ final class SchemaChange {
       }
       columns.add(new Column(column.name(), column.type(), column.notNull(), defaultSql));
     }
-    var table = new Table(name, columns, List.of());
+    var table = new StoreTable(name, columns, List.of());
     for (List<String> key : create.keys()) {
       table = withKey(table, key);
     }
     table.requireDistinct(columns.stream().map(Column::name).toList());
     isFree(name, false);
-    Table keyed = table;
+    StoreTable keyed = table;
     return startSequences(sequences)
         .thenApply(
             done -> {
               List<Column> checked = keyed.columns().stream().map(this::checkDefault).toList();
-              transaction.define(name, new Table(name, checked, keyed.key()));
+              transaction.define(name, new StoreTable(name, checked, keyed.key()));
               return done;
             });
   }
@@ -125,7 +131,7 @@ final class SchemaChange {
       String suffix = attempt == 0 ? "_seq" : "_seq" + attempt;
       String first = table;
       String second = column;
-      while ((first + "_" + second + suffix).getBytes(UTF_8).length > Parser.MAX_NAME_BYTES) {
+      while ((first + "_" + second + suffix).getBytes(UTF_8).length > StoreParser.MAX_NAME_BYTES) {
         if (first.length() > second.length()) {
           first = first.substring(0, first.offsetByCodePoints(first.length(), -1));
         } else {
@@ -160,9 +166,9 @@ final class SchemaChange {
             });
   }
 
-  private CompletableFuture<Done> drop(Command.Drop drop) {
+  private CompletableFuture<Done> drop(StoreCommand.Drop drop) {
     readDefinitions(drop.names());
-    Catalog before = transaction.catalog();
+    StoreCatalog before = transaction.catalog();
     var sequences = new ArrayList<String>();
     for (String name : drop.names().stream().distinct().toList()) {
       if (find(name) == null && drop.ifExists()) {
@@ -188,7 +194,7 @@ final class SchemaChange {
   }
 
   /** CASCADE would have to drop the defaults that name the sequence. */
-  private void requireUnused(String sequence, Catalog before) {
+  private void requireUnused(String sequence, StoreCatalog before) {
     execution.read(Touch.wholeTable(Touch.Mode.READ, Touch.EVERY_TABLE));
     if (transaction.catalog().tables().stream()
         .flatMap(table -> table.columns().stream())
@@ -197,7 +203,7 @@ final class SchemaChange {
     }
   }
 
-  private CompletableFuture<Done> truncate(Command.Truncate truncate) {
+  private CompletableFuture<Done> truncate(StoreCommand.Truncate truncate) {
     readDefinitions(truncate.tables());
     var restarted = new ArrayList<Sequence>();
     for (String name : truncate.tables()) {
@@ -208,10 +214,10 @@ final class SchemaChange {
   }
 
   /** Every row is written again under its new key. */
-  private CompletableFuture<Done> addPrimaryKey(Command.AddPrimaryKey add) {
-    execution.read(Catalog.definition(add.table()));
-    Table old = transaction.catalog().require(add.table(), Table.class);
-    Table keyed = withKey(old, add.columns());
+  private CompletableFuture<Done> addPrimaryKey(StoreCommand.AddPrimaryKey add) {
+    execution.read(StoreCatalog.definition(add.table()));
+    StoreTable old = transaction.catalog().require(add.table(), StoreTable.class);
+    StoreTable keyed = withKey(old, add.columns());
     var scan = new Scan(new Access(old, null), execution.forLastRead(), Long.MAX_VALUE);
     scan.freeze();
     transaction.define(keyed.name(), keyed);
@@ -240,7 +246,7 @@ final class SchemaChange {
             });
   }
 
-  private static Table withKey(Table table, List<String> names) {
+  private static StoreTable withKey(StoreTable table, List<String> names) {
     List<Integer> key = table.requireDistinct(names);
     if (!table.key().isEmpty()) {
       throw new SqlError(
@@ -255,7 +261,7 @@ final class SchemaChange {
       Column column = columns.get(index);
       columns.set(index, new Column(column.name(), column.declared(), true, column.defaultSql()));
     }
-    return new Table(table.name(), columns, key);
+    return new StoreTable(table.name(), columns, key);
   }
 
   /** A name that is taken is an error unless it is {@code tolerated}. */
@@ -269,18 +275,18 @@ final class SchemaChange {
 
   /** A replay may get past the name at which production failed. */
   private void readDefinitions(List<String> names) {
-    names.stream().skip(1).forEach(name -> execution.read(Catalog.definition(name)));
+    names.stream().skip(1).forEach(name -> execution.read(StoreCatalog.definition(name)));
   }
 
   private @Nullable Relation find(String name) {
-    execution.read(Catalog.definition(name));
+    execution.read(StoreCatalog.definition(name));
     return transaction.catalog().find(name);
   }
 
   /** The commit will conflict with a change to any of its rows. */
-  private Table table(String name) {
+  private StoreTable table(String name) {
     execution.read(Touch.wholeTable(Touch.Mode.READ, name));
-    return transaction.catalog().require(name, Table.class);
+    return transaction.catalog().require(name, StoreTable.class);
   }
 
   private List<Sequence> ownedBy(String table) {

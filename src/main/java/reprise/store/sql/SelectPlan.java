@@ -12,13 +12,13 @@ import reprise.store.sql.Scan.Match;
 import reprise.store.sql.expr.Aggregates;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Draws;
-import reprise.store.sql.expr.Expr;
-import reprise.store.sql.expr.Frame;
-import reprise.store.sql.expr.Scope;
-import reprise.store.sql.syntax.Command;
-import reprise.store.sql.syntax.Node;
+import reprise.store.sql.expr.EvaluationFrame;
+import reprise.store.sql.expr.NameScope;
+import reprise.store.sql.expr.TypedExpr;
+import reprise.store.sql.syntax.StoreCommand;
+import reprise.store.sql.syntax.SyntaxNode;
 import reprise.store.sql.table.Memory;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreTable;
 
 /** SELECT, and COPY TO. Rows stream through unless they must be sorted or aggregated. */
 final class SelectPlan implements TablePlan {
@@ -35,40 +35,43 @@ final class SelectPlan implements TablePlan {
   private final Aggregates aggregates;
   private final Draws draws;
   private final Projection outputs;
-  private final @Nullable Expr filter;
+  private final @Nullable TypedExpr filter;
   private final @Nullable Access access;
-  private final Ordering ordering;
-  private final @Nullable Expr offset;
-  private final @Nullable Expr limit;
+  private final SortOrder ordering;
+  private final @Nullable TypedExpr offset;
+  private final @Nullable TypedExpr limit;
   private final boolean aggregated;
   private final boolean needsSort;
-  private final Command.@Nullable CopyFormat copy;
+  private final StoreCommand.@Nullable CopyFormat copy;
 
-  SelectPlan(Binder binder, Command.Select select, Command.@Nullable CopyFormat copy) {
+  SelectPlan(Binder binder, StoreCommand.Select select, StoreCommand.@Nullable CopyFormat copy) {
     this.copy = copy;
     aggregates = new Aggregates();
     draws = new Draws();
-    Command.Source from = select.from();
-    Table table = from == null ? null : binder.relation(from.table(), Table.class);
+    StoreCommand.Source from = select.from();
+    StoreTable table = from == null ? null : binder.relation(from.table(), StoreTable.class);
     String alias = from == null ? "" : from.alias();
     outputs =
         new Projection(
             binder,
             select.outputs(),
-            Scope.of("SELECT", table, alias).with(aggregates).with(draws));
+            NameScope.of("SELECT", table, alias).with(aggregates).with(draws));
     filter = Access.where(binder, select.where(), table, alias);
     access = table == null ? null : new Access(table, filter);
     ordering =
-        new Ordering(
-            binder, select.orderBy(), outputs, Scope.of("ORDER BY", table, alias).with(aggregates));
-    offset = count(binder, select.offset(), Scope.of("OFFSET", table, alias));
-    limit = count(binder, select.limit(), Scope.of("LIMIT", table, alias));
+        new SortOrder(
+            binder,
+            select.orderBy(),
+            outputs,
+            NameScope.of("ORDER BY", table, alias).with(aggregates));
+    offset = count(binder, select.offset(), NameScope.of("OFFSET", table, alias));
+    limit = count(binder, select.limit(), NameScope.of("LIMIT", table, alias));
     outputs.settle(binder);
     aggregated = aggregates.arePresent();
     needsSort = access != null && !access.isOrderedBy(ordering.ascendingColumns);
   }
 
-  private SelectPlan(SelectPlan plan, Table other) {
+  private SelectPlan(SelectPlan plan, StoreTable other) {
     aggregates = plan.aggregates;
     draws = plan.draws;
     outputs = plan.outputs;
@@ -83,7 +86,7 @@ final class SelectPlan implements TablePlan {
   }
 
   @Override
-  public Plan on(Table other) {
+  public StatementPlan on(StoreTable other) {
     return new SelectPlan(this, other);
   }
 
@@ -93,19 +96,20 @@ final class SelectPlan implements TablePlan {
   }
 
   @Override
-  public void prefetch(Frame frame, Prefetcher storage) {
+  public void prefetch(EvaluationFrame frame, Prefetcher storage) {
     if (access != null) {
       access.prefetch(frame, storage);
     }
   }
 
   @Override
-  public CompletableFuture<Result> run(Execution execution) {
+  public CompletableFuture<StatementResult> run(Execution execution) {
     return execution.resultAfter(new Run(execution).all(), copy == null ? "SELECT" : "COPY");
   }
 
-  private static @Nullable Expr count(Binder binder, @Nullable Node node, Scope scope) {
-    Expr count = node == null ? null : binder.as(PgType.INT8, node, scope);
+  private static @Nullable TypedExpr count(
+      Binder binder, @Nullable SyntaxNode node, NameScope scope) {
+    TypedExpr count = node == null ? null : binder.as(PgType.INT8, node, scope);
     if (count != null && !count.constant()) {
       throw new SqlError(
           SqlError.INVALID_COLUMN_REFERENCE,
@@ -114,7 +118,8 @@ final class SelectPlan implements TablePlan {
     return count;
   }
 
-  private static long count(@Nullable Expr count, Frame frame, long otherwise, String sqlState) {
+  private static long count(
+      @Nullable TypedExpr count, EvaluationFrame frame, long otherwise, String sqlState) {
     long value = count != null && count.value(frame) instanceof Long given ? given : otherwise;
     if (value < 0) {
       throw new SqlError(sqlState, "LIMIT and OFFSET must not be negative");
@@ -124,7 +129,7 @@ final class SelectPlan implements TablePlan {
 
   private final class Run {
     private final Execution execution;
-    private final Frame frame;
+    private final EvaluationFrame frame;
 
     /** The rows to find, those to skip included. */
     private final long wanted;
@@ -176,7 +181,7 @@ final class SelectPlan implements TablePlan {
     }
 
     private CompletableFuture<Done> sort(Scan scan) {
-      Ordering.Sorter sorter = ordering.new Sorter(wanted, execution.transaction.workspace.memory);
+      SortOrder.Sorter sorter = ordering.new Sorter(wanted, execution.transaction.workspace.memory);
       return scan.forEach(
               page -> {
                 page.forEach(match -> sorter.add(match, frame));
@@ -247,7 +252,8 @@ final class SelectPlan implements TablePlan {
       }
       Memory.Share memory = execution.transaction.workspace.memory;
       long bytes =
-          KEYED_COPIES * page.stream().mapToLong(row -> Ordering.Sorter.weight(row.values())).sum();
+          KEYED_COPIES
+              * page.stream().mapToLong(row -> SortOrder.Sorter.weight(row.values())).sum();
       memory.reserve(bytes);
       counted = true;
       return execution

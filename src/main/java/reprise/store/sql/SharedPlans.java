@@ -8,10 +8,10 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.PgType;
-import reprise.store.sql.Shape.Compiled;
-import reprise.store.sql.table.Catalog;
+import reprise.store.sql.StatementShape.Compiled;
 import reprise.store.sql.table.Column;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreCatalog;
+import reprise.store.sql.table.StoreTable;
 
 /**
  * Lets statements share one plan's expressions if they differ only in their table's name, as those
@@ -34,7 +34,7 @@ final class SharedPlans {
       List<PgType> given) {}
 
   /** The plan that was made first for a form. */
-  private record First(Table table, TablePlan plan, Compiled compiled) {}
+  private record First(StoreTable table, TablePlan plan, Compiled compiled) {}
 
   void clear() {
     plans.clear();
@@ -43,8 +43,8 @@ final class SharedPlans {
   /** {@code table} is the statement's own. */
   Compiled compile(
       String sql,
-      Table table,
-      Catalog catalog,
+      StoreTable table,
+      StoreCatalog catalog,
       boolean inline,
       List<PgType> given,
       Supplier<Compiled> compiler) {
@@ -55,10 +55,10 @@ final class SharedPlans {
           catalog.version,
           inline,
           first.compiled.given(),
-          first.plan.on(new Table(table.name(), first.table.columns(), first.table.key())),
+          first.plan.on(new StoreTable(table.name(), first.table.columns(), first.table.key())),
           first.compiled.program(),
           first.compiled.parameterTypes(),
-          List.of(Catalog.definition(table.name())));
+          List.of(StoreCatalog.definition(table.name())));
     }
     Compiled compiled = compiler.get();
     // A plan that draws from a sequence depends on that one's definition too.
@@ -75,10 +75,10 @@ final class SharedPlans {
 
   /** Null unless the name stands in the text just once, and so means nothing else there. */
   private static @Nullable Form formOf(
-      String sql, Table table, boolean inline, List<PgType> given) {
+      String sql, StoreTable table, boolean inline, List<PgType> given) {
     String name = table.name();
     int at = sql.indexOf(name);
-    if (sql.length() > Shape.LONG_TEXT || at < 0 || !WORD.matcher(name).matches()) {
+    if (sql.length() > StatementShape.LONG_TEXT || at < 0 || !WORD.matcher(name).matches()) {
       return null;
     }
     String before = sql.substring(0, at);

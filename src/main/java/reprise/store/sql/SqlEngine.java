@@ -13,12 +13,12 @@ import reprise.model.Touch;
 import reprise.runtime.HeapShare;
 import reprise.store.kv.Prefetcher;
 import reprise.store.kv.RowSource;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
-import reprise.store.sql.expr.Frame;
-import reprise.store.sql.table.Catalog;
+import reprise.store.kv.StoreSnapshot;
+import reprise.store.sql.expr.EvaluationFrame;
 import reprise.store.sql.table.Memory;
 import reprise.store.sql.table.ReadQueue;
+import reprise.store.sql.table.StoreCatalog;
 import reprise.store.sql.table.Workspace;
 
 /** Parses and plans each shape once. An engine and its transactions belong to one event loop. */
@@ -31,25 +31,26 @@ public final class SqlEngine {
   private final ReadQueue readQueue;
   private final boolean stamps;
 
-  private final Map<String, Shape> shapes = new HashMap<>(1024, 0.5f);
+  private final Map<String, StatementShape> shapes = new HashMap<>(1024, 0.5f);
   private final long planLimit;
 
   /** What has been parsed and planned since the caches were last emptied. */
   private long planBytes;
 
   /** By schema timestamp, in order of use. */
-  private final LinkedHashMap<Long, CompletableFuture<Catalog>> catalogs =
+  private final LinkedHashMap<Long, CompletableFuture<StoreCatalog>> catalogs =
       new LinkedHashMap<>(MAX_CATALOGS, 0.5f, true);
 
   /** The plans of statements with parameters, found without touching their shapes' memory. */
-  private final IdentityHashMap<Statement, Shape.Compiled> recent = new IdentityHashMap<>();
+  private final IdentityHashMap<Statement, StatementShape.Compiled> recent =
+      new IdentityHashMap<>();
 
   private final SharedPlans sharedPlans = new SharedPlans();
 
-  private @Nullable Catalog latestLoaded;
+  private @Nullable StoreCatalog latestLoaded;
 
   /** A plan with its arguments' values. */
-  record Bound(Plan plan, Frame frame) {}
+  record Bound(StatementPlan plan, EvaluationFrame frame) {}
 
   public SqlEngine(RowSource storage, Memory memory) {
     this(
@@ -76,12 +77,12 @@ public final class SqlEngine {
   }
 
   /** The caller commits the transaction's write set, closes it, and releases the snapshot. */
-  public Transaction begin(Snapshot snapshot) {
+  public Transaction begin(StoreSnapshot snapshot) {
     return begin(snapshot, () -> 0);
   }
 
   /** In a replay, {@code position} gives that of the transaction's current request. */
-  public Transaction begin(Snapshot snapshot, LongSupplier position) {
+  public Transaction begin(StoreSnapshot snapshot, LongSupplier position) {
     return new Transaction(
         this,
         snapshot,
@@ -105,31 +106,32 @@ public final class SqlEngine {
       Statement statement,
       List<byte @Nullable []> arguments,
       Inputs inputs,
-      Catalog catalog,
+      StoreCatalog catalog,
       @Nullable List<Touch> reads) {
     @Nullable Object[] values = new Object[arguments.size()];
     boolean inline = statement.inline();
-    Shape.Compiled compiled =
+    StatementShape.Compiled compiled =
         inline
             ? shape(statement.text())
-                .compile(catalog, true, Arguments.readLiterals(arguments, values), reads)
+                .compile(catalog, true, BoundArguments.readLiterals(arguments, values), reads)
             : compileBound(statement, catalog, reads);
     if (!inline) {
-      Arguments.readBound(statement, arguments, compiled.parameterTypes(), inputs, values);
+      BoundArguments.readBound(statement, arguments, compiled.parameterTypes(), inputs, values);
     }
     return new Bound(compiled.plan(), compiled.program().start(inputs, values));
   }
 
-  private Shape.Compiled compileBound(
-      Statement statement, Catalog catalog, @Nullable List<Touch> reads) {
-    Shape.Compiled known = recent.get(statement);
+  private StatementShape.Compiled compileBound(
+      Statement statement, StoreCatalog catalog, @Nullable List<Touch> reads) {
+    StatementShape.Compiled known = recent.get(statement);
     if (known != null && catalog.version.equals(known.catalogVersion())) {
-      Shape.addTo(reads, known.definitions());
+      StatementShape.addTo(reads, known.definitions());
       return known;
     }
-    Shape.Compiled compiled =
-        shape(statement.text()).compile(catalog, false, Arguments.declaredTypes(statement), reads);
-    if (statement.text().length() <= Shape.LONG_TEXT) {
+    StatementShape.Compiled compiled =
+        shape(statement.text())
+            .compile(catalog, false, BoundArguments.declaredTypes(statement), reads);
+    if (statement.text().length() <= StatementShape.LONG_TEXT) {
       if (recent.size() == MAX_RECENT) {
         recent.clear();
       }
@@ -138,10 +140,10 @@ public final class SqlEngine {
     return compiled;
   }
 
-  Shape shape(String sql) {
-    Shape shape = shapes.get(sql);
+  StatementShape shape(String sql) {
+    StatementShape shape = shapes.get(sql);
     if (shape == null) {
-      shape = new Shape(sql, sharedPlans, this::makeRoom);
+      shape = new StatementShape(sql, sharedPlans, this::makeRoom);
       shapes.put(sql, shape);
     }
     return shape;
@@ -159,19 +161,19 @@ public final class SqlEngine {
   }
 
   /** Transactions share one load of each version. If it fails, each tries its own snapshot. */
-  CompletableFuture<Catalog> catalog(Snapshot snapshot) {
-    CompletableFuture<Catalog> shared = catalogs.get(snapshot.schemaTimestamp());
+  CompletableFuture<StoreCatalog> catalog(StoreSnapshot snapshot) {
+    CompletableFuture<StoreCatalog> shared = catalogs.get(snapshot.schemaTimestamp());
     if (shared == null || shared.isCompletedExceptionally()) {
       return load(snapshot);
     }
     return shared.isDone() ? shared : shared.exceptionallyCompose(_ -> load(snapshot));
   }
 
-  private CompletableFuture<Catalog> load(Snapshot snapshot) {
+  private CompletableFuture<StoreCatalog> load(StoreSnapshot snapshot) {
     // Every transaction waits for this one, so it waits for none.
     var reader = new Workspace(storage, snapshot, memory, ReadQueue.unlimited(), () -> 0);
-    CompletableFuture<Catalog> loading =
-        Catalog.load(reader.view(Storage.CATALOG)).thenApply(loaded -> latestLoaded = loaded);
+    CompletableFuture<StoreCatalog> loading =
+        StoreCatalog.load(reader.view(Storage.CATALOG)).thenApply(loaded -> latestLoaded = loaded);
     catalogs.put(snapshot.schemaTimestamp(), loading);
     if (catalogs.size() > MAX_CATALOGS) {
       catalogs.pollFirstEntry();

@@ -1,9 +1,9 @@
 package reprise.store.sql;
 
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreTable;
 
 /** A plan that reads or changes the rows of one table. */
-interface TablePlan extends Plan {
+interface TablePlan extends StatementPlan {
   /** The same plan for another table with equal columns and key. */
-  Plan on(Table other);
+  StatementPlan on(StoreTable other);
 }

@@ -7,11 +7,11 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.runtime.Futures;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.WriteSet;
-import reprise.store.sql.Shape.Compiled;
-import reprise.store.sql.table.Catalog;
+import reprise.store.sql.StatementShape.Compiled;
 import reprise.store.sql.table.Relation;
+import reprise.store.sql.table.StoreCatalog;
 import reprise.store.sql.table.Workspace;
 
 /**
@@ -35,13 +35,13 @@ public final class Transaction {
 
   final Workspace workspace;
   private final SqlEngine engine;
-  private final Snapshot snapshot;
+  private final StoreSnapshot snapshot;
   private final boolean stamps;
 
   /** With the transaction's own changes. The first statement loads it. */
-  private @Nullable CompletableFuture<Catalog> catalog;
+  private @Nullable CompletableFuture<StoreCatalog> catalog;
 
-  Transaction(SqlEngine engine, Snapshot snapshot, Workspace workspace, boolean stamps) {
+  Transaction(SqlEngine engine, StoreSnapshot snapshot, Workspace workspace, boolean stamps) {
     this.stamps = stamps;
     this.engine = engine;
     this.snapshot = snapshot;
@@ -53,9 +53,9 @@ public final class Transaction {
     return loadCatalog()
         .thenApply(
             loaded -> {
-              Shape shape = engine.shape(statement.text());
+              StatementShape shape = engine.shape(statement.text());
               Compiled compiled =
-                  shape.compile(loaded, false, Arguments.declaredTypes(statement), reads);
+                  shape.compile(loaded, false, BoundArguments.declaredTypes(statement), reads);
               return new Description(
                   compiled.parameterTypes().stream().map(type -> type.oid).toList(),
                   shape.parsed.kind() == Parsed.Kind.COPY_OUT
@@ -65,7 +65,7 @@ public final class Transaction {
   }
 
   /** Runs a READ, a WRITE or a COPY_OUT. */
-  public CompletableFuture<Result> execute(
+  public CompletableFuture<StatementResult> execute(
       Statement statement,
       List<byte @Nullable []> arguments,
       Inputs inputs,
@@ -80,7 +80,7 @@ public final class Transaction {
               new Execution(this, bound.frame(), sink, statement.resultFormats(), stamp);
           List<ResultColumn> columns = bound.plan().columns();
           if (!columns.isEmpty()) {
-            Arguments.checkFormats(statement.resultFormats(), columns.size());
+            BoundArguments.checkFormats(statement.resultFormats(), columns.size());
             sink.columns(columns);
           }
           return bound.plan().run(execution);
@@ -88,7 +88,8 @@ public final class Transaction {
   }
 
   /** Starts a COPY_IN. */
-  public CompletableFuture<CopyIn> copyIn(Statement statement, Inputs inputs, List<Touch> reads) {
+  public CompletableFuture<CopyLoader> copyIn(
+      Statement statement, Inputs inputs, List<Touch> reads) {
     return loadCatalog()
         .thenApply(
             loaded -> {
@@ -128,7 +129,7 @@ public final class Transaction {
     return hasWrites() ? workspace.writes(catalog()) : List.of();
   }
 
-  Catalog catalog() {
+  StoreCatalog catalog() {
     return Objects.requireNonNull(catalog).resultNow();
   }
 
@@ -137,7 +138,7 @@ public final class Transaction {
     catalog = CompletableFuture.completedFuture(workspace.define(catalog(), name, relation));
   }
 
-  private CompletableFuture<Catalog> loadCatalog() {
+  private CompletableFuture<StoreCatalog> loadCatalog() {
     if (catalog == null) {
       catalog = engine.catalog(snapshot);
     }

@@ -10,10 +10,10 @@ import reprise.store.kv.Prefetcher;
 import reprise.store.sql.Scan.Match;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.expr.Draws;
-import reprise.store.sql.expr.Frame;
-import reprise.store.sql.expr.Scope;
-import reprise.store.sql.syntax.Command;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.expr.EvaluationFrame;
+import reprise.store.sql.expr.NameScope;
+import reprise.store.sql.syntax.StoreCommand;
+import reprise.store.sql.table.StoreTable;
 
 /** UPDATE. Rows change in key order. */
 final class UpdatePlan implements TablePlan {
@@ -22,18 +22,19 @@ final class UpdatePlan implements TablePlan {
   private final Projection returning;
   private final Assignments assignments;
 
-  UpdatePlan(Binder binder, Command.Update update) {
+  UpdatePlan(Binder binder, StoreCommand.Update update) {
     draws = new Draws();
-    Table table = binder.relation(update.table().table(), Table.class);
+    StoreTable table = binder.relation(update.table().table(), StoreTable.class);
     String alias = update.table().alias();
     access = new Access(table, Access.where(binder, update.where(), table, alias));
     returning =
-        Projection.returning(binder, update.returning(), Scope.of("RETURNING", table, alias));
+        Projection.returning(binder, update.returning(), NameScope.of("RETURNING", table, alias));
     assignments =
-        new Assignments(binder, table, update.set(), Scope.of("UPDATE", table, alias).with(draws));
+        new Assignments(
+            binder, table, update.set(), NameScope.of("UPDATE", table, alias).with(draws));
   }
 
-  private UpdatePlan(UpdatePlan plan, Table other) {
+  private UpdatePlan(UpdatePlan plan, StoreTable other) {
     draws = plan.draws;
     access = new Access(plan.access, other);
     returning = plan.returning;
@@ -41,7 +42,7 @@ final class UpdatePlan implements TablePlan {
   }
 
   @Override
-  public Plan on(Table other) {
+  public StatementPlan on(StoreTable other) {
     return new UpdatePlan(this, other);
   }
 
@@ -51,13 +52,13 @@ final class UpdatePlan implements TablePlan {
   }
 
   @Override
-  public void prefetch(Frame frame, Prefetcher storage) {
+  public void prefetch(EvaluationFrame frame, Prefetcher storage) {
     access.prefetch(frame, storage);
   }
 
   @Override
-  public CompletableFuture<Result> run(Execution execution) {
-    Frame frame = execution.frame;
+  public CompletableFuture<StatementResult> run(Execution execution) {
+    EvaluationFrame frame = execution.frame;
     var writer = new RowWriter(access.table, returning, execution);
     var scan = new Scan(access, execution, Long.MAX_VALUE);
     CompletableFuture<Done> updated =
@@ -86,7 +87,8 @@ final class UpdatePlan implements TablePlan {
         });
   }
 
-  private CompletableFuture<Done> update(List<Match> page, RowWriter writer, Frame frame) {
+  private CompletableFuture<Done> update(
+      List<Match> page, RowWriter writer, EvaluationFrame frame) {
     if (!assignments.changeKey) {
       for (Match match : page) {
         writer.write(match.key(), assignments.apply(match.values(), frame));

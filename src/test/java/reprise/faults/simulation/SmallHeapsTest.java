@@ -257,6 +257,7 @@ class SmallHeapsTest {
     RunResult result = sim.await(replay(growing));
     assertThat(result.verdict()).isEqualTo(RunResult.Verdict.INCONCLUSIVE);
     assertThat(result.reason()).contains("the store is full", "heap_mib");
+    assertThat(result.attempts()).as("attempts, since no later one could fit").isOne();
   }
 
   private void fill() {

@@ -124,7 +124,8 @@ final class PlanBenchmark {
 
   /** Every stage, from blocks to pages. The baseline is spared the decoding and the pages. */
   private static long planOnThisThread(Ranks.Slice slice, List<BlockReader> blocks) {
-    var job = new Job("", "", new Chunks(slice.last(), 1), 1, Plan.Granularity.ROW, false, false);
+    var job =
+        new StageJob("", "", new Chunks(slice.last(), 1), 1, Plan.Granularity.ROW, false, false);
     Task.Output ordered = ChunkOrder.run(job, 0, slice, blocks);
     byte[] stamps = ordered.work().get(new Task.Id(Stage.SCAN, 0));
     Task.Output scanned = ChunkScan.run(job, 0, ordered.result().survey(), stamps);

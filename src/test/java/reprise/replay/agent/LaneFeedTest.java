@@ -13,9 +13,10 @@ import reprise.model.ByteWriter;
 import reprise.plan.format.Page;
 import reprise.plan.format.PageBuilder;
 import reprise.plan.format.StatementTable;
-import reprise.replay.protocol.Exchange;
+import reprise.replay.protocol.GateExchange;
 import reprise.replay.protocol.LatencyCounts;
 import reprise.replay.protocol.Poll;
+import reprise.replay.protocol.SampledRequests;
 import reprise.run.Mark;
 import reprise.sim.Simulation;
 
@@ -48,11 +49,12 @@ class LaneFeedTest {
     assertThat(fetched).containsExactly(5L, 6L);
     feed(sim, feed, result(6));
     assertThat(fetched).containsExactly(5L, 6L, 7L);
-    assertThat(feed.takeNews(new LatencyCounts()).mark()).isEqualTo(new Mark(7, 6, 6));
+    assertThat(feed.takeNews(new LatencyCounts(), new SampledRequests()).mark())
+        .isEqualTo(new Mark(7, 6, 6));
   }
 
-  private static void feed(Simulation sim, LaneFeed feed, Exchange.Results... results) {
-    feed.accept(new Exchange.Answer(false, 6, 1 << 20, List.of(results)));
+  private static void feed(Simulation sim, LaneFeed feed, GateExchange.Results... results) {
+    feed.accept(new GateExchange.Answer(false, 6, 1 << 20, List.of(results)));
     sim.runFor(Duration.ofSeconds(1));
   }
 
@@ -64,9 +66,9 @@ class LaneFeedTest {
     }
   }
 
-  private static Exchange.Results result(long page) {
+  private static GateExchange.Results result(long page) {
     var entry = new ByteWriter();
-    Exchange.writeResult(null, entry);
-    return new Exchange.Results(page, entry.toArray());
+    GateExchange.writeResult(null, entry);
+    return new GateExchange.Results(page, entry.toArray());
   }
 }

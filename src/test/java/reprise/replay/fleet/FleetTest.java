@@ -53,6 +53,16 @@ class FleetTest {
     fleet.await(CONSISTENT);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPlanThatEverySliceMissesIsBuiltOnce(long seed) {
+    var fleet = new SimulatedFleet(seed);
+    fleet.losePages();
+    fleet.start(0, "");
+    assertThat(fleet.watchPlans()).as("the lost plan and its repair").hasSize(2);
+    fleet.await(CONSISTENT);
+  }
+
   @Test
   void cutsThatFailTheirCheckMakeTheRunInconclusive() {
     var fleet = new SimulatedFleet(8);

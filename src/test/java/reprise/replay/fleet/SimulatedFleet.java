@@ -8,12 +8,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import reprise.capture.Manifest;
 import reprise.node.Roles;
 import reprise.plan.build.Planning;
+import reprise.plan.format.Plan;
+import reprise.plan.format.PlanFolders;
 import reprise.replay.NextAttempt;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
@@ -60,6 +64,7 @@ final class SimulatedFleet {
   CompletableFuture<RunResult> outcome;
 
   private final Cluster cluster;
+  private final Env user;
   private final Vault vault;
   private final Manifest capture;
 
@@ -68,7 +73,7 @@ final class SimulatedFleet {
     nodes = new SimCluster(sim, new Shape(1, 3, 1, 2, DATABASES));
     cluster = nodes.cluster();
     nodes.boot(node -> node.side() != Node.Side.PRODUCTION);
-    Env user = sim.client("user");
+    user = sim.client("user");
     vault = Vaults.connect(user, cluster);
     runs = new Runs(user, vault);
     steering = TestGateways.ofAll(user, cluster);
@@ -102,6 +107,37 @@ final class SimulatedFleet {
                                 false,
                                 fault,
                                 0)));
+  }
+
+  /** Gives the capture a plan of which all pages are lost. */
+  void losePages() {
+    Plan plan = sim.await(Planning.findOrBuild(user, cluster, vault, capture, Progress.NONE));
+    var folders = new PlanFolders(vault, capture.folder());
+    String bare = sim.await(folders.chooseForRepair(plan, false, sim.random())).folder();
+    byte[] index = sim.await(vault.get(plan.folder(), PlanFolders.INDEX_KEY)).orElseThrow();
+    sim.await(
+        folders.publish(
+            new Plan(
+                bare,
+                plan.capture(),
+                plan.objects(),
+                plan.chunks(),
+                plan.digest(),
+                plan.requests(),
+                plan.edges(),
+                plan.criticalPath(),
+                plan.lanes()),
+            index));
+  }
+
+  /** The folders of all plans and builds that there are until the run ends. */
+  Set<String> watchPlans() {
+    var seen = new TreeSet<String>();
+    while (!outcome.isDone()) {
+      seen.addAll(sim.await(vault.folders(capture.folder() + "/plan-")));
+      sim.runFor(Duration.ofMillis(5));
+    }
+    return seen;
   }
 
   /** Gives one test database a bug that the run's options know nothing of. */

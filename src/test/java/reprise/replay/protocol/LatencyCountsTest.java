@@ -24,7 +24,7 @@ class LatencyCountsTest {
     }
 
     List<Timings.Shape> counted = shapes();
-    LatencyCounts.addTo(shape -> counted.get((int) shape), counts.encode());
+    LatencyCounts.addTo(shape -> counted.get((int) shape), Timings.histogram(), counts.encode());
 
     assertThat(counted).isEqualTo(oneByOne);
   }

@@ -14,6 +14,7 @@ import reprise.replay.NextAttempt;
 import reprise.runtime.Progress;
 import reprise.sim.Simulation;
 import reprise.store.backend.Production.Client;
+import reprise.store.backend.replay.TestStore;
 import reprise.store.kv.MemoryStore;
 import reprise.vault.MemoryVault;
 

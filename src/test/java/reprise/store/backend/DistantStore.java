@@ -12,8 +12,8 @@ import reprise.store.kv.CommitResult;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Row;
 import reprise.store.kv.SentCommit;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Window;
 import reprise.store.kv.WriteSet;
 
@@ -59,7 +59,7 @@ final class DistantStore implements Storage {
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot() {
+  public CompletableFuture<StoreSnapshot> snapshot() {
     return call(
             snapshots,
             () ->
@@ -67,7 +67,8 @@ final class DistantStore implements Storage {
                     .snapshot()
                     .thenApply(
                         at ->
-                            new Snapshot(at.timestamp(), at.schemaTimestamp(), told(at.window()))))
+                            new StoreSnapshot(
+                                at.timestamp(), at.schemaTimestamp(), told(at.window()))))
         .thenApply(
             taken -> {
               openSnapshots++;
@@ -76,19 +77,20 @@ final class DistantStore implements Storage {
   }
 
   @Override
-  public void release(Snapshot snapshot) {
+  public void release(StoreSnapshot snapshot) {
     openSnapshots--;
     store.release(snapshot);
   }
 
   @Override
-  public CompletableFuture<List<byte[]>> get(Snapshot snapshot, String table, List<byte[]> keys) {
+  public CompletableFuture<List<byte[]>> get(
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     return call(reads, () -> store.get(snapshot, table, keys));
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
-      Snapshot snapshot, String table, byte[] from, byte[] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte[] to, int limit) {
     return call(
         reads,
         () ->
@@ -98,7 +100,7 @@ final class DistantStore implements Storage {
   }
 
   @Override
-  public CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes) {
+  public CompletableFuture<CommitResult> commit(StoreSnapshot snapshot, WriteSet writes) {
     return call(
         commits,
         () ->
@@ -110,7 +112,7 @@ final class DistantStore implements Storage {
 
   /** No lost answer can be settled here. */
   @Override
-  public SentCommit send(Snapshot snapshot, WriteSet writes) {
+  public SentCommit send(StoreSnapshot snapshot, WriteSet writes) {
     CompletableFuture<CommitResult> answer = commit(snapshot, writes);
     return new SentCommit(answer, () -> answer);
   }

@@ -36,6 +36,8 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.sim.Simulation;
+import reprise.store.backend.replay.StoreReplay;
+import reprise.store.backend.replay.TestStore;
 import reprise.store.kv.MemoryStore;
 import reprise.store.sql.table.Memory;
 

@@ -26,9 +26,18 @@ import reprise.runtime.Shape;
 import reprise.sim.Machine;
 import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
+import reprise.store.backend.record.Clock;
+import reprise.store.backend.record.RequestSink;
+import reprise.store.backend.record.StoreRecordings;
+import reprise.store.backend.record.StoreSource;
+import reprise.store.backend.request.Digest;
+import reprise.store.backend.serve.RemoteGateways;
+import reprise.store.backend.serve.Session;
+import reprise.store.backend.serve.Sessions;
+import reprise.store.backend.serve.StoreGateway;
 import reprise.store.kv.MemoryStore;
-import reprise.store.sql.Result;
-import reprise.store.sql.Settings;
+import reprise.store.sql.SessionSettings;
+import reprise.store.sql.StatementResult;
 import reprise.store.sql.table.Memory;
 import reprise.vault.MemoryVault;
 import reprise.vault.Vault;
@@ -164,11 +173,11 @@ final class Production {
   }
 
   /** Runs one autocommit statement on another store. */
-  Result run(MemoryStore other, String sql) {
+  StatementResult run(MemoryStore other, String sql) {
     Clock clock = Clock.of(env);
     Session session =
-        new Sessions(other, Memory.ofHeap(), clock, new Recordings(clock, _ -> null))
-            .open(1, Settings.DEFAULTS);
+        new Sessions(other, Memory.ofHeap(), clock, new StoreRecordings(clock, _ -> null))
+            .open(1, SessionSettings.DEFAULTS);
     return sim.await(
         session
             .execute(Statement.plain(sql), List.of(), new Digest())
@@ -201,7 +210,7 @@ final class Production {
             new Memory(memoryBytes),
             incarnation,
             PASSWORD,
-            folder -> Tape.of(new StreamWriter(loop, vault, folder, incarnation.name())))
+            folder -> RequestSink.of(new StreamWriter(loop, vault, folder, incarnation.name())))
         .open(node, control, maxSessions, () -> new Captures(loop, vault).openFolders())
         .thenCompose(_ -> control.listen(node.control()));
   }

@@ -16,6 +16,7 @@ import reprise.model.Done;
 import reprise.model.Request;
 import reprise.runtime.Futures;
 import reprise.sim.Simulation;
+import reprise.store.backend.request.Context;
 
 /** Random concurrent histories, captured mid-flight and replayed in hostile orders. */
 class RandomHistoriesTest {

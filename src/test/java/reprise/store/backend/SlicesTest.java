@@ -44,7 +44,8 @@ import reprise.runtime.Progress;
 import reprise.runtime.Shape;
 import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
-import reprise.store.kv.Codecs;
+import reprise.store.backend.request.Context;
+import reprise.store.kv.KvCodecs;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
@@ -322,7 +323,8 @@ class SlicesTest {
     /** Whether {@code --inject lost-write} drops one of the rows that this commit stores. */
     boolean losesARow(long commit) {
       WriteSet writes =
-          Codecs.WRITES.decode(sim.await(changes.between(capture, commit, commit + 1)).get(commit));
+          KvCodecs.WRITES.decode(
+              sim.await(changes.between(capture, commit, commit + 1)).get(commit));
       var store = new MemoryStore();
       var ticket = new Ticket(store.beginAttempt("run", true, "lost-write").join(), commit);
       store.commit(store.snapshot().join(), writes, ticket).join();

@@ -10,8 +10,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reprise.model.Touch;
 import reprise.runtime.Env;
 import reprise.sim.Simulation;
+import reprise.store.backend.replay.Slowdown;
 import reprise.store.kv.PlantedFault;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 
 class SlowdownTest {
   private final Simulation sim = new Simulation(1);
@@ -28,7 +29,7 @@ class SlowdownTest {
   }
 
   private long time(String table, long micros) {
-    var snapshot = new Snapshot(1, 1, null, PlantedFault.parse("slow:slowed:50", 0));
+    var snapshot = new StoreSnapshot(1, 1, null, PlantedFault.parse("slow:slowed:50", 0));
     var statement = new CompletableFuture<String>();
     long began = env.nanoTime();
     env.schedule(Duration.ofNanos(1000 * micros), () -> statement.complete("rows"));

@@ -23,6 +23,8 @@ import reprise.pgwire.Frontend;
 import reprise.pgwire.WireClient;
 import reprise.sim.Simulation;
 import reprise.store.backend.Production.Client;
+import reprise.store.backend.request.Context;
+import reprise.store.backend.request.StoreFootprint;
 
 /** Each trap on the way from a stamp to a consistent replay, in a history of its own. */
 class StampsTest {
@@ -316,7 +318,7 @@ class StampsTest {
     assertThat(replays.requests)
         .allSatisfy(
             request -> {
-              assertThat(request.touches().size()).isLessThanOrEqualTo(Footprint.MAX_TOUCHES);
+              assertThat(request.touches().size()).isLessThanOrEqualTo(StoreFootprint.MAX_TOUCHES);
               assertThat(request.call().context().length).isLessThan(Context.PIECE_BYTES + 100);
             });
     replays.assertConsistent(4);

@@ -20,8 +20,9 @@ import reprise.runtime.Progress;
 import reprise.runtime.RpcClient;
 import reprise.sim.Simulation;
 import reprise.store.backend.Production.Client;
+import reprise.store.backend.replay.TestStore;
 import reprise.store.kv.MemoryStore;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.WriteSet;
 
 /** Captures that start and stop under load, and gateways that come and go meanwhile. */
@@ -131,7 +132,7 @@ class WindowTest {
 
   @Test
   void aCommitThatReachesAWindowUnrecordedIsAGapHoweverLateItIs() {
-    Snapshot snapshot = sim.await(production.store.snapshot());
+    StoreSnapshot snapshot = sim.await(production.store.snapshot());
     sim.runFor(Duration.ofHours(1));
     production.start("it");
     a.run("update t set v = 0");

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reprise.sim.Machine;
 import reprise.sim.SimDisk;
 import reprise.sim.Simulation;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 
 /** A disk or a shard comes back from a history that a restore of all three voters has undone. */
 @ParameterizedClass
@@ -125,7 +125,7 @@ class HistoriesTest {
   private void write(String table, int rows) {
     StoreClient client = newClient();
     for (int row = 0; row < rows; row++) {
-      Snapshot snapshot = sim.await(client.snapshot());
+      StoreSnapshot snapshot = sim.await(client.snapshot());
       assertThat(sim.await(client.commit(snapshot, put(table, row, "value"))).committed()).isTrue();
       client.release(snapshot);
     }

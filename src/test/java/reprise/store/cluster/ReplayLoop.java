@@ -10,12 +10,12 @@ import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.sim.Machine;
-import reprise.store.kv.Allowance;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.LastWrite;
+import reprise.store.kv.ReplayAllowance;
 import reprise.store.kv.ReplayStorage;
 import reprise.store.kv.Row;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 
@@ -69,45 +69,47 @@ final class ReplayLoop implements ReplayStorage {
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot(Ticket ticket) {
+  public CompletableFuture<StoreSnapshot> snapshot(Ticket ticket) {
     return call(it -> it.snapshot(ticket));
   }
 
   @Override
-  public CompletableFuture<Snapshot> snapshot() {
+  public CompletableFuture<StoreSnapshot> snapshot() {
     return call(LocalStore::snapshot);
   }
 
   @Override
-  public void release(Snapshot snapshot) {
+  public void release(StoreSnapshot snapshot) {
     if (isAlive()) {
       env.execute(() -> local.release(snapshot));
     }
   }
 
   @Override
-  public CompletableFuture<CommitResult> commit(Snapshot snapshot, WriteSet writes, Ticket ticket) {
+  public CompletableFuture<CommitResult> commit(
+      StoreSnapshot snapshot, WriteSet writes, Ticket ticket) {
     return call(it -> it.commit(snapshot, writes, ticket));
   }
 
   @Override
-  public CompletableFuture<List<byte[]>> get(Snapshot snapshot, String table, List<byte[]> keys) {
+  public CompletableFuture<List<byte[]>> get(
+      StoreSnapshot snapshot, String table, List<byte[]> keys) {
     return call(it -> it.get(snapshot, table, keys));
   }
 
   @Override
   public CompletableFuture<List<Row>> scan(
-      Snapshot snapshot, String table, byte[] from, byte[] to, int limit) {
+      StoreSnapshot snapshot, String table, byte[] from, byte[] to, int limit) {
     return call(it -> it.scan(snapshot, table, from, to, limit));
   }
 
   @Override
-  public CompletableFuture<LastWrite> lastWrite(Snapshot snapshot, String table, byte[] key) {
+  public CompletableFuture<LastWrite> lastWrite(StoreSnapshot snapshot, String table, byte[] key) {
     return call(it -> it.lastWrite(snapshot, table, key));
   }
 
   @Override
-  public CompletableFuture<Allowance> allowance(long ofAttempt, Allowance known) {
+  public CompletableFuture<ReplayAllowance> allowance(long ofAttempt, ReplayAllowance known) {
     return call(it -> it.allowance(ofAttempt, known));
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import reprise.store.kv.Allowance;
+import reprise.store.kv.ReplayAllowance;
 import reprise.store.kv.WriteSet;
 
 class RunAheadTest {
@@ -30,7 +30,8 @@ class RunAheadTest {
       unsaved.add(position);
       unsaved.headSet(saved, true).clear();
       long beyond = unsaved.stream().skip(COMMITS_IN_BUDGET).findFirst().orElse(judged);
-      assertThat(Math.min(judged, runAhead.next(Allowance.NONE).join().limit())).isEqualTo(beyond);
+      assertThat(Math.min(judged, runAhead.next(ReplayAllowance.NONE).join().limit()))
+          .isEqualTo(beyond);
     }
   }
 }

@@ -24,7 +24,7 @@ final class SequencerBenchmark {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final ByteWriter entry = new ByteWriter();
-  private final Ledger ledger = new Ledger(record -> Records.write(record, entry), BUDGET);
+  private final Ledger ledger = new Ledger(record -> StoreRecords.write(record, entry), BUDGET);
 
   public static void main(String[] arguments) {
     for (int round = 0; round < 3; round++) {

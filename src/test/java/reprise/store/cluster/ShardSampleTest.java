@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reprise.store.kv.FaultInjector;
 import reprise.store.kv.Model;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 
@@ -42,12 +42,12 @@ class ShardSampleTest {
     var replay = new ReplayLoop(store, attempt);
     var row = new WriteSet.Change(Model.key(1), Model.key(2));
     var writes = new WriteSet.TableWrites("t", WriteSet.Scope.ROWS, List.of(row));
-    Snapshot first = sim.await(replay.snapshot(new Ticket(attempt, 1)));
+    StoreSnapshot first = sim.await(replay.snapshot(new Ticket(attempt, 1)));
     sim.await(replay.commit(first, new WriteSet(List.of(writes)), new Ticket(attempt, 2)));
 
     long before = store.machines.stream().mapToLong(it -> it.metric("store_reads")).sum();
     for (int i = 0; i < READS; i++) {
-      Snapshot snapshot = sim.await(replay.snapshot(new Ticket(attempt, 3 + i)));
+      StoreSnapshot snapshot = sim.await(replay.snapshot(new Ticket(attempt, 3 + i)));
       sim.await(new FaultInjector(replay).get(snapshot, "t", List.of(row.key())));
     }
     return store.machines.stream().mapToLong(it -> it.metric("store_reads")).sum() - before;

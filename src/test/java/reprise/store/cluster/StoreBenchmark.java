@@ -25,9 +25,9 @@ import reprise.runtime.Node;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.WriteSet;
 
 /**
@@ -51,7 +51,7 @@ class StoreBenchmark {
   void inMemory() {
     var store = new MemoryStore();
     time("load", () -> load(store).join());
-    Snapshot snapshot = store.snapshot().join();
+    StoreSnapshot snapshot = store.snapshot().join();
     time("digests", () -> store.digests(snapshot).join());
     var random = new SplittableRandom(1);
     time(
@@ -79,7 +79,7 @@ class StoreBenchmark {
       StoreClient store = clients.getFirst().store();
       on(env, () -> store.reset(Long.MAX_VALUE));
       time("load", () -> on(env, () -> load(store)));
-      Snapshot loaded = on(env, () -> store.snapshot());
+      StoreSnapshot loaded = on(env, () -> store.snapshot());
       time("digests", () -> on(env, () -> store.digests(loaded)));
       env.execute(() -> store.release(loaded));
       drive("warm-up", clients, 100, 5);
@@ -175,7 +175,7 @@ class StoreBenchmark {
   }
 
   private static CompletableFuture<List<byte[]>> read(
-      Storage store, Snapshot snapshot, SplittableRandom random) {
+      Storage store, StoreSnapshot snapshot, SplittableRandom random) {
     String table = TABLES.get(random.nextInt(TABLES.size()));
     return store.get(snapshot, table, List.of(key(random.nextInt(ROWS))));
   }

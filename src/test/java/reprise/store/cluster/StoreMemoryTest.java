@@ -11,14 +11,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reprise.runtime.Env;
 import reprise.sim.HeapWatch;
 import reprise.sim.Machine;
 import reprise.sim.Simulation;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.SnapshotTooOld;
 import reprise.store.kv.StoreFull;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.WriteSet;
 import reprise.store.kv.WriteSet.Change;
 import reprise.store.kv.WriteSet.Scope;
@@ -37,7 +40,7 @@ class StoreMemoryTest {
   @Test
   void aCapturesBaseGivesWay() {
     restartWithSmallHeaps();
-    Snapshot base = sim.await(client.openWindow("paused"));
+    StoreSnapshot base = sim.await(client.openWindow("paused"));
     commitEach(WRITES, StoreMemoryTest::update);
     assertTooOld(client.digests(base));
     assertLastUpdateIsRead();
@@ -81,13 +84,13 @@ class StoreMemoryTest {
     restartWithSmallHeaps();
     Env env = sim.client("caching");
     var caching = new CachingClient(env, store.client(env, "caching"));
-    Snapshot open = sim.await(caching.snapshot());
+    StoreSnapshot open = sim.await(caching.snapshot());
     assertThat(sim.await(caching.scanIntegers(open, "other", key(0), key(2), 10))).isEmpty();
     assertThat(caching.get(open, "other", List.of(key(0)))).as("a cached read").isCompleted();
     commitEach(WRITES, StoreMemoryTest::update);
     sim.runFor(Duration.ofSeconds(1));
     assertTooOld(caching.get(open, "other", List.of(key(0))));
-    Snapshot fresh = sim.await(caching.snapshot());
+    StoreSnapshot fresh = sim.await(caching.snapshot());
     assertTooOld(caching.scanIntegers(open, "other", key(0), key(2), 10));
     sim.await(caching.get(fresh, "other", List.of(key(0))));
     assertThat(caching.get(fresh, "other", List.of(key(0)))).as("a cached read").isCompleted();
@@ -96,9 +99,9 @@ class StoreMemoryTest {
   @Test
   void insertsAloneAndOneLargeCommitEndNoSnapshot() {
     restartWithSmallHeaps();
-    Snapshot empty = sim.await(client.snapshot());
+    StoreSnapshot empty = sim.await(client.snapshot());
     commitEach(60, i -> put("t", i, row(i)));
-    Snapshot filled = sim.await(client.snapshot());
+    StoreSnapshot filled = sim.await(client.snapshot());
     List<Change> all =
         IntStream.range(0, 60).mapToObj(i -> new Change(key(i), text(row(0)))).toList();
     commitEach(1, _ -> rows(Scope.ROWS, all));
@@ -118,7 +121,7 @@ class StoreMemoryTest {
 
   @Test
   void nodesStartFromALogThatPinsMoreThanTheirHeaps() {
-    Snapshot base = sim.await(client.openWindow("paused"));
+    StoreSnapshot base = sim.await(client.openWindow("paused"));
     commitEach(WRITES, StoreMemoryTest::update);
     restartWithSmallHeaps();
     assertLastUpdateIsRead();
@@ -132,13 +135,51 @@ class StoreMemoryTest {
     store.machines.forEach(Machine::restart);
     IntFunction<WriteSet> churn = _ -> put("churn", 0, "x".repeat(200_000));
     commitEach(700, churn);
-    Snapshot base = sim.await(client.openWindow("paused"));
+    StoreSnapshot base = sim.await(client.openWindow("paused"));
     commitEach(600, i -> update(WRITES - 600 + i));
     sim.runUntil(() -> store.sequencer().metric("store_log_start") > 700, Duration.ofMinutes(1));
     assertThat(sim.await(client.get(base, "t", List.of(key(0))))).containsOnlyNulls();
     restartWithSmallHeaps();
     assertLastUpdateIsRead();
     assertTooOld(client.digests(base));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cleared, false",
+    "deleted, false",
+    "shortened, false",
+    "cleared, true",
+    "deleted, true",
+    "shortened, true"
+  })
+  void nodesStartRightAfterMoreRowsThanTheirHeapsHaveGone(String how, boolean checkpointed) {
+    store.machines.forEach(machine -> machine.setHeap(10 * HEAP_BYTES));
+    store.machines.forEach(Machine::restart);
+    commitEach(WRITES, i -> i % 100 == 0 ? put("kept", i, row(i)) : put("t", i, row(i)));
+    while (checkpointed && store.sequencer().metric("store_log_start") < WRITES) {
+      commitEach(10, _ -> put("churn", 0, row(0)));
+    }
+    StoreSnapshot before = sim.await(client.openWindow("paused"));
+    switch (how) {
+      case "cleared" -> commitEach(1, _ -> rows(Scope.CLEAR, List.of()));
+      case "deleted" -> commitEach(1, _ -> everyRow(null));
+      default -> commitEach(1, _ -> everyRow(text("short")));
+    }
+    commitEach(1, _ -> put("t", 1, "again"));
+    restartWithSmallHeaps();
+    StoreSnapshot after = sim.await(client.snapshot());
+    assertThat(sim.await(client.scan(after, "kept", key(0), null, WRITES)))
+        .hasSize(Math.ceilDiv(WRITES, 100));
+    assertThat(sim.await(client.scan(after, "t", key(0), null, 2 * WRITES)))
+        .hasSize(how.equals("shortened") ? WRITES : 1);
+    assertThat(sim.await(client.get(after, "t", List.of(key(1))))).containsExactly(text("again"));
+    assertTooOld(client.digests(before));
+  }
+
+  private static WriteSet everyRow(byte @Nullable [] value) {
+    return rows(
+        Scope.ROWS, IntStream.range(0, WRITES).mapToObj(i -> new Change(key(i), value)).toList());
   }
 
   @Test
@@ -174,7 +215,7 @@ class StoreMemoryTest {
   }
 
   private boolean fits(WriteSet writes) {
-    Snapshot snapshot = sim.await(client.snapshot());
+    StoreSnapshot snapshot = sim.await(client.snapshot());
     return sim.await(
         client
             .commit(snapshot, writes)
@@ -188,7 +229,7 @@ class StoreMemoryTest {
 
   private void assertSnapshotGivesWay(int commits, IntFunction<WriteSet> writes) {
     restartWithSmallHeaps();
-    Snapshot open = sim.await(client.snapshot());
+    StoreSnapshot open = sim.await(client.snapshot());
     commitEach(commits, writes);
     sim.runFor(Duration.ofSeconds(1));
     assertTooOld(client.get(open, "other", List.of(key(0))));
@@ -203,7 +244,7 @@ class StoreMemoryTest {
 
   private void commitEach(int commits, IntFunction<WriteSet> writes) {
     for (int i = 0; i < commits; i++) {
-      Snapshot snapshot = sim.await(client.snapshot());
+      StoreSnapshot snapshot = sim.await(client.snapshot());
       assertThat(sim.await(client.commit(snapshot, writes.apply(i))).committed()).isTrue();
       client.release(snapshot);
       sim.runFor(Duration.ofMillis(2));
@@ -212,7 +253,7 @@ class StoreMemoryTest {
 
   private void assertLastUpdateIsRead() {
     sim.runFor(Duration.ofSeconds(1));
-    Snapshot now = sim.await(client.snapshot());
+    StoreSnapshot now = sim.await(client.snapshot());
     assertThat(sim.await(client.get(now, "t", List.of(key((WRITES - 1) % 4)))))
         .containsExactly(text(row(WRITES - 1)));
   }

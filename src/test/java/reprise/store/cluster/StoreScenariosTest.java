@@ -27,7 +27,7 @@ import reprise.store.kv.CommitResult;
 import reprise.store.kv.Model;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
-import reprise.store.kv.Snapshot;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 
@@ -61,7 +61,7 @@ class StoreScenariosTest {
     old.pause();
     sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
     long latest = sim.await(write(client, 1, "second")).timestamp();
-    CompletableFuture<Snapshot> asked = stranded.snapshot();
+    CompletableFuture<StoreSnapshot> asked = stranded.snapshot();
     old.resume();
     sim.runFor(Duration.ofSeconds(3));
     sim.healAll();
@@ -77,7 +77,7 @@ class StoreScenariosTest {
     old.pause();
     sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
     long latest = sim.await(write(client, 1, "second")).timestamp();
-    CompletableFuture<Snapshot> asked = stranded.snapshot();
+    CompletableFuture<StoreSnapshot> asked = stranded.snapshot();
     old.wakeAfter(sim.elapsed().minus(asleepAt));
     sim.runFor(Duration.ofSeconds(3));
     sim.healAll();
@@ -100,7 +100,7 @@ class StoreScenariosTest {
   @Test
   void aVoterThatForgotAnElectionDoesNotHelpTheOldSequencer() {
     StoreClient stranded = store.client(sim.client("stranded"), "stranded");
-    Snapshot before = sim.await(stranded.snapshot());
+    StoreSnapshot before = sim.await(stranded.snapshot());
     Machine old = store.sequencer();
     Machine forgetful = others(old).getFirst();
     SimDisk.Image earlier = forgetful.disk().save();
@@ -123,14 +123,14 @@ class StoreScenariosTest {
   @Test
   void aSequencerThatReturnsHasForgottenItsDroppedDecisions() {
     StoreClient stranded = store.client(sim.client("stranded"), "stranded");
-    Snapshot before = sim.await(stranded.snapshot());
+    StoreSnapshot before = sim.await(stranded.snapshot());
     Machine old = store.sequencer();
     sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
     sim.network().partition(List.of(old), List.of(sim.machine("gateway")));
     stranded.commit(before, put("t", 2, "never confirmed"));
     sim.runFor(Duration.ofMillis(100));
     sim.machine("stranded").kill();
-    Snapshot rival = sim.await(client.snapshot());
+    StoreSnapshot rival = sim.await(client.snapshot());
     sim.await(write(client, 1, "second"));
     sim.network().heal();
     sim.runFor(Duration.ofSeconds(1));
@@ -167,7 +167,7 @@ class StoreScenariosTest {
   @Test
   void aSequencerThatALargeCommitStallsIsNotReplacedUnlessItStaysAway() {
     Machine busy = store.sequencer();
-    Snapshot snapshot = sim.await(client.snapshot());
+    StoreSnapshot snapshot = sim.await(client.snapshot());
     busy.pause();
     var large = client.commit(snapshot, put("t", 2, "x".repeat(24 << 20)));
     sim.runFor(Duration.ofMillis(1500));
@@ -222,7 +222,7 @@ class StoreScenariosTest {
     old.crowdFor(10);
     sim.runUntil(() -> others(old).getFirst().metric("store_term") > term, Duration.ofMillis(4300));
     sim.network().partition(List.of(old, sim.machine("stranded")), others(old));
-    CompletableFuture<Snapshot> asked = stranded.snapshot();
+    CompletableFuture<StoreSnapshot> asked = stranded.snapshot();
     long latest = sim.await(write(client, 1, "second"), Duration.ofMillis(300)).timestamp();
     sim.healAll();
     assertThat(sim.await(asked).timestamp()).isEqualTo(latest);
@@ -247,7 +247,7 @@ class StoreScenariosTest {
 
   @Test
   void aPausedShardStallsReadsOnceAndBriefly() {
-    Snapshot snapshot = sim.await(client.snapshot());
+    StoreSnapshot snapshot = sim.await(client.snapshot());
     others(store.sequencer()).getFirst().pause();
     sim.await(client.scan(snapshot, "t", key(0), null, 10), Duration.ofMillis(200));
     sim.runFor(Duration.ofSeconds(2));
@@ -351,9 +351,9 @@ class StoreScenariosTest {
   @Test
   void onlyAGatewayThatStaysInTouchKeepsItsSnapshot() {
     StoreClient silent = store.client(sim.client("silent"), "silent");
-    Snapshot lost = sim.await(silent.snapshot());
+    StoreSnapshot lost = sim.await(silent.snapshot());
     sim.await(write(client, 1, "second"));
-    Snapshot kept = sim.await(client.snapshot());
+    StoreSnapshot kept = sim.await(client.snapshot());
     sim.await(write(client, 1, "third"));
     sim.machine("silent").pause();
     sim.runFor(SimStore.CLIENT_TIMEOUT.multipliedBy(3));
@@ -393,7 +393,7 @@ class StoreScenariosTest {
     List<Row> rows =
         LongStream.range(0, 12_000).mapToObj(i -> new Row(key(i), new byte[300])).toList();
     sim.await(client.load(RowPack.of("big", rows), 0));
-    Snapshot snapshot = sim.await(client.snapshot());
+    StoreSnapshot snapshot = sim.await(client.snapshot());
     assertThat(Model.show(sim.await(client.scan(snapshot, "big", key(5), null, 11_000))))
         .isEqualTo(Model.show(rows.subList(5, 11_005)));
   }
@@ -402,7 +402,7 @@ class StoreScenariosTest {
   void aTrialLosesWithoutASyncOnlyToASafeWinnerAndLosesAgainAfterACrash() {
     long attempt = sim.await(client.beginAttempt("run", true, ""));
     var loop = new ReplayLoop(store, attempt);
-    Snapshot early = sim.await(loop.snapshot(new Ticket(attempt, 1)));
+    StoreSnapshot early = sim.await(loop.snapshot(new Ticket(attempt, 1)));
     WriteSet writes = put("t", 1, "second");
     store.voters.forEach(voter -> voter.disk().setDelay(Duration.ofMillis(200)));
     var winner = loop.commit(early, writes, new Ticket(attempt, 2));

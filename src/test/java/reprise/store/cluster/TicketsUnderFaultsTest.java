@@ -20,8 +20,8 @@ import reprise.store.kv.Model;
 import reprise.store.kv.ReplayStorage;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.StoreAdmin;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Ticket;
 
 /**
@@ -102,14 +102,14 @@ class TicketsUnderFaultsTest {
       turns.add(i % SESSIONS);
     }
     Collections.shuffle(turns, random);
-    var snapshots = new Snapshot[SESSIONS];
+    var snapshots = new StoreSnapshot[SESSIONS];
     int[] steps = new int[SESSIONS];
     var answers = new ArrayList<String>();
     long position = (long) round * POSITIONS_PER_ROUND;
     try {
       for (int session : turns) {
         var ticket = new Ticket(attempt, position++);
-        Snapshot snapshot = snapshots[session];
+        StoreSnapshot snapshot = snapshots[session];
         switch (steps[session]++) {
           case 0 -> snapshots[session] = await(storage.snapshot(ticket));
           case 1 -> {
@@ -125,7 +125,7 @@ class TicketsUnderFaultsTest {
         }
       }
     } finally {
-      for (Snapshot snapshot : snapshots) {
+      for (StoreSnapshot snapshot : snapshots) {
         if (snapshot != null) {
           storage.release(snapshot);
         }

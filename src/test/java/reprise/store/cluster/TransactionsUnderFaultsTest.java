@@ -23,8 +23,8 @@ import reprise.sim.Machine;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Model;
 import reprise.store.kv.RowPack;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.Window;
 import reprise.store.kv.WriteSet;
 
@@ -71,7 +71,7 @@ class TransactionsUnderFaultsTest {
 
     store.machines.forEach(Machine::losePower);
     store.sim.healAll();
-    Snapshot last = store.sim.await(admin.snapshot(), Duration.ofSeconds(10));
+    StoreSnapshot last = store.sim.await(admin.snapshot(), Duration.ofSeconds(10));
     store.sim.await(readAll(admin, last));
     var digests = store.sim.await(admin.digests(last));
 
@@ -127,7 +127,7 @@ class TransactionsUnderFaultsTest {
             });
   }
 
-  private CompletableFuture<Void> get(StoreClient client, Snapshot snapshot) {
+  private CompletableFuture<Void> get(StoreClient client, StoreSnapshot snapshot) {
     String table = Model.randomTable(random);
     List<byte[]> keys =
         Stream.generate(() -> Model.randomKey(random, KEYS)).limit(random.nextInt(4)).toList();
@@ -144,14 +144,14 @@ class TransactionsUnderFaultsTest {
                                     .toList())));
   }
 
-  private CompletableFuture<Void> scan(StoreClient client, Snapshot snapshot) {
+  private CompletableFuture<Void> scan(StoreClient client, StoreSnapshot snapshot) {
     byte[] from = Model.randomKey(random, KEYS);
     byte[] to = Model.randomKey(random, KEYS);
     return scan(client, snapshot, Model.randomTable(random), from, to, random.nextInt(20));
   }
 
   private CompletableFuture<Void> scan(
-      StoreClient client, Snapshot snapshot, String table, byte[] from, byte[] to, int limit) {
+      StoreClient client, StoreSnapshot snapshot, String table, byte[] from, byte[] to, int limit) {
     return client
         .scan(snapshot, table, from, to, limit)
         .thenAccept(
@@ -163,12 +163,13 @@ class TransactionsUnderFaultsTest {
                                 show(model.scan(snapshot.timestamp(), table, from, to, limit)))));
   }
 
-  private CompletableFuture<Done> readAll(StoreClient client, Snapshot snapshot) {
+  private CompletableFuture<Done> readAll(StoreClient client, StoreSnapshot snapshot) {
     return Futures.forEach(
         Model.TABLES, 1, table -> scan(client, snapshot, table, new byte[0], null, 1000));
   }
 
-  private CompletableFuture<Void> commit(StoreClient client, Snapshot snapshot, String gateway) {
+  private CompletableFuture<Void> commit(
+      StoreClient client, StoreSnapshot snapshot, String gateway) {
     WriteSet writes = Model.randomWrites(random, KEYS, 200);
     return client
         .commit(snapshot, writes)

@@ -25,13 +25,13 @@ class MemoryStoreTest {
   void agreesWithTheModelWhileVersionsAreCollected(int keys) {
     var random = new SplittableRandom(keys);
     var model = new Model();
-    var open = new ArrayList<Snapshot>();
+    var open = new ArrayList<StoreSnapshot>();
     long latest = 1;
     for (int step = 0; step < 30_000; step++) {
       while (open.size() < 8) {
         open.add(store.snapshot().join());
       }
-      Snapshot snapshot = open.remove(random.nextInt(300) == 0 ? 0 : random.nextInt(1, 8));
+      StoreSnapshot snapshot = open.remove(random.nextInt(300) == 0 ? 0 : random.nextInt(1, 8));
       long at = snapshot.timestamp();
       String table = Model.randomTable(random);
       byte[] from = Model.randomKey(random, keys);
@@ -66,7 +66,7 @@ class MemoryStoreTest {
 
   @Test
   void aReleasedSnapshotFailsOnceItsVersionsAreGone() {
-    Snapshot old = store.snapshot().join();
+    StoreSnapshot old = store.snapshot().join();
     store.release(old);
     churn();
     assertFails(store.get(old, "t", List.of(key(1))), Failure.Kind.FAILED, "too old");
@@ -76,7 +76,7 @@ class MemoryStoreTest {
   @Test
   void aWindowKeepsItsBaseAndEndUntilUnpinned() {
     commit(put("t", 1, "base"));
-    Snapshot base = store.openWindow("w").join();
+    StoreSnapshot base = store.openWindow("w").join();
     assertThat(store.openWindow("w").join()).isEqualTo(base);
     assertFails(store.openWindow("other"), Failure.Kind.REFUSED, "another capture");
     assertFails(store.reset(Long.MAX_VALUE), Failure.Kind.REFUSED, "recording");
@@ -84,7 +84,7 @@ class MemoryStoreTest {
     assertThat(read(base, 1)).isEqualTo(text("base"));
     store.unpin("w").join();
     assertThat(commit(put("t", 1, "end")).window()).isEqualTo(base.window());
-    Snapshot end = store.closeWindow("w").join().end();
+    StoreSnapshot end = store.closeWindow("w").join().end();
     assertThat(commit(put("t", 1, "later")).window()).isNull();
     churn();
     assertThat(read(end, 1)).isEqualTo(text("end"));
@@ -97,7 +97,7 @@ class MemoryStoreTest {
   void aTicketKeepsItsFirstAnswerUntilForgotten() {
     commit(put("t", 1, "first"));
     long first = store.beginAttempt("run", true, "").join();
-    Snapshot snapshot = store.snapshot(new Ticket(first, 1)).join();
+    StoreSnapshot snapshot = store.snapshot(new Ticket(first, 1)).join();
     CommitResult won = store.commit(snapshot, put("t", 1, "won"), new Ticket(first, 2)).join();
     store.release(snapshot);
     churn();
@@ -117,7 +117,7 @@ class MemoryStoreTest {
   @Test
   void aRunCannotGoOnOrEndInAStoreThatIsBehindIt() {
     long last = store.beginAttempt("run", true, "").join();
-    Snapshot snapshot = store.snapshot(new Ticket(last, 1)).join();
+    StoreSnapshot snapshot = store.snapshot(new Ticket(last, 1)).join();
     long now = store.commit(snapshot, put("t", 1, "won"), new Ticket(last, 2)).join().timestamp();
     assertThat(store.forgetBelow(last, 0).join()).isEqualTo(now);
     assertFails(store.beginAttempt("run", false, "", now + 1), Failure.Kind.REFUSED, "restored");
@@ -183,7 +183,7 @@ class MemoryStoreTest {
     long attempt = store.beginAttempt("run", true, fault).join();
     int wrong = 0;
     for (int i = 0; i < 1000; i++) {
-      Snapshot snapshot = store.snapshot(new Ticket(attempt, 2L * i)).join();
+      StoreSnapshot snapshot = store.snapshot(new Ticket(attempt, 2L * i)).join();
       int row = i % counts.length;
       byte[] value =
           new FaultInjector(store).get(snapshot, "t", List.of(key(row))).join().getFirst();
@@ -205,7 +205,7 @@ class MemoryStoreTest {
   }
 
   private CommitResult commit(WriteSet writes) {
-    Snapshot snapshot = store.snapshot().join();
+    StoreSnapshot snapshot = store.snapshot().join();
     CommitResult result = store.commit(snapshot, writes).join();
     store.release(snapshot);
     return result;
@@ -217,7 +217,7 @@ class MemoryStoreTest {
     }
   }
 
-  private byte[] read(Snapshot snapshot, long key) {
+  private byte[] read(StoreSnapshot snapshot, long key) {
     return store.get(snapshot, "t", List.of(key(key))).join().getFirst();
   }
 

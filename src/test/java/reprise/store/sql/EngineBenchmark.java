@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
 import reprise.sqltext.Template;
-import reprise.store.sql.syntax.Parser;
+import reprise.store.sql.syntax.StoreParser;
 
 /**
  * Prints the CPU time of common statements, each in a transaction of its own. The table is small
@@ -65,7 +65,7 @@ final class EngineBenchmark implements RowSink {
             Template template = Template.of("select * from t where id = " + i);
             execute(template.statement(), template.arguments());
           });
-      time("parse, uncached", _ -> checksum += Parser.statement(update.text()).hashCode());
+      time("parse, uncached", _ -> checksum += StoreParser.statement(update.text()).hashCode());
       System.out.println("checksum " + checksum);
     }
   }

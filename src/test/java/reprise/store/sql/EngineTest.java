@@ -136,7 +136,7 @@ class EngineTest {
           }
         };
     store.begin();
-    CompletableFuture<Result> select = execute("select id from t", sink);
+    CompletableFuture<StatementResult> select = execute("select id from t", sink);
     assertThat(sink.rows).hasSizeBetween(1, 1024);
     store.rows("delete from t");
     ready.complete(Done.DONE);
@@ -214,7 +214,7 @@ class EngineTest {
 
   @Test
   void settingsFollowWhatClientsSend() {
-    Settings settings = Settings.DEFAULTS.with("application_name", "first").asFirst();
+    SessionSettings settings = SessionSettings.DEFAULTS.with("application_name", "first").asFirst();
     for (String sql :
         List.of(
             "SET extra_float_digits = 3",
@@ -231,11 +231,11 @@ class EngineTest {
     assertThat(settings.zone()).isEqualTo(ZoneOffset.ofHoursMinutes(5, 30));
     assertThat(settings.readOnly()).isTrue();
     assertThat(settings.show("transaction_isolation")).isEqualTo("repeatable read");
-    assertThatThrownBy(() -> Settings.DEFAULTS.with("DateStyle", "German"))
+    assertThatThrownBy(() -> SessionSettings.DEFAULTS.with("DateStyle", "German"))
         .hasMessage("DateStyle = German is not supported");
   }
 
-  private CompletableFuture<Result> execute(String sql, RowSink sink) {
+  private CompletableFuture<StatementResult> execute(String sql, RowSink sink) {
     return store.transaction.execute(
         Statement.plain(sql), List.of(), store, sink, new ArrayList<>());
   }

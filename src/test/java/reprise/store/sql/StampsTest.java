@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reprise.model.KeyLine;
 import reprise.model.Touch;
-import reprise.store.sql.table.Catalog;
+import reprise.store.sql.table.StoreCatalog;
 
 class StampsTest {
   private final StoreSession store = new StoreSession();
@@ -70,8 +70,8 @@ class StampsTest {
     assertThat(reads("select * from t where v = 1")).containsExactly(Touch.wholeTable(READ, "t"));
     assertThat(reads("insert into t values (5, 0)")).containsExactly(range(5, 5));
     assertThat(reads("update t set id = 7 where id = 1")).containsExactly(range(1, 1), range(7, 7));
-    assertThat(reads("select nope from t")).containsExactly(Catalog.definition("t"));
-    assertThat(reads("select * from missing")).containsExactly(Catalog.definition("missing"));
+    assertThat(reads("select nope from t")).containsExactly(StoreCatalog.definition("t"));
+    assertThat(reads("select * from missing")).containsExactly(StoreCatalog.definition("missing"));
     assertThat(reads("select 1")).isEmpty();
     store.rows("create table pair (a int, b text, primary key (a, b))");
     assertThat(reads("select * from pair where a = 4 and b > 'x'"))

@@ -19,8 +19,8 @@ import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
 import reprise.sqltext.Template;
 import reprise.store.kv.MemoryStore;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.sql.table.Memory;
 
 /** Drives the engine as a gateway would, on a storage that answers at once. */
@@ -41,7 +41,7 @@ class StoreSession implements Inputs {
   List<Touch> reads = List.of();
 
   String message = "";
-  Snapshot snapshot;
+  StoreSnapshot snapshot;
   Transaction transaction;
 
   StoreSession() {
@@ -155,7 +155,7 @@ class StoreSession implements Inputs {
                 .exceptionally(_ -> new Description(List.of(), List.of()))
                 .join()
                 .parameterTypes();
-    Result result =
+    StatementResult result =
         parsed.kind() == Parsed.Kind.COPY_IN
             ? copy(statement, query.copyData().getBytes(UTF_8))
             : transaction.execute(statement, sent.arguments(), this, sink, reads).join();
@@ -164,8 +164,8 @@ class StoreSession implements Inputs {
         "", result.tag(), parameterTypes, described ? sink.columns : List.of(), sink.rows);
   }
 
-  private Result copy(Statement statement, byte[] data) {
-    CopyIn copy = transaction.copyIn(statement, this, reads).join();
+  private StatementResult copy(Statement statement, byte[] data) {
+    CopyLoader copy = transaction.copyIn(statement, this, reads).join();
     for (int at = 0; at < data.length; at += copyPieceBytes) {
       copy.write(data, at, Math.min(copyPieceBytes, data.length - at)).join();
     }

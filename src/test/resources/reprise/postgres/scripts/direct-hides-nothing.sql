@@ -12,7 +12,7 @@ CREATE TABLE parcel (id int PRIMARY KEY, depot int, cents int DEFAULT fee());
 TABLE parcel
 \expect consistent
 \says
-did not run the statements that passed no gateway
+did not run the statements that bypassed the gateways
 \again
 \test
 CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 500'

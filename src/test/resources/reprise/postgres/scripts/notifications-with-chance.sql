@@ -22,7 +22,7 @@ SELECT pg_sleep(1.5)
 \accept
 \expect consistent
 \says
-Payloads that hold chance were not compared, on these channels: ticks, tokens, work.
+Nondeterministic payloads were not compared, on these channels: ticks, tokens, work.
 \again
 \test
 CREATE OR REPLACE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg * 3'

@@ -11,7 +11,7 @@ import reprise.store.sql.syntax.TypeName;
 
 /** The aggregates of a SELECT. Each folds its argument's values into a slot. */
 public final class Aggregates {
-  private record Fold(int slot, Expr argument, BinaryOperator<Object> combine) {}
+  private record Fold(int slot, TypedExpr argument, BinaryOperator<Object> combine) {}
 
   private final List<Fold> folds = new ArrayList<>();
 
@@ -28,7 +28,7 @@ public final class Aggregates {
   }
 
   /** Takes in the frame's row. */
-  public void accumulate(Frame frame) {
+  public void accumulate(EvaluationFrame frame) {
     for (Fold fold : folds) {
       Object value = fold.argument.value(frame);
       Object state = frame.slots[fold.slot];
@@ -38,14 +38,15 @@ public final class Aggregates {
     }
   }
 
-  Expr add(String function, Expr argument, Program program, Casts casts) {
+  TypedExpr add(String function, TypedExpr argument, Program program, Casts casts) {
     PgType given = argument.type();
     int slot = program.newSlot();
     if (function.equals("count")) {
       var count = TypeName.of(PgType.INT8);
-      Expr one = program.map(argument, count, (_, _) -> 1L);
+      TypedExpr one = program.map(argument, count, (_, _) -> 1L);
       folds.add(new Fold(slot, one, Operators.calculation("+", PgType.INT8)));
-      return Expr.variable(count, -1, frame -> frame.slots[slot] == null ? 0L : frame.slots[slot]);
+      return TypedExpr.variable(
+          count, -1, frame -> frame.slots[slot] == null ? 0L : frame.slots[slot]);
     }
     boolean sum = function.equals("sum");
     if (sum ? given.family != Family.NUMBER : given == PgType.BOOL || given == PgType.BYTEA) {
@@ -68,6 +69,6 @@ public final class Aggregates {
     BinaryOperator<Object> fold =
         type == PgType.NUMERIC ? (state, value) -> combine.apply(value, state) : combine;
     folds.add(new Fold(slot, casts.convert(argument, type), fold));
-    return Expr.variable(TypeName.of(type), -1, frame -> frame.slots[slot]);
+    return TypedExpr.variable(TypeName.of(type), -1, frame -> frame.slots[slot]);
   }
 }

@@ -12,14 +12,14 @@ import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
 import reprise.pgtypes.Timestamps;
 import reprise.store.sql.syntax.Literal;
-import reprise.store.sql.syntax.Node;
-import reprise.store.sql.syntax.Parser;
+import reprise.store.sql.syntax.StoreParser;
+import reprise.store.sql.syntax.SyntaxNode;
 import reprise.store.sql.syntax.TypeName;
-import reprise.store.sql.table.Catalog;
 import reprise.store.sql.table.Column;
 import reprise.store.sql.table.Relation;
 import reprise.store.sql.table.Sequence;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreCatalog;
+import reprise.store.sql.table.StoreTable;
 
 /** Resolves the names and types of one statement's expressions. */
 public final class Binder {
@@ -31,7 +31,7 @@ public final class Binder {
   private final Operators operators = new Operators(program, casts);
   private final Logic logic = new Logic(program, casts, operators);
   private final List<String> namesUsed = new ArrayList<>();
-  private final Catalog catalog;
+  private final StoreCatalog catalog;
   private final List<PgType> declared;
   private final Parameters parameters;
   private final boolean inline;
@@ -39,7 +39,7 @@ public final class Binder {
   private int depth;
 
   /** If {@code inline}, the parameters stand for literals, of the types given. */
-  public Binder(Catalog catalog, List<PgType> declared, boolean inline) {
+  public Binder(StoreCatalog catalog, List<PgType> declared, boolean inline) {
     this.catalog = catalog;
     this.declared = declared;
     this.parameters = new Parameters(declared);
@@ -74,85 +74,87 @@ public final class Binder {
   }
 
   /** An expression whose type is its own, or else text. */
-  public Expr typed(Node node, Scope scope) {
+  public TypedExpr typed(SyntaxNode node, NameScope scope) {
     return settle(bind(node, scope));
   }
 
-  public Expr settle(Expr value) {
+  public TypedExpr settle(TypedExpr value) {
     return value.type() == PgType.UNKNOWN ? casts.convert(value, PgType.TEXT) : value;
   }
 
   /** An expression for a clause that needs a certain type. */
-  public Expr as(PgType type, Node node, Scope scope) {
+  public TypedExpr as(PgType type, SyntaxNode node, NameScope scope) {
     return casts.assign(bind(node, scope), TypeName.of(type), "argument of " + scope.clause());
   }
 
   /** The value to store in a column. It may be DEFAULT. */
-  public Expr stored(Node node, Column column, Scope scope) {
-    if (node instanceof Node.Default) {
+  public TypedExpr stored(SyntaxNode node, Column column, NameScope scope) {
+    if (node instanceof SyntaxNode.Default) {
       String sql = column.defaultSql();
-      node = sql == null ? new Node.Constant(Literal.NULL) : Parser.expression(sql);
-      scope = new Scope("DEFAULT", null, "", false, null, scope.draws());
+      node = sql == null ? new SyntaxNode.Constant(Literal.NULL) : StoreParser.expression(sql);
+      scope = new NameScope("DEFAULT", null, "", false, null, scope.draws());
     }
     return store(bind(node, scope), column);
   }
 
   /** The value to store in a column, from the text in the same place of the frame's row. */
-  public Expr storedFromText(int index, Column column) {
+  public TypedExpr storedFromText(int index, Column column) {
     PgType type = column.declared().type();
-    Expr.Code value =
+    TypedExpr.Code value =
         frame -> frame.row[index] instanceof byte[] text ? type.fromText(text, frame.zone) : null;
-    return store(Expr.variable(TypeName.of(type), -1, value), column);
+    return store(TypedExpr.variable(TypeName.of(type), -1, value), column);
   }
 
-  public Expr bind(Node node, Scope scope) {
-    if (++nodes > MAX_NODES || ++depth > Node.MAX_DEPTH) {
+  public TypedExpr bind(SyntaxNode node, NameScope scope) {
+    if (++nodes > MAX_NODES || ++depth > SyntaxNode.MAX_DEPTH) {
       throw new SqlError(SqlError.TOO_COMPLEX, "expressions are too many or nest too deeply");
     }
-    Expr bound = translate(node, scope);
+    TypedExpr bound = translate(node, scope);
     depth--;
     return bound;
   }
 
-  private Expr translate(Node node, Scope scope) {
+  private TypedExpr translate(SyntaxNode node, NameScope scope) {
     return switch (node) {
-      case Node.Constant(Literal literal) -> constant(literal);
-      case Node.Parameter(int number) -> parameter(number);
-      case Node.ColumnName column -> column(column, scope);
-      case Node.Star _ -> throw SqlError.unsupported("a whole row as a value");
-      case Node.Default _ -> throw new SqlError(SqlError.SYNTAX, "DEFAULT is not allowed here");
-      case Node.Call call -> call(call.name(), call.arguments(), scope);
-      case Node.Sign(boolean negative, Node operand) ->
+      case SyntaxNode.Constant(Literal literal) -> constant(literal);
+      case SyntaxNode.Parameter(int number) -> parameter(number);
+      case SyntaxNode.ColumnName column -> column(column, scope);
+      case SyntaxNode.Star _ -> throw SqlError.unsupported("a whole row as a value");
+      case SyntaxNode.Default _ ->
+          throw new SqlError(SqlError.SYNTAX, "DEFAULT is not allowed here");
+      case SyntaxNode.Call call -> call(call.name(), call.arguments(), scope);
+      case SyntaxNode.Sign(boolean negative, SyntaxNode operand) ->
           operators.sign(negative, bind(operand, scope));
-      case Node.Binary(String operator, Node left, Node right) ->
+      case SyntaxNode.Binary(String operator, SyntaxNode left, SyntaxNode right) ->
           operators.binary(operator, bind(left, scope), bind(right, scope));
-      case Node.Junction(boolean all, List<Node> operands) ->
+      case SyntaxNode.Junction(boolean all, List<SyntaxNode> operands) ->
           logic.junction(
               all,
               program.shortCircuit(
                   operands,
                   operand -> condition(bind(operand, scope)),
                   truth -> !truth.equals(all)));
-      case Node.Not(Node operand) ->
+      case SyntaxNode.Not(SyntaxNode operand) ->
           program.map(
               condition(bind(operand, scope)), Logic.BOOLEAN, (truth, _) -> !(Boolean) truth);
-      case Node.IsNull(Node operand) -> {
-        Expr value = bind(operand, scope);
+      case SyntaxNode.IsNull(SyntaxNode operand) -> {
+        TypedExpr value = bind(operand, scope);
         yield program.computed(
             Logic.BOOLEAN, value.constant(), frame -> value.value(frame) == null);
       }
-      case Node.In(Node operand, List<Node> items) -> {
+      case SyntaxNode.In(SyntaxNode operand, List<SyntaxNode> items) -> {
         // It evaluates its operand any number of times, and so cannot reserve for a nextval.
-        Scope inner = scope.withoutDraws();
+        NameScope inner = scope.withoutDraws();
         yield logic.in(bind(operand, inner), bindAll(items, inner));
       }
-      case Node.Cast(Node operand, TypeName type) -> casts.explicit(bind(operand, scope), type);
+      case SyntaxNode.Cast(SyntaxNode operand, TypeName type) ->
+          casts.explicit(bind(operand, scope), type);
     };
   }
 
   /** The table that a qualifier, if there is one, refers to. */
-  public static Table qualified(@Nullable String qualifier, Scope scope) {
-    Table table = scope.table();
+  public static StoreTable qualified(@Nullable String qualifier, NameScope scope) {
+    StoreTable table = scope.table();
     if (table == null || (qualifier != null && !qualifier.equals(scope.alias()))) {
       throw qualifier == null
           ? new SqlError(SqlError.SYNTAX, "SELECT * with no tables specified is not valid")
@@ -163,7 +165,7 @@ public final class Binder {
     return table;
   }
 
-  static SqlError noFunction(String name, List<Expr> arguments) {
+  static SqlError noFunction(String name, List<TypedExpr> arguments) {
     String types =
         arguments.stream().map(argument -> argument.type().sqlName).collect(joining(", "));
     String function = "function " + name + "(" + types + ")";
@@ -172,59 +174,60 @@ public final class Binder {
         : new SqlError(SqlError.UNDEFINED_FUNCTION, function + " does not exist");
   }
 
-  private List<Expr> bindAll(List<Node> items, Scope scope) {
-    var bound = new ArrayList<Expr>(items.size());
-    for (Node item : items) {
+  private List<TypedExpr> bindAll(List<SyntaxNode> items, NameScope scope) {
+    var bound = new ArrayList<TypedExpr>(items.size());
+    for (SyntaxNode item : items) {
       bound.add(bind(item, scope));
     }
     return bound;
   }
 
-  private Expr store(Expr value, Column column) {
+  private TypedExpr store(TypedExpr value, Column column) {
     return casts.assign(value, column.declared(), "column \"" + column.name() + "\"");
   }
 
-  private Expr condition(Expr value) {
+  private TypedExpr condition(TypedExpr value) {
     return casts.assign(value, Logic.BOOLEAN, "argument of AND, OR or NOT");
   }
 
-  private Expr constant(Literal literal) {
+  private TypedExpr constant(Literal literal) {
     Object value = literal.value();
-    Expr known = Expr.constant(literal.type(), _ -> value);
+    TypedExpr known = TypedExpr.constant(literal.type(), _ -> value);
     if (literal.type() != PgType.UNKNOWN) {
       return known;
     }
-    return Expr.unknown(
+    return TypedExpr.unknown(
         known.code(),
         type -> {
           if (value == null) {
-            return Expr.constant(type, known.code());
+            return TypedExpr.constant(type, known.code());
           }
           Object inUtc = type.fromText((byte[]) value, () -> ZoneOffset.UTC);
           return type == PgType.TIMESTAMPTZ
               ? program.literal(type, _ -> (byte[]) value)
-              : Expr.constant(type, _ -> inUtc);
+              : TypedExpr.constant(type, _ -> inUtc);
         });
   }
 
-  private Expr parameter(int number) {
+  private TypedExpr parameter(int number) {
     if (inline
         && number >= 1
         && number <= declared.size()
         && declared.get(number - 1) == PgType.UNKNOWN) {
-      Function<Frame, byte[]> text =
+      Function<EvaluationFrame, byte[]> text =
           frame -> (byte[]) Objects.requireNonNull(frame.parameters[number - 1]);
-      return Expr.unknown(text::apply, type -> program.literal(type, text));
+      return TypedExpr.unknown(text::apply, type -> program.literal(type, text));
     }
     return parameters.reference(number);
   }
 
-  private static Expr column(Node.ColumnName name, Scope scope) {
+  private static TypedExpr column(SyntaxNode.ColumnName name, NameScope scope) {
     if (scope.clause().equals("DEFAULT")) {
       throw SqlError.unsupported("a column in a DEFAULT expression");
     }
     boolean excluded = scope.excluded() && "excluded".equals(name.table());
-    Table table = excluded || name.table() == null ? scope.table() : qualified(name.table(), scope);
+    StoreTable table =
+        excluded || name.table() == null ? scope.table() : qualified(name.table(), scope);
     int index = table == null ? -1 : table.indexOf(name.name());
     if (table == null || index < 0) {
       throw table != null && name.table() == null && name.name().equals(scope.alias())
@@ -242,11 +245,11 @@ public final class Binder {
     }
     TypeName type = table.columns().get(index).declared();
     return excluded
-        ? Expr.variable(type, -1, frame -> frame.excluded[index])
-        : Expr.variable(type, index, frame -> frame.row[index]);
+        ? TypedExpr.variable(type, -1, frame -> frame.excluded[index])
+        : TypedExpr.variable(type, index, frame -> frame.row[index]);
   }
 
-  private Expr call(String name, List<Node> arguments, Scope scope) {
+  private TypedExpr call(String name, List<SyntaxNode> arguments, NameScope scope) {
     return switch (name) {
       case "count", "sum", "min", "max" -> aggregate(name, arguments, scope);
       case "nextval" -> nextval(arguments, scope);
@@ -264,18 +267,18 @@ public final class Binder {
     };
   }
 
-  private Expr aggregate(String name, List<Node> arguments, Scope scope) {
+  private TypedExpr aggregate(String name, List<SyntaxNode> arguments, NameScope scope) {
     var inner =
-        new Scope("an aggregate", scope.table(), scope.alias(), scope.excluded(), null, null);
-    List<Expr> bound =
-        arguments.equals(List.of(new Node.Star(null)))
-            ? name.equals("count") ? List.of(Expr.constant(PgType.BOOL, _ -> true)) : List.of()
+        new NameScope("an aggregate", scope.table(), scope.alias(), scope.excluded(), null, null);
+    List<TypedExpr> bound =
+        arguments.equals(List.of(new SyntaxNode.Star(null)))
+            ? name.equals("count") ? List.of(TypedExpr.constant(PgType.BOOL, _ -> true)) : List.of()
             : bindAll(arguments, inner);
     if (bound.size() != 1) {
       throw noFunction(name, bound);
     }
     Aggregates aggregates = scope.aggregates();
-    Expr result =
+    TypedExpr result =
         (aggregates == null ? new Aggregates() : aggregates)
             .add(name, bound.getFirst(), program, casts);
     if (aggregates == null) {
@@ -285,12 +288,12 @@ public final class Binder {
     return result;
   }
 
-  private Expr nextval(List<Node> arguments, Scope scope) {
+  private TypedExpr nextval(List<SyntaxNode> arguments, NameScope scope) {
     if (arguments.size() != 1
-        || !(arguments.getFirst() instanceof Node.Constant(Literal(_, byte[] name)))) {
+        || !(arguments.getFirst() instanceof SyntaxNode.Constant(Literal(_, byte[] name)))) {
       throw SqlError.unsupported("nextval of anything but a string literal");
     }
-    Sequence sequence = relation(Parser.relation(name), Sequence.class);
+    Sequence sequence = relation(StoreParser.relation(name), Sequence.class);
     Draws draws = scope.draws();
     if (draws == null) {
       throw SqlError.unsupported("nextval in this part of " + scope.clause());
@@ -298,22 +301,22 @@ public final class Binder {
     return draws.add(sequence, program);
   }
 
-  private Expr coalesce(List<Expr> arguments) {
+  private TypedExpr coalesce(List<TypedExpr> arguments) {
     PgType type = Casts.commonType(arguments);
     if (type == null || arguments.isEmpty()) {
       throw new SqlError(
           type == null ? SqlError.TYPE_MISMATCH : SqlError.SYNTAX,
           "COALESCE needs arguments of matching types");
     }
-    List<Expr> values = arguments.stream().map(value -> casts.convert(value, type)).toList();
+    List<TypedExpr> values = arguments.stream().map(value -> casts.convert(value, type)).toList();
     TypeName first = values.getFirst().declared();
     return program.computed(
         values.stream().allMatch(value -> value.declared().equals(first))
             ? first
             : TypeName.of(type),
-        values.stream().allMatch(Expr::constant),
+        values.stream().allMatch(TypedExpr::constant),
         frame -> {
-          for (Expr candidate : values) {
+          for (TypedExpr candidate : values) {
             Object value = candidate.value(frame);
             if (value != null) {
               return value;

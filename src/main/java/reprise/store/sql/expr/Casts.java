@@ -24,9 +24,9 @@ final class Casts {
   }
 
   /** The type that a list's items convert to, or null if they are of different families. */
-  static @Nullable PgType commonType(List<Expr> items) {
+  static @Nullable PgType commonType(List<TypedExpr> items) {
     PgType common = PgType.UNKNOWN;
-    for (Expr item : items) {
+    for (TypedExpr item : items) {
       PgType type = item.type();
       if (common == PgType.UNKNOWN) {
         common = type;
@@ -44,7 +44,7 @@ final class Casts {
   }
 
   /** As when a value is stored in a column. {@code place} names the column or the clause. */
-  Expr assign(Expr value, TypeName target, String place) {
+  TypedExpr assign(TypedExpr value, TypeName target, String place) {
     if (!assignable(value.type(), target.type())) {
       throw new SqlError(
           SqlError.TYPE_MISMATCH,
@@ -54,7 +54,7 @@ final class Casts {
     return fit(convert(value, target.type()), target, false);
   }
 
-  Expr explicit(Expr value, TypeName target) {
+  TypedExpr explicit(TypedExpr value, TypeName target) {
     PgType from = value.type();
     PgType to = target.type();
     if (!assignable(from, to)
@@ -67,7 +67,7 @@ final class Casts {
   }
 
   /** Converts to a type that the caller knows is allowed. */
-  Expr convert(Expr value, PgType to) {
+  TypedExpr convert(TypedExpr value, PgType to) {
     PgType from = value.type();
     if (value.resolver() != null) {
       return value.resolver().apply(to);
@@ -122,7 +122,7 @@ final class Casts {
     }
   }
 
-  private Expr fit(Expr value, TypeName target, boolean truncates) {
+  private TypedExpr fit(TypedExpr value, TypeName target, boolean truncates) {
     if (target.limit() < 0 || target.equals(value.declared())) {
       return value.relabelled(target, true);
     }

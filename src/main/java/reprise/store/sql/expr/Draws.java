@@ -21,12 +21,12 @@ import reprise.store.sql.table.Sequence;
  */
 public final class Draws {
   /** For each call, whether the frame's row gets to it. */
-  private record Use(int slot, List<Predicate<Frame>> calls) {
-    int count(Frame frame, int times, IntFunction<@Nullable Object[]> rows) {
+  private record Use(int slot, List<Predicate<EvaluationFrame>> calls) {
+    int count(EvaluationFrame frame, int times, IntFunction<@Nullable Object[]> rows) {
       int count = 0;
       for (int i = 0; i < times; i++) {
         frame.row = rows.apply(i);
-        for (Predicate<Frame> reached : calls) {
+        for (Predicate<EvaluationFrame> reached : calls) {
           count += reached.test(frame) ? 1 : 0;
         }
       }
@@ -41,13 +41,13 @@ public final class Draws {
   }
 
   /** Reserves for a group that reads no row to be evaluated so many times. */
-  public CompletableFuture<Done> reserve(Frame frame, int times) {
+  public CompletableFuture<Done> reserve(EvaluationFrame frame, int times) {
     return reserve(frame, times, _ -> frame.row);
   }
 
   /** Reserves just the values that the group takes when it is evaluated on so many rows. */
   public CompletableFuture<Done> reserve(
-      Frame frame, int times, IntFunction<@Nullable Object[]> rows) {
+      EvaluationFrame frame, int times, IntFunction<@Nullable Object[]> rows) {
     CompletableFuture<Done> reserved = Futures.done();
     if (times == 0 || uses.isEmpty()) {
       return reserved;
@@ -69,7 +69,7 @@ public final class Draws {
 
   /** Uses up the values of rows that nobody sees. */
   public CompletableFuture<Done> skip(
-      Frame frame, int times, IntFunction<@Nullable Object[]> rows) {
+      EvaluationFrame frame, int times, IntFunction<@Nullable Object[]> rows) {
     CompletableFuture<Done> skipped = Futures.done();
     if (times == 0 || uses.isEmpty()) {
       return skipped;
@@ -81,10 +81,10 @@ public final class Draws {
     return skipped;
   }
 
-  Expr add(Sequence sequence, Program program) {
+  TypedExpr add(Sequence sequence, Program program) {
     Use use = uses.computeIfAbsent(sequence, _ -> new Use(program.newSlot(), new ArrayList<>()));
     use.calls.add(program.draw());
-    return Expr.variable(
+    return TypedExpr.variable(
         TypeName.of(PgType.INT8),
         -1,
         frame -> {

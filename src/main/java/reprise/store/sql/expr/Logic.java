@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.PgType;
-import reprise.store.sql.expr.Expr.Bound;
+import reprise.store.sql.expr.TypedExpr.Bound;
 import reprise.store.sql.syntax.TypeName;
 
 /** AND, OR and IN, in three-valued logic, with the bounds that each puts on columns. */
@@ -23,15 +23,15 @@ final class Logic {
     this.operators = operators;
   }
 
-  Expr junction(boolean all, List<Expr> operands) {
+  TypedExpr junction(boolean all, List<TypedExpr> operands) {
     if (operands.size() == 1) {
       return operands.getFirst();
     }
-    Expr.Code[] codes = operands.stream().map(Expr::code).toArray(Expr.Code[]::new);
-    Expr.Code code =
+    TypedExpr.Code[] codes = operands.stream().map(TypedExpr::code).toArray(TypedExpr.Code[]::new);
+    TypedExpr.Code code =
         frame -> {
           boolean unknown = false;
-          for (Expr.Code operand : codes) {
+          for (TypedExpr.Code operand : codes) {
             Object value = operand.run(frame);
             if (value != null && (Boolean) value != all) {
               return value;
@@ -41,7 +41,7 @@ final class Logic {
           return unknown ? null : (Object) all;
         };
     return program
-        .computed(BOOLEAN, operands.stream().allMatch(Expr::constant), code)
+        .computed(BOOLEAN, operands.stream().allMatch(TypedExpr::constant), code)
         .withBounds(
             all
                 ? operands.stream().flatMap(operand -> operand.bounds().stream()).toList()
@@ -49,16 +49,16 @@ final class Logic {
   }
 
   /** Two or more constant items convert to one type together. Others are compared one by one. */
-  Expr in(Expr operand, List<Expr> items) {
-    List<Expr> constants = items.stream().filter(Expr::constant).toList();
+  TypedExpr in(TypedExpr operand, List<TypedExpr> items) {
+    List<TypedExpr> constants = items.stream().filter(TypedExpr::constant).toList();
     var together = new ArrayList<>(List.of(operand));
     together.addAll(constants);
     PgType common = constants.size() < 2 ? null : Casts.commonType(together);
-    var tests = new ArrayList<Expr>();
+    var tests = new ArrayList<TypedExpr>();
     if (common != null) {
       tests.add(member(operand, constants, common));
     }
-    for (Expr item : items) {
+    for (TypedExpr item : items) {
       if (common == null || !item.constant()) {
         tests.add(operators.binary("=", operand, item));
       }
@@ -66,14 +66,14 @@ final class Logic {
     return junction(false, tests);
   }
 
-  private Expr member(Expr operand, List<Expr> items, PgType common) {
+  private TypedExpr member(TypedExpr operand, List<TypedExpr> items, PgType common) {
     PgType type = Operators.comparisonType("=", operand.type(), common);
-    List<Expr> values =
+    List<TypedExpr> values =
         items.stream().map(item -> casts.convert(casts.convert(item, common), type)).toList();
-    Expr sought = casts.convert(operand, type);
+    TypedExpr sought = casts.convert(operand, type);
     Comparator<@Nullable Object> order = Comparator.nullsLast(Values.order(type));
     // The list is sorted once for each execution.
-    Expr sorted =
+    TypedExpr sorted =
         program.computed(
             TypeName.of(type),
             true,
@@ -85,7 +85,7 @@ final class Logic {
               Arrays.sort(list, order);
               return list;
             });
-    Expr test =
+    TypedExpr test =
         program.computed(
             BOOLEAN,
             sought.constant(),
@@ -105,7 +105,7 @@ final class Logic {
   }
 
   /** A column that every alternative sets equal to something is equal to one of those values. */
-  private static List<Bound> sharedEqualities(List<Expr> alternatives) {
+  private static List<Bound> sharedEqualities(List<TypedExpr> alternatives) {
     var shared = new ArrayList<Bound>();
     for (int column :
         alternatives.getFirst().bounds().stream().map(Bound::column).distinct().toList()) {

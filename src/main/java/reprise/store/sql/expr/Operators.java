@@ -17,7 +17,7 @@ import reprise.pgtypes.PgType;
 import reprise.pgtypes.PgType.Family;
 import reprise.pgtypes.SqlError;
 import reprise.store.sql.syntax.TypeName;
-import reprise.store.sql.table.Table;
+import reprise.store.sql.table.StoreTable;
 
 /** Arithmetic, comparisons and concatenation, chosen by their operands' types. */
 final class Operators {
@@ -29,7 +29,7 @@ final class Operators {
     this.casts = casts;
   }
 
-  Expr binary(String operator, Expr left, Expr right) {
+  TypedExpr binary(String operator, TypedExpr left, TypedExpr right) {
     return switch (operator) {
       case "+", "-", "*", "/", "%" -> arithmetic(operator, left, right);
       case "||" -> concatenation(left, right);
@@ -37,7 +37,7 @@ final class Operators {
     };
   }
 
-  Expr sign(boolean negative, Expr operand) {
+  TypedExpr sign(boolean negative, TypedExpr operand) {
     PgType type = operand.type();
     if (type.family != Family.NUMBER) {
       throw noOperator((negative ? "- " : "+ ") + type.sqlName, type == UNKNOWN);
@@ -89,7 +89,7 @@ final class Operators {
     };
   }
 
-  private Expr arithmetic(String operator, Expr left, Expr right) {
+  private TypedExpr arithmetic(String operator, TypedExpr left, TypedExpr right) {
     PgType type = Casts.commonType(List.of(left, right));
     if (type != null
         && type.family == Family.TIME
@@ -104,7 +104,7 @@ final class Operators {
         type, casts.convert(left, type), casts.convert(right, type), calculation(operator, type));
   }
 
-  private Expr concatenation(Expr left, Expr right) {
+  private TypedExpr concatenation(TypedExpr left, TypedExpr right) {
     PgType type = Casts.commonType(List.of(left, right)) == BYTEA ? BYTEA : TEXT;
     if (type == TEXT && !isTextual(left.type()) && !isTextual(right.type())) {
       throw noOperator(left.type(), "||", right.type());
@@ -116,10 +116,10 @@ final class Operators {
         (a, b) -> concatenate((byte[]) a, (byte[]) b));
   }
 
-  private Expr comparison(String operator, Expr leftOperand, Expr rightOperand) {
+  private TypedExpr comparison(String operator, TypedExpr leftOperand, TypedExpr rightOperand) {
     PgType type = comparisonType(operator, leftOperand.type(), rightOperand.type());
-    Expr left = casts.convert(leftOperand, type);
-    Expr right = casts.convert(rightOperand, type);
+    TypedExpr left = casts.convert(leftOperand, type);
+    TypedExpr right = casts.convert(rightOperand, type);
     Comparator<Object> order = Values.order(type);
     IntPredicate holds =
         switch (operator) {
@@ -130,25 +130,26 @@ final class Operators {
           case ">" -> sign -> sign > 0;
           default -> sign -> sign >= 0;
         };
-    Expr test = strict(PgType.BOOL, left, right, (a, b) -> holds.test(order.compare(a, b)));
+    TypedExpr test = strict(PgType.BOOL, left, right, (a, b) -> holds.test(order.compare(a, b)));
     if (operator.equals("<>")) {
       return test;
     }
     if (left.column() >= 0 && right.constant()) {
-      return test.withBounds(List.of(new Expr.Bound(left.column(), operator, List.of(right))));
+      return test.withBounds(List.of(new TypedExpr.Bound(left.column(), operator, List.of(right))));
     }
     if (right.column() >= 0 && left.constant()) {
       String mirrored =
           operator.contains("<") ? operator.replace('<', '>') : operator.replace('>', '<');
-      return test.withBounds(List.of(new Expr.Bound(right.column(), mirrored, List.of(left))));
+      return test.withBounds(List.of(new TypedExpr.Bound(right.column(), mirrored, List.of(left))));
     }
     return test;
   }
 
   /** Null if either operand is. */
-  private Expr strict(PgType type, Expr left, Expr right, BinaryOperator<Object> function) {
-    Expr.Code first = left.code();
-    Expr.Code second = right.code();
+  private TypedExpr strict(
+      PgType type, TypedExpr left, TypedExpr right, BinaryOperator<Object> function) {
+    TypedExpr.Code first = left.code();
+    TypedExpr.Code second = right.code();
     return program.computed(
         TypeName.of(type),
         left.constant() && right.constant(),
@@ -160,8 +161,8 @@ final class Operators {
   }
 
   private static byte[] concatenate(byte[] a, byte[] b) {
-    if (a.length + b.length > Table.MAX_ROW_BYTES) {
-      throw Table.tooLarge();
+    if (a.length + b.length > StoreTable.MAX_ROW_BYTES) {
+      throw StoreTable.tooLarge();
     }
     byte[] both = Arrays.copyOf(a, a.length + b.length);
     System.arraycopy(b, 0, both, a.length, b.length);

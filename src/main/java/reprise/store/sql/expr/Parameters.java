@@ -15,7 +15,7 @@ final class Parameters {
     types = new ArrayList<>(declared);
   }
 
-  Expr reference(int number) {
+  TypedExpr reference(int number) {
     if (number < 1 || number > Math.max(MAX, types.size())) {
       throw new SqlError(SqlError.UNDEFINED_PARAMETER, "there is no parameter $" + number);
     }
@@ -23,18 +23,18 @@ final class Parameters {
       types.add(PgType.UNKNOWN);
     }
     int index = number - 1;
-    Expr.Code code = frame -> frame.parameters[index];
+    TypedExpr.Code code = frame -> frame.parameters[index];
     if (types.get(index) != PgType.UNKNOWN) {
-      return Expr.constant(types.get(index), code);
+      return TypedExpr.constant(types.get(index), code);
     }
-    return Expr.unknown(
+    return TypedExpr.unknown(
         code,
         type -> {
           PgType earlier = types.set(index, type);
           if (earlier != PgType.UNKNOWN && earlier != type) {
             throw new SqlError("42P08", "inconsistent types deduced for parameter $" + number);
           }
-          return Expr.constant(type, code);
+          return TypedExpr.constant(type, code);
         });
   }
 

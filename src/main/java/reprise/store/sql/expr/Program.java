@@ -8,22 +8,23 @@ import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
 import reprise.store.sql.Inputs;
-import reprise.store.sql.syntax.Node;
+import reprise.store.sql.syntax.SyntaxNode;
 import reprise.store.sql.syntax.TypeName;
 
 /**
- * What a statement's expressions share: the slots of a {@link Frame}, and the constant parts. Those
- * are computed once, before any row is read, which is also when PostgreSQL reports their errors.
+ * What a statement's expressions share: the slots of a {@link EvaluationFrame}, and the constant
+ * parts. Those are computed once, before any row is read, which is also when PostgreSQL reports
+ * their errors.
  */
 public final class Program {
   /** It is skipped if the slot {@code guard} holds a value. */
-  private record Step(int slot, Expr.Code code, int guard) {}
+  private record Step(int slot, TypedExpr.Code code, int guard) {}
 
   private static final int NO_GUARD = -1;
 
   /** A function of a value that is not null. */
   interface Mapping {
-    Object apply(Object value, Frame frame);
+    Object apply(Object value, EvaluationFrame frame);
   }
 
   private final List<Step> literals = new ArrayList<>();
@@ -37,8 +38,8 @@ public final class Program {
 
   private int draws;
 
-  private record Decider(Expr operand, Predicate<Object> decides, boolean draws) {
-    boolean holds(Frame frame) {
+  private record Decider(TypedExpr operand, Predicate<Object> decides, boolean draws) {
+    boolean holds(EvaluationFrame frame) {
       Object value = operand.value(frame);
       return value != null && decides.test(value);
     }
@@ -46,8 +47,8 @@ public final class Program {
 
   Program() {}
 
-  public Frame start(Inputs inputs, @Nullable Object[] parameters) {
-    var frame = new Frame(inputs, parameters, slots);
+  public EvaluationFrame start(Inputs inputs, @Nullable Object[] parameters) {
+    var frame = new EvaluationFrame(inputs, parameters, slots);
     for (Step step : literals) {
       frame.slots[step.slot] = step.code.run(frame);
     }
@@ -63,41 +64,41 @@ public final class Program {
     return slots++;
   }
 
-  Expr computed(TypeName type, boolean constant, Expr.Code code) {
+  TypedExpr computed(TypeName type, boolean constant, TypedExpr.Code code) {
     if (!constant) {
-      return Expr.variable(type, -1, code);
+      return TypedExpr.variable(type, -1, code);
     }
     int slot = newSlot();
     prologue.add(new Step(slot, code, guard));
-    return new Expr(type, frame -> frame.slots[slot], true, -1, List.of(), null);
+    return new TypedExpr(type, frame -> frame.slots[slot], true, -1, List.of(), null);
   }
 
   /** The value of a string literal. Those are read first, and whether they are needed or not. */
-  Expr literal(PgType type, Function<Frame, byte[]> text) {
+  TypedExpr literal(PgType type, Function<EvaluationFrame, byte[]> text) {
     int slot = newSlot();
     literals.add(new Step(slot, frame -> type.fromText(text.apply(frame), frame.zone), NO_GUARD));
-    return Expr.constant(type, frame -> frame.slots[slot]);
+    return TypedExpr.constant(type, frame -> frame.slots[slot]);
   }
 
   /**
    * Binds the operands of AND, OR or COALESCE. Once a constant operand {@code decides} the result,
    * the constants in later ones are not computed, so {@code $1 = 0 OR x > 9 / $1} cannot fail.
    */
-  List<Expr> shortCircuit(
-      List<Node> operands, Function<Node, Expr> bind, Predicate<Object> decides) {
+  List<TypedExpr> shortCircuit(
+      List<SyntaxNode> operands, Function<SyntaxNode, TypedExpr> bind, Predicate<Object> decides) {
     int outer = guard;
     int outerDeciders = deciders.size();
-    var bound = new ArrayList<Expr>(operands.size());
-    for (Node node : operands) {
+    var bound = new ArrayList<TypedExpr>(operands.size());
+    for (SyntaxNode node : operands) {
       int drawsBefore = draws;
-      Expr operand = bind.apply(node);
+      TypedExpr operand = bind.apply(node);
       var decider = new Decider(operand, decides, draws > drawsBefore);
       deciders.add(decider);
       bound.add(operand);
       if (operand.constant()) {
         int earlier = guard;
         guard = newSlot();
-        Expr.Code decided =
+        TypedExpr.Code decided =
             frame ->
                 decider.holds(frame) ? decider : earlier == NO_GUARD ? null : frame.slots[earlier];
         prologue.add(new Step(guard, decided, NO_GUARD));
@@ -109,7 +110,7 @@ public final class Program {
   }
 
   /** Notes a nextval where binding now is. Returns whether evaluating a row gets to it. */
-  Predicate<Frame> draw() {
+  Predicate<EvaluationFrame> draw() {
     draws++;
     List<Decider> before = List.copyOf(deciders);
     if (before.stream().anyMatch(Decider::draws)) {
@@ -121,8 +122,8 @@ public final class Program {
   }
 
   /** A function of one operand, which is null where the operand is. */
-  Expr map(Expr operand, TypeName type, Mapping mapping) {
-    Expr.Code code = operand.code();
+  TypedExpr map(TypedExpr operand, TypeName type, Mapping mapping) {
+    TypedExpr.Code code = operand.code();
     return computed(
         type,
         operand.constant(),

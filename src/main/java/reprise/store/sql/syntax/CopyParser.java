@@ -8,48 +8,48 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.pgtypes.SqlError;
 import reprise.sqltext.Token.Kind;
-import reprise.store.sql.syntax.Command.Output;
+import reprise.store.sql.syntax.StoreCommand.Output;
 
 /** Parses COPY, with its options in parentheses or in the older style. */
 final class CopyParser {
-  private final Tokens in;
+  private final TokenCursor in;
   private boolean csv;
   private boolean header;
   private byte @Nullable [] delimiter;
   private byte @Nullable [] nullText;
 
-  CopyParser(Tokens in) {
+  CopyParser(TokenCursor in) {
     this.in = in;
   }
 
-  Command copy(Supplier<Command.Select> select) {
+  StoreCommand copy(Supplier<StoreCommand.Select> select) {
     in.expect("copy");
     if (in.take("(")) {
       if (!in.sees("select")) {
         throw in.unsupportedAfter("copy of");
       }
-      Command.Select query = select.get();
+      StoreCommand.Select query = select.get();
       in.expect(")", "to");
-      return new Command.CopyTo(query, format());
+      return new StoreCommand.CopyTo(query, format());
     }
     String table = in.relation();
     List<String> columns = in.sees("(") ? in.parenthesized(in::name) : List.of();
     if (in.take("from")) {
-      return new Command.CopyFrom(table, columns, format());
+      return new StoreCommand.CopyFrom(table, columns, format());
     }
     in.expect("to");
     List<Output> outputs =
         columns.isEmpty()
-            ? List.of(new Output(new Node.Star(null), null))
+            ? List.of(new Output(new SyntaxNode.Star(null), null))
             : columns.stream()
-                .map(name -> new Output(new Node.ColumnName(null, name), null))
+                .map(name -> new Output(new SyntaxNode.ColumnName(null, name), null))
                 .toList();
-    var from = new Command.Source(table, table);
-    return new Command.CopyTo(
-        new Command.Select(outputs, from, null, List.of(), null, null), format());
+    var from = new StoreCommand.Source(table, table);
+    return new StoreCommand.CopyTo(
+        new StoreCommand.Select(outputs, from, null, List.of(), null, null), format());
   }
 
-  private Command.CopyFormat format() {
+  private StoreCommand.CopyFormat format() {
     if (in.peek().kind() == Kind.STRING || in.sees("program")) {
       throw SqlError.unsupported("COPY with a file or a program");
     }
@@ -74,7 +74,7 @@ final class CopyParser {
     if (forbidden.indexOf(separator[0]) >= 0) {
       throw new SqlError(SqlError.INVALID_VALUE, "COPY cannot use this delimiter");
     }
-    return new Command.CopyFormat(
+    return new StoreCommand.CopyFormat(
         csv,
         separator[0],
         nullText != null ? nullText : (csv ? "" : "\\N").getBytes(UTF_8),

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
-import reprise.store.sql.syntax.Command.ColumnDefinition;
+import reprise.store.sql.syntax.StoreCommand.ColumnDefinition;
 
 /** Parses changes to the schema. */
 final class DdlParser {
@@ -18,15 +18,15 @@ final class DdlParser {
           "bigserial", PgType.INT8,
           "serial8", PgType.INT8);
 
-  private final Tokens in;
+  private final TokenCursor in;
   private final ExpressionParser expressions;
 
-  DdlParser(Tokens in, ExpressionParser expressions) {
+  DdlParser(TokenCursor in, ExpressionParser expressions) {
     this.in = in;
     this.expressions = expressions;
   }
 
-  Command.Ddl ddl() {
+  StoreCommand.Ddl ddl() {
     if (in.take("create", "table") || in.take("create", "unlogged", "table")) {
       return createTable();
     } else if (in.take("create", "sequence")) {
@@ -44,7 +44,7 @@ final class DdlParser {
     throw in.unsupportedAfter(in.take("unique") ? verb + " unique" : verb);
   }
 
-  private Command.Ddl createTable() {
+  private StoreCommand.Ddl createTable() {
     boolean ifMissing = in.take("if", "not", "exists");
     String name = in.relation();
     if (!in.take("(")) {
@@ -71,7 +71,7 @@ final class DdlParser {
       }
       in.expect(")");
     }
-    return new Command.CreateTable(name, ifMissing, columns, keys);
+    return new StoreCommand.CreateTable(name, ifMissing, columns, keys);
   }
 
   private ColumnDefinition column(List<List<String>> keys) {
@@ -107,7 +107,7 @@ final class DdlParser {
     return new ColumnDefinition(name, type, serial, notNull, defaultSql);
   }
 
-  private Command.Ddl createSequence() {
+  private StoreCommand.Ddl createSequence() {
     boolean ifMissing = in.take("if", "not", "exists");
     String name = in.relation();
     long start = 1;
@@ -127,24 +127,24 @@ final class DdlParser {
     if (start < 1 || increment == 0) {
       throw new SqlError(SqlError.INVALID_VALUE, "START and INCREMENT must be at least 1");
     }
-    return new Command.CreateSequence(name, ifMissing, start, increment);
+    return new StoreCommand.CreateSequence(name, ifMissing, start, increment);
   }
 
-  private Command.Ddl drop(boolean sequences) {
+  private StoreCommand.Ddl drop(boolean sequences) {
     boolean ifExists = in.take("if", "exists");
     List<String> names = in.list(in::relation);
-    return new Command.Drop(sequences, names, ifExists, cascades());
+    return new StoreCommand.Drop(sequences, names, ifExists, cascades());
   }
 
-  private Command.Ddl truncate() {
+  private StoreCommand.Ddl truncate() {
     in.take("table");
     List<String> tables = in.list(in::relation);
     boolean restart = !in.take("continue", "identity") && in.take("restart", "identity");
     cascades();
-    return new Command.Truncate(tables, restart);
+    return new StoreCommand.Truncate(tables, restart);
   }
 
-  private Command.Ddl alterTable() {
+  private StoreCommand.Ddl alterTable() {
     if (in.sees("if", "exists")) {
       throw SqlError.unsupported("ALTER TABLE IF EXISTS");
     }
@@ -160,7 +160,7 @@ final class DdlParser {
     if (in.sees(",")) {
       throw SqlError.unsupported("ALTER TABLE with several actions");
     }
-    return new Command.AddPrimaryKey(table, key);
+    return new StoreCommand.AddPrimaryKey(table, key);
   }
 
   private List<String> primaryKey() {

@@ -24,28 +24,28 @@ final class ExpressionParser {
   private static final int CAST = 11;
 
   private static final Set<String> FUNCTIONS =
-      Tokens.words("count sum min max now transaction_timestamp nextval coalesce");
+      TokenCursor.words("count sum min max now transaction_timestamp nextval coalesce");
 
-  private final Tokens in;
+  private final TokenCursor in;
   private int depth;
 
-  ExpressionParser(Tokens in) {
+  ExpressionParser(TokenCursor in) {
     this.in = in;
   }
 
-  Node expression() {
+  SyntaxNode expression() {
     return expression(OR);
   }
 
   /** An expression that a NOT NULL may follow. */
-  Node defaultValue() {
+  SyntaxNode defaultValue() {
     return expression(COMPARISON);
   }
 
-  private Node expression(int loosest) {
+  private SyntaxNode expression(int loosest) {
     int outerDepth = depth;
     descend();
-    Node left = prefix();
+    SyntaxNode left = prefix();
     for (int level = level(); level >= loosest; level = level()) {
       descend();
       left = infix(level, left);
@@ -58,9 +58,9 @@ final class ExpressionParser {
   }
 
   private void descend() {
-    if (++depth > Node.MAX_DEPTH) {
+    if (++depth > SyntaxNode.MAX_DEPTH) {
       throw new SqlError(
-          SqlError.TOO_COMPLEX, "expressions nest more than " + Node.MAX_DEPTH + " deep");
+          SqlError.TOO_COMPLEX, "expressions nest more than " + SyntaxNode.MAX_DEPTH + " deep");
     }
   }
 
@@ -85,62 +85,63 @@ final class ExpressionParser {
     };
   }
 
-  private Node infix(int level, Node left) {
+  private SyntaxNode infix(int level, SyntaxNode left) {
     return switch (level) {
       case OR, AND -> {
         var operands = new ArrayList<>(List.of(left));
         while (in.take(level == AND ? "and" : "or")) {
           operands.add(expression(level + 1));
         }
-        yield new Node.Junction(level == AND, operands);
+        yield new SyntaxNode.Junction(level == AND, operands);
       }
       case IS -> nullTest(left);
-      case RANGE -> in.take("not") ? new Node.Not(range(left)) : range(left);
+      case RANGE -> in.take("not") ? new SyntaxNode.Not(range(left)) : range(left);
       case CAST -> {
         in.next();
-        yield new Node.Cast(left, type());
+        yield new SyntaxNode.Cast(left, type());
       }
-      default -> new Node.Binary(in.next().text().replace("!=", "<>"), left, expression(level + 1));
+      default ->
+          new SyntaxNode.Binary(in.next().text().replace("!=", "<>"), left, expression(level + 1));
     };
   }
 
-  private Node nullTest(Node operand) {
+  private SyntaxNode nullTest(SyntaxNode operand) {
     if (in.take("is", "null") || in.take("isnull")) {
-      return new Node.IsNull(operand);
+      return new SyntaxNode.IsNull(operand);
     }
     if (in.take("is", "not", "null") || in.take("notnull")) {
-      return new Node.Not(new Node.IsNull(operand));
+      return new SyntaxNode.Not(new SyntaxNode.IsNull(operand));
     }
     in.expect("is");
     throw in.unsupportedAfter(in.take("not") ? "is not" : "is");
   }
 
-  private Node range(Node operand) {
+  private SyntaxNode range(SyntaxNode operand) {
     if (in.take("in")) {
-      return new Node.In(operand, in.parenthesized(this::expression));
+      return new SyntaxNode.In(operand, in.parenthesized(this::expression));
     }
     in.expect("between");
-    var low = new Node.Binary(">=", operand, expression(RANGE + 1));
+    var low = new SyntaxNode.Binary(">=", operand, expression(RANGE + 1));
     in.expect("and");
-    var high = new Node.Binary("<=", operand, expression(RANGE + 1));
-    return new Node.Junction(true, List.of(low, high));
+    var high = new SyntaxNode.Binary("<=", operand, expression(RANGE + 1));
+    return new SyntaxNode.Junction(true, List.of(low, high));
   }
 
-  private Node prefix() {
+  private SyntaxNode prefix() {
     if (in.take("not")) {
-      return new Node.Not(expression(NOT));
+      return new SyntaxNode.Not(expression(NOT));
     }
     if (in.sees("-") || in.sees("+")) {
       boolean negative = in.next().is("-");
-      Node operand = expression(SIGN);
+      SyntaxNode operand = expression(SIGN);
       return negative
-              && operand instanceof Node.Constant(Literal number)
+              && operand instanceof SyntaxNode.Constant(Literal number)
               && number.type().family == PgType.Family.NUMBER
-          ? new Node.Constant(number.negated())
-          : new Node.Sign(negative, operand);
+          ? new SyntaxNode.Constant(number.negated())
+          : new SyntaxNode.Sign(negative, operand);
     }
     if (in.take("(")) {
-      Node inner = expression();
+      SyntaxNode inner = expression();
       if (in.sees(",")) {
         throw SqlError.unsupported("a row constructor");
       }
@@ -148,38 +149,38 @@ final class ExpressionParser {
       return inner;
     }
     return switch (in.peek().kind()) {
-      case NUMBER, STRING -> new Node.Constant(in.literal());
-      case PARAMETER -> new Node.Parameter(in.next().parameterNumber());
+      case NUMBER, STRING -> new SyntaxNode.Constant(in.literal());
+      case PARAMETER -> new SyntaxNode.Parameter(in.next().parameterNumber());
       default -> word();
     };
   }
 
-  private Node word() {
+  private SyntaxNode word() {
     if (in.take("null")) {
-      return new Node.Constant(Literal.NULL);
+      return new SyntaxNode.Constant(Literal.NULL);
     }
     if (in.sees("true") || in.sees("false")) {
-      return new Node.Constant(new Literal(PgType.BOOL, in.next().is("true")));
+      return new SyntaxNode.Constant(new Literal(PgType.BOOL, in.next().is("true")));
     }
     if (in.take("default")) {
-      return new Node.Default();
+      return new SyntaxNode.Default();
     }
     if (in.take("current_timestamp")) {
-      var now = new Node.Call("current_timestamp", List.of());
-      return in.sees("(") ? new Node.Cast(now, modified(PgType.TIMESTAMPTZ, -1)) : now;
+      var now = new SyntaxNode.Call("current_timestamp", List.of());
+      return in.sees("(") ? new SyntaxNode.Cast(now, modified(PgType.TIMESTAMPTZ, -1)) : now;
     }
     if (in.take("cast", "(")) {
-      Node operand = expression();
+      SyntaxNode operand = expression();
       in.expect("as");
       TypeName type = type();
       in.expect(")");
-      return new Node.Cast(operand, type);
+      return new SyntaxNode.Cast(operand, type);
     }
     in.take("pg_catalog", ".");
     if (seesTypedLiteral()) {
       // Here alone, char with no length is as long as its value.
       TypeName type = in.take("char") || in.take("character") ? TypeName.of(PgType.BPCHAR) : type();
-      return new Node.Cast(prefix(), type);
+      return new SyntaxNode.Cast(prefix(), type);
     }
     if (in.peek().isName()
         && in.peek(1).is("(")
@@ -191,9 +192,9 @@ final class ExpressionParser {
       name = in.label();
     }
     if (!in.take(".")) {
-      return new Node.ColumnName(null, name);
+      return new SyntaxNode.ColumnName(null, name);
     }
-    return in.take("*") ? new Node.Star(name) : new Node.ColumnName(name, in.label());
+    return in.take("*") ? new SyntaxNode.Star(name) : new SyntaxNode.ColumnName(name, in.label());
   }
 
   /** As in TIMESTAMP '2020-01-01', where a template has a parameter for the string. */
@@ -204,25 +205,25 @@ final class ExpressionParser {
         || (in.seesName() && (following == Kind.STRING || following == Kind.PARAMETER));
   }
 
-  private Node call(String name) {
+  private SyntaxNode call(String name) {
     if (name.equals("exists")) {
       throw SqlError.unsupported("a subquery");
     }
     if (!FUNCTIONS.contains(name)) {
       throw SqlError.unsupported("the function " + name + "()");
     }
-    List<Node> arguments;
+    List<SyntaxNode> arguments;
     if (in.take("(", ")")) {
       arguments = List.of();
     } else if (in.take("(", "*", ")")) {
-      arguments = List.of(new Node.Star(null));
+      arguments = List.of(new SyntaxNode.Star(null));
     } else {
       arguments = in.parenthesized(this::expression);
     }
     if (in.sees("over") || in.sees("filter") || in.sees("within")) {
       throw in.unexpected();
     }
-    return new Node.Call(name, arguments);
+    return new SyntaxNode.Call(name, arguments);
   }
 
   TypeName type() {

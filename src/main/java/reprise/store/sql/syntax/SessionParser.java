@@ -13,9 +13,9 @@ import reprise.store.sql.Parsed.Kind;
 
 /** Parses the statements that need no snapshot: transaction control, settings and upkeep. */
 final class SessionParser {
-  private final Tokens in;
+  private final TokenCursor in;
 
-  SessionParser(Tokens in) {
+  SessionParser(TokenCursor in) {
     this.in = in;
   }
 

@@ -23,7 +23,7 @@ public final class Keys {
   private Keys() {}
 
   /** The primary key of a row whose key columns are not null. */
-  public static byte[] of(Table table, @Nullable Object[] row) {
+  public static byte[] of(StoreTable table, @Nullable Object[] row) {
     var out = new ByteWriter(8 * table.key().size());
     for (int column : table.key()) {
       append(table.type(column), Objects.requireNonNull(row[column]), out);
@@ -87,7 +87,7 @@ public final class Keys {
   }
 
   /** The {@link KeyLine} head of a key, or of a prefix that holds its first column. */
-  public static long head(Table table, byte[] key) {
+  public static long head(StoreTable table, byte[] key) {
     PgType type = headType(table);
     return isLinear(type)
         ? new ByteReader(key).int64() ^ Long.MIN_VALUE
@@ -95,7 +95,7 @@ public final class Keys {
   }
 
   /** A row's place on its table's key line. */
-  public static long position(Table table, byte[] key) {
+  public static long position(StoreTable table, byte[] key) {
     long head = head(table, key);
     if (table.key().size() < 2) {
       return head;
@@ -104,7 +104,7 @@ public final class Keys {
     return KeyLine.composite(head, Hashes.of(key, tail, key.length - tail));
   }
 
-  private static PgType headType(Table table) {
+  private static PgType headType(StoreTable table) {
     return table.key().isEmpty() ? PgType.INT8 : table.type(table.key().getFirst());
   }
 

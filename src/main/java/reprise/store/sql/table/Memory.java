@@ -13,9 +13,6 @@ public final class Memory {
   /** A transaction may always have this much, so that a large one does not stop the small ones. */
   public static final long ALWAYS_BYTES = 16 << 10;
 
-  /** How the error begins that a transaction gets if there is no room. */
-  public static final String NO_ROOM = "out of memory: the node has ";
-
   /** A replay holds what several gateways held. Only a commit makes the copies that are counted. */
   private static final int GATEWAYS_IN_A_REPLAY = 3;
 
@@ -99,7 +96,7 @@ public final class Memory {
       if ((used.addAndGet(bytes) > limitOfAll || held > limit) && held > ALWAYS_BYTES) {
         throw new SqlError(
             SqlError.OUT_OF_MEMORY,
-            NO_ROOM
+            "out of memory: the node has "
                 + (limit >> 20)
                 + " MiB for all sessions' changes, sorts, statements and cursors. Use smaller"
                 + " transactions, or raise its heap_mib");

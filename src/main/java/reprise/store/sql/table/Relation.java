@@ -1,6 +1,6 @@
 package reprise.store.sql.table;
 
 /** What a name in the catalog stands for. */
-public sealed interface Relation permits Table, Sequence {
+public sealed interface Relation permits StoreTable, Sequence {
   String name();
 }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
 import reprise.store.kv.RowSource;
-import reprise.store.kv.Snapshot;
 import reprise.store.kv.Storage;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.kv.WriteSet;
 
 /** The database as one transaction sees it: a snapshot, and the changes that it has buffered. */
@@ -32,7 +32,7 @@ public final class Workspace {
 
   public final Memory.Share memory;
   final RowSource storage;
-  final Snapshot snapshot;
+  final StoreSnapshot snapshot;
   private final Map<String, TableView> views = HashMap.newHashMap(4);
 
   /** The views that have been written to. */
@@ -52,7 +52,11 @@ public final class Workspace {
 
   /** {@code position} gives the place of its current request among those that wait for memory. */
   public Workspace(
-      RowSource storage, Snapshot snapshot, Memory pool, ReadQueue reads, LongSupplier position) {
+      RowSource storage,
+      StoreSnapshot snapshot,
+      Memory pool,
+      ReadQueue reads,
+      LongSupplier position) {
     this.reads = reads;
     this.position = position;
     this.age = reads.nextAge();
@@ -80,7 +84,7 @@ public final class Workspace {
   }
 
   /** Creates, replaces or drops a relation. It is left with no rows. */
-  public Catalog define(Catalog catalog, String name, @Nullable Relation relation) {
+  public StoreCatalog define(StoreCatalog catalog, String name, @Nullable Relation relation) {
     view(name).clear();
     return catalog.change(view(Storage.CATALOG), name, relation);
   }
@@ -106,7 +110,7 @@ public final class Workspace {
   }
 
   /** A change to the catalog needs no touch of its own, since it clears the relation. */
-  public List<Touch> writes(Catalog catalog) {
+  public List<Touch> writes(StoreCatalog catalog) {
     var touches = new ArrayList<Touch>();
     for (WriteSet.TableWrites writes : writeSet().tables()) {
       String name = writes.table();
@@ -117,7 +121,7 @@ public final class Workspace {
         touches.add(Touch.wholeTable(Touch.Mode.WRITE, name));
         continue;
       }
-      Table table = catalog.require(name, Table.class);
+      StoreTable table = catalog.require(name, StoreTable.class);
       for (WriteSet.Change change : writes.changes()) {
         touches.add(Touch.row(Touch.Mode.WRITE, name, Keys.position(table, change.key())));
       }

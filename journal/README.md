@@ -1,0 +1,448 @@
+# Journal
+
+Each entry says what the problem was, what was tried, and why one option won. An entry describes the code of its time. [The manual](../docs/README.md) describes today's.
+
+[Design decisions](#design-decisions) come first, and then [bugs](#bugs).
+
+## Design decisions
+
+### Recording on PostgreSQL
+
+- [A gateway that clients cannot tell from PostgreSQL](postgres-proxy.md)
+- [What a gateway did to production](postgres-unnoticed.md)
+- [What recording costs PostgreSQL's clients](postgres-gateway-speed.md)
+- [Recording that production can afford](lean-recording.md)
+- [Where recording's cost goes](recording-floor.md)
+- [Simple writes go as they are](simple-writes-go-as-they-are.md)
+- [No probe begins a pipeline](no-probe-begins-a-pipeline.md)
+- [A start and a stop that give way](postgres-giving-way.md)
+- [Slowing a start's copy](slowing-the-copy.md)
+- [Starting beside long transactions](postgres-long-transactions.md)
+- [Copying the base in parallel](postgres-parallel-base.md)
+- [Recording row changes](postgres-row-changes.md)
+- [Keeping the slot from harming production](postgres-slot-safety.md)
+- [Row changes that outlive a gateway](row-changes-outlive-a-gateway.md)
+- [Writes that pass no gateway](postgres-bypass.md)
+- [Everyday events that cost a whole capture](everyday-events.md)
+- [Gateways that join a recording](gateways-join-a-recording.md)
+
+### Ordering on PostgreSQL
+
+- [One order for a PostgreSQL capture](postgres-order.md)
+- [What a PostgreSQL statement touches, and what it made up](postgres-objects.md)
+- [Analysing statements on a parse tree](postgres-parse-tree.md)
+- [Narrower objects on PostgreSQL](postgres-narrow-objects.md)
+- [True rows and value objects](true-rows-and-value-objects.md)
+- [Putting a write where its snapshot was](where-a-snapshot-was.md)
+- [A queue on the critical path](queues-on-the-path.md)
+- [Writes that raced, and commits that wait](postgres-races.md)
+- [Dating a failure](postgres-failure-times.md)
+- [The speed and memory of a PostgreSQL stop](postgres-stop-speed.md)
+- [A stop that works by shapes, in a thinner pipeline](stop-by-shapes.md)
+- [A stop on 32 cores](stop-on-32-cores.md)
+- [A stop keeps its finished order](saved-order.md)
+
+### Captures and recorders
+
+- [What live capture costs](capture-cost.md)
+- [One verdict for a capture](capture-verdict.md)
+- [Stamping on the store](stamping-on-the-store.md)
+- [How scans are ordered](ordering-scans.md)
+- [The age of a capture window](window-age.md)
+- [The recorders' files](recorder-files.md)
+- [When a restarted recorder may be believed](recorder-catch-up.md)
+- [Packed captures, and clusters with one side](packed-captures.md)
+- [Salvaging a capture](salvage.md)
+- [Where a gap begins and ends](bounds-of-a-gap.md)
+- [Statements that are too long to read](unread-statements.md)
+
+### Planning
+
+- [Chunks, seams and tasks](planning-seams.md)
+- [Making the planner faster without changing a byte](planning-speed.md)
+- [Planning on many machines](planning-across-machines.md)
+- [An exact critical path in flat memory](critical-path.md)
+- [Redundant edges: the literature, and a third class](redundant-edges.md)
+- [Slow reads must not hold up writers](snapshot-nodes.md)
+
+### The test database, cuts and slices
+
+- [Restoring whatever was captured](postgres-restore.md)
+- [Preparing a PostgreSQL test database](postgres-preparation.md)
+- [Replaying without a superuser](postgres-no-superuser.md)
+- [What lies around the tables on PostgreSQL](postgres-surroundings.md)
+- [A physical clone as the test database](physical-clones.md)
+- [The database's state at any position](state-at-any-position.md)
+- [The state at a cut](cuts.md)
+- [What a slice means](slices.md)
+- [Slices on PostgreSQL](postgres-slices.md)
+- [One run on many test databases](many-test-databases.md)
+- [Resuming at a cut](resuming-at-a-cut.md)
+
+### Replay on PostgreSQL
+
+- [Replaying on PostgreSQL twice as fast as pgreplay](postgres-replay-speed.md)
+- [The floor of a replay on PostgreSQL](postgres-replay-floor.md)
+- [Loops, gateways and hops in a replay on PostgreSQL](test-gateway-loops.md)
+- [Cheap steps in the test server](cheap-steps.md)
+- [The start of a paced run](start-of-a-paced-run.md)
+- [Compiling only code that stays hot](compiling-later.md)
+- [What a replayed session sends otherwise than its client did](postgres-alterations.md)
+- [Mending column by column](postgres-mending-by-column.md)
+- [What handing out production's values can hide](postgres-replaced-values.md)
+- [Resuming a PostgreSQL run after a long outage](long-outages.md)
+- [PostgreSQL across machines](postgres-across-machines.md)
+- [Loading a slice's rows beside its server](loading-beside-the-server.md)
+
+### Replay on the store
+
+- [The baseline](baseline.md)
+- [What limits a replay](replay-speed.md)
+- [Where a request waits for its predecessors](where-a-request-waits.md)
+- [Replaying beside the sequencer](beside-the-sequencer.md)
+- [The gate's loops](gate-loops.md)
+- [What a replay costs around the gate](around-the-gate.md)
+- [Where a step of the critical path goes](critical-path-steps.md)
+- [The real critical path of a replay on the store](store-critical-path.md)
+- [The processor time of a replayed statement](engine-speed.md)
+- [Whether an idle loop sleeps or polls](waking-the-loop.md)
+- [Going wide](going-wide.md)
+- [Speed and faults on separate machines](separate-machines.md)
+- [Recovering a replay](replay-recovery.md)
+- [Losing the sequencer during a replay](replay-failover.md)
+- [The store's targets, measured again](store-across-machines.md)
+
+### Verdicts and reports
+
+- [Uncertainty has a time and a place](uncertainty-has-a-place.md)
+- [What a doubt may excuse](strict-comparison.md)
+- [What a write that was not run may reach](postgres-reach.md)
+- [Row order on PostgreSQL, and code that reaches outside](postgres-row-order.md)
+- [Errors on some rows only, a result's columns, and old captures that act on the server](postgres-bad-rows.md)
+- [The control replay](postgres-control.md)
+- [Accepting undecidable statements](accepting-statements.md)
+- [First causes](first-causes.md)
+- [Comparing two runs](comparing-runs.md)
+- [How much slower a lone statement must be](lone-statement.md)
+- [Saying why a statement is slower](plans-and-profiles.md)
+- [Timing many statements](many-statements.md)
+- [Timings that survive the command](saving-timings.md)
+- [Headroom](headroom.md)
+
+### The store
+
+- [The store's SQL engine](sql-engine.md)
+- [The store's replicated log](store-consensus.md)
+- [Bringing a durable commit to its floor](durable-commit.md)
+- [Rows, checkpoints and the store's speed](store-rows-and-checkpoints.md)
+- [Bounding what the store keeps](store-memory.md)
+- [One memory budget, and a replay that waits for it](memory-budget.md)
+- [A cache of rows for live clients](gateway-cache.md)
+- [Replacing a lost sequencer in half a second](sequencer-failover.md)
+- [A voter on a crowded machine](slow-voters.md)
+- [Commits of unknown outcome](unknown-commits.md)
+
+### Operations
+
+- [Starting, finding and trusting nodes](node-processes.md)
+- [Telling a lost node from a busy one](lost-or-busy.md)
+- [Mixed builds](mixed-builds.md)
+- [`check` and `roles`](check-and-roles.md)
+- [Switches that are off by default](switches.md)
+
+### Code and measurements
+
+- [A tree that shows the data's way](layout.md)
+- [One reader of SET](one-reader-of-set.md)
+- [Flags into types](flags-into-types.md)
+- [Bounded caches](bounded-caches.md)
+- [Figures of earlier designs](earlier-figures.md)
+- [Generating the reference workloads](generating-workloads.md)
+- [Workloads that look like applications](application-workloads.md)
+- [The speed targets on PostgreSQL, and their floors](postgres-targets.md)
+- [PostgreSQL figures of earlier builds](earlier-postgres-figures.md)
+
+### Testing
+
+- [Checking the promises from outside](promise-check.md)
+- [Sweeps and a first use before a release](release-sweeps.md)
+- [Auditing the finished product](audit.md)
+- [Checking the promises under faults](fault-tests.md)
+- [Faults on real processes](process-faults.md)
+- [The simulator](simulator.md)
+- [Generating concurrent workloads for PostgreSQL](generated-workloads.md)
+- [Multiplying the scripts by modes](multiplied-scripts.md)
+- [A search for hidden changes on PostgreSQL](hidden-change-search.md)
+- [PostgreSQL's own suites](postgres-suites.md)
+- [Real client stacks on PostgreSQL](postgres-real-applications.md)
+- [Three questions, from the manual alone](trial-of-the-three-questions.md)
+- [Keeping the tests under 15 minutes](test-time.md)
+- [Bounding the undecidable requests of each case](bounds-on-undecidables.md)
+- [Checks that were changed](changed-checks.md)
+- [Tests that had been loosened, and are strict again](loosened-tests-restored.md)
+- [The store's tests that had been loosened](store-tests-made-strict.md)
+- [Two tests could fail with nothing wrong in the product](tests-that-raced.md)
+- [Fixes that wait for a full run](fixes-that-wait-for-a-full-run.md)
+- [Four fixes that were tried and undone](fixes-that-were-undone.md)
+
+## Bugs
+
+### Security
+
+- [The arguments of an `EXECUTE` gave passwords away](bug-execute-gives-passwords-away.md)
+- [The upgrade guide demoted the test server's superuser](bug-guide-demotes-the-superuser.md)
+- [New and replaced views gave passwords away](bug-new-views-give-passwords-away.md)
+- [A replay acted outside its database, or as the test URL's user](bug-replay-leaves-its-database.md)
+- [A replay ran on the wrong server](bug-replay-on-the-wrong-server.md)
+- [Passwords reached captures, and rows reached build logs](bug-secrets-in-captures-and-outputs.md)
+- [A user's code ran with the rights of Reprise's URLs](bug-users-code-runs-as-the-admin.md)
+- [`certs` overwrote the authority's key](certs-overwrote-the-authority.md)
+- [Code made behind the snapshot ran with the rights of production's URL](code-made-behind-the-snapshot.md)
+- [A cut runs a user's code as the superuser](cut-runs-a-users-code-as-the-admin.md)
+- [The upgrade guide leaked the test superuser's password](guide-leaks-the-admins-password.md)
+- [A constant null let a user's function run as the admin](null-makes-an-argument-constant.md)
+- [Passwords reached captures through computed SQL](passwords-in-computed-sql.md)
+- [The catalog's passwords reached captures in results](passwords-in-results.md)
+- [A replayed session could take the rights of the test URL's user](sessions-log-in-as-themselves.md)
+- [A view within CREATE SCHEMA gives passwords away](view-within-a-schema-gives-passwords-away.md)
+
+### Production's clients on PostgreSQL
+
+- [A jump of the clock failed a login](clock-jump-fails-a-login.md)
+- [A departed tap's Sync dropped a portal](departed-tap-drops-a-portal.md)
+- [A call that committed and then failed ran without end](failed-call-runs-without-end.md)
+- [The gateway's Sync dropped the portal of a statement from PREPARE](own-sync-drops-a-prepared-portal.md)
+- [Reprise's settings stayed on a pooler's connections](pooler-behind-reprise.md)
+- [One client's statement could stop a gateway](postgres-large-statements.md)
+- [Probes that changed what a client got](postgres-probes-harm.md)
+- [Simple queries that did not run as sent](postgres-split-queries.md)
+- [A Bind that is not executed, and passwords in prepared statements](postgres-unused-binds.md)
+- [The server compiled a probe for each insert](probe-is-compiled-for-each-insert.md)
+- [A query committed its client's open pipeline](query-behind-an-execute.md)
+- [A query behind probes was confirmed and not committed](query-behind-probes.md)
+- [A rerun committed a write that was still unanswered](rerun-ahead-of-replies.md)
+- [A probe kept its lock on a catalog](rule-check-locks-the-catalog.md)
+- [A rule that was made past the gateways returned no rows](rule-made-past-the-gateways.md)
+- [SET TRANSACTION lost its warning behind a Bind](set-transaction-behind-a-bind.md)
+- [SHOW could succeed with no row](show-loses-its-row.md)
+- [A paused gateway delayed production's shutdown](slot-delays-a-shutdown.md)
+- [A slow log held up a gateway's clients](slow-log-held-clients.md)
+- [A start's dump closed a deadlock between two clients](start-closes-a-deadlock.md)
+- [Two narrower deadlocks beside a start](start-deadlocks-a-third-client.md)
+- [A gateway's timeout hit statements that were in time](timeouts-of-the-gateways-own.md)
+- [VACUUM failed behind a Bind and an empty statement](vacuum-behind-an-empty-statement.md)
+
+### Lost or failed captures
+
+- [An ANALYZE covered for a direct write to an unlogged table](analyze-covered-a-write.md)
+- [A capture took its base from another server](base-from-another-server.md)
+- [Changes on production that a capture missed](changes-that-the-log-does-not-show.md)
+- [Row changes lacked a commit that waited for a standby](commit-before-the-slots-stream.md)
+- [An earlier release's recorder folder deletes a restored capture](earlier-releases-disk-deletes-a-restored-capture.md)
+- [A store's window ended later than its recording](end-of-a-stores-window.md)
+- [Extensions that blocked a capture](everyday-extensions.md)
+- [An `EXECUTE` of a prepared sum made `capture stop` fail](executed-sum-failed-the-stop.md)
+- [A procedure committed and then failed, with no gap](failed-call-that-committed.md)
+- [A failed pause made long transactions unrecorded](failed-pause-loses-long-transactions.md)
+- [A health check made a gap](health-check-makes-a-gap.md)
+- [A partition hid a write past the gateways](hole-in-the-trail.md)
+- [An index on a function of `coalesce(column, …)` refused a start](index-on-a-coalesce.md)
+- [Gateways that a capture did not account for](lives-of-gateways.md)
+- [A silently lost connection hung a start or a stop](lost-link-hangs-a-start.md)
+- [A moved recorder that started first halted](moved-recorder-halted.md)
+- [Stops and aborts that race](racing-stops-and-aborts.md)
+- [A start or a stop failed if the server broke a deadlock first](read-is-a-deadlocks-victim.md)
+- [A gateway's restored folder trimmed a capture](restored-gateway-trims-a-capture.md)
+- [A restored store reopens the window of a stopped capture](restored-store-records-a-stopped-capture.md)
+- [Reusing a name hid a recording](reused-name-hides-a-recording.md)
+- [A rolled-back gateway forgot that it had served](rolled-back-gateway.md)
+- [A slow gateway failed `capture start`](slow-gateway-fails-a-start.md)
+- [SQL on a replication connection](sql-on-a-replication-connection.md)
+- [Statistics whose function calls a bare name stopped every capture](statistics-call-a-bare-name.md)
+- [`capture stop` on PostgreSQL would not have reached 180 million requests](stop-did-not-scale.md)
+- [`capture verify` skipped row changes from a replay](verify-skips-replayed-row-changes.md)
+- [A store's window outlived its recorders](window-outlived-its-recorders.md)
+- [A gateway with an empty folder served without leaving word](wiped-gateway-was-missed.md)
+
+### Cuts and slices
+
+- [A virtual column looked like a wrong value](bug-virtual-column-in-row-changes.md)
+- [A cut needs rights that the owner lacks](cut-needs-rights-that-the-owner-lacks.md)
+- [A cut repeated a SET under other settings](cut-repeated-a-set-under-other-settings.md)
+- [A cut repeats an old SET without its own settings](cut-repeats-an-old-set-alone.md)
+- [A stretch that compared nothing was consistent](empty-stretch-was-consistent.md)
+- [A first replay of a stretch planned twice](first-stretch-planned-twice.md)
+- [A table with forced row security and a check cannot be cut](forced-row-security-cannot-be-cut.md)
+- [An identity under REPLICA IDENTITY FULL cannot be cut](full-identity-table-cannot-be-cut.md)
+- [A published table with no key cannot be cut](published-log-cannot-be-cut.md)
+- [A test server is lost while it finds the cuts](server-lost-while-it-finds-the-cuts.md)
+- [Settings that a slice set otherwise](settings-that-a-slice-set-otherwise.md)
+- [A slice forgot a statement that was prepared and not run](slice-forgot-an-unrun-statement.md)
+- [A slice loses an upsert's lock](slice-loses-an-upserts-lock.md)
+- [A slice took a role as the wrong user](slice-takes-a-role-as-the-wrong-user.md)
+- [`--slices` blamed a `wal_level` that was right](slices-blamed-a-right-wal-level.md)
+- [`--slices` blamed `wal_level` after a lost slot](slices-blamed-the-wal-level.md)
+- [A stretch from a write past the gateways began at the first such write](stretch-starts-at-the-first-direct-write.md)
+- [What a cut left behind](what-a-cut-left-behind.md)
+- [A cut inside a pin](cut-inside-a-pin.md)
+- [A waiter came before the job that it waited for](waiter-came-before-a-direct-job.md)
+
+### Hidden regressions
+
+- [Mismatches of work that was given up](abandoned-findings.md)
+- [A failure on a bad row overruled the whole run](bad-row-overruled-the-run.md)
+- [A user whom the test server confines to other addresses was `consistent`](bug-address-in-pg-hba.md)
+- [A cache that hid the shards' faults](cache-hides-faults.md)
+- [Changes that hid behind a shared name, or behind what a capture lacks](changes-hidden-by-names-and-omissions.md)
+- [Switched-off foreign keys and a changed built-in search were no change](changes-that-definitions-lacked.md)
+- [Hidden changes that the manual admitted](changes-that-the-manual-admitted.md)
+- [Changes that a replay could see, and called consistent](changes-that-were-seen-and-passed.md)
+- [A wrong column past 2 KiB was excused](columns-past-the-sample.md)
+- [Comments on each request hid a slowdown](comments-hid-a-slowdown.md)
+- [The final state was judged from remembered digests](digests-of-remembered-rows.md)
+- [A doubt hid a lost notice](doubt-hid-a-lost-notice.md)
+- [A doubt in a view covered the whole result](doubts-that-covered-a-whole-result.md)
+- [A changed setting made a login trigger refuse a user unseen](login-trigger-met-a-changed-setting.md)
+- [Naming a FETCH by its query](naming-a-fetch.md)
+- [A sequence's narrowed range was no change](narrowed-sequence-was-consistent.md)
+- [One lost race excused every other](one-lost-race-excused-all.md)
+- [Rounding excused a sum that was a hundred times too high](rounding-excused-any-sum.md)
+- [A statement that was prepared before the capture was not checked](statements-prepared-before-the-start.md)
+
+### The store
+
+- [A cursor on the store saw later writes](cursor-saw-later-writes.md)
+- [A cursor swallowed an error, and its transaction's write was lost](cursor-swallowed-an-error.md)
+- [A disk from before a fresh start or a restore](disks-of-another-history.md)
+- [A client that read its results in turn hung a gateway's large reads](fan-out-hung-a-gateway.md)
+- [The two good voters stopped for the odd one](good-voters-stop-for-an-odd-one.md)
+- [Interrupted checkpoints filled the voters' disks](interrupted-checkpoints.md)
+- [Commits under the limit killed a well-filled store](large-commits-killed-a-full-store.md)
+- [Large commits arrived together as a checkpoint ended](large-commits-met-after-a-checkpoint.md)
+- [Large results, long statements and idle transactions filled a heap](large-lists-and-statements.md)
+- [A gateway counted large rows too much, and too little](large-rows-were-miscounted.md)
+- [A lease that outlived a sleeping machine](lease-and-sleep.md)
+- [Narrow rows, or a capture without sizes, ended a replay](narrow-rows-ended-a-replay.md)
+- [An upgraded store crashed on its log](old-loads-keep-their-meaning.md)
+- [One large commit killed the store's nodes](one-commit-killed-the-store.md)
+- [A replay on the store overflowed what production had served](replay-ran-past-its-memory.md)
+- [Sessions within their limits ran a store's gateway out of heap](sessions-filled-a-gateway.md)
+- [Small reads and prepares still got 53200](small-reads-and-prepares-got-53200.md)
+- [Small transactions got 53200](small-transactions-got-53200.md)
+- [A read after a prepare missed a confirmed commit](stale-read-after-prepare.md)
+- [A starting shard looks ahead](start-looks-ahead.md)
+- [Listed SQL that the store answered otherwise than PostgreSQL](store-answers-unlike-postgresql.md)
+- [Store nodes that kept what was dead](store-keeps-what-is-dead.md)
+- [A burst of writes inside one block ended a replay](stretches-were-as-coarse-as-blocks.md)
+- [Two disks that go wrong](two-bad-disks.md)
+- [Unread rows of `RETURNING` filled a gateway](unread-returning-filled-a-gateway.md)
+- [Statements of under 64 KiB filled a gateway](waiting-statements-filled-a-gateway.md)
+
+### Commands, nodes and runs
+
+- [The release archive lacked the changelog](archive-lacked-the-changelog.md)
+- [Nodes that disagree on who the nodes are](callers-name-their-callee.md)
+- [`cancel` denied a replay that still planned or restored](cancel-denies-a-replay-that-prepares.md)
+- [The control erased a run's timings](control-erased-timings.md)
+- [A denied statement did not say who was denied](denials-name-the-user.md)
+- [`down` took silence for proof](down-and-silent-nodes.md)
+- [`down` refused idle nodes of the first releases](down-on-the-first-releases.md)
+- [A plan of an earlier release could not be built again](earlier-plan-could-not-be-repaired.md)
+- [Folders that move, and files that vanish](folders-and-files-that-vanish.md)
+- [The upgrade guide copied defaults and passwords wrongly](guide-copied-roles-wrongly.md)
+- [The launcher ran the last release's classes, and passed on Java's exit code](launcher-ran-old-classes.md)
+- [A plan could mix two layouts](plan-mixed-two-layouts.md)
+- [A refusal did not say how to end the run](refusal-does-not-say-how-to-end-a-run.md)
+- [A refused `down` drained a gateway](refused-down-drained-a-gateway.md)
+- [A refused login did not say who refused it](refused-login-names-no-server.md)
+- [Repairs of one plan deleted each other](repairs-deleted-each-other.md)
+- [Each slice built a lost plan again](slices-each-repaired-the-plan.md)
+- [The same `up` again was refused during a replay](repeated-up-is-refused.md)
+- [A report left out a cause, or changed the current plan](reports-that-misled.md)
+- [A replay was unguarded until its first attempt](reservations.md)
+- [A resume erases the verdict of a run that ended early](resume-erases-a-verdict.md)
+- [A resume on a restored test store gives false regressions](resume-on-a-restored-test-store.md)
+- [Root's files stopped a service user's nodes](root-in-a-users-cluster.md)
+- [A slow test gateway hid a replay from `cancel`](slow-gateway-hides-a-replay.md)
+- [`status` called every node unresponsive](status-blamed-every-node.md)
+- [What `status` said of a recording on PostgreSQL](status-of-a-recording.md)
+- [Two ways in which `up` misled](up-and-a-store-that-refuses.md)
+- [A waking replay runs writes twice](waking-replay-runs-writes-twice.md)
+- [A restore that woke left no test database](waking-restore-replaced-a-newer-one.md)
+- [A run that woke took the test database back](waking-run-took-the-test-database-back.md)
+
+### False regressions and needless doubts
+
+- [An applied update locks its row's key](applied-update-locks-its-key.md)
+- [An applied update loses its key lock](applied-update-loses-its-key-lock.md)
+- [Searches through approximate indexes](approximate-indexes.md)
+- [Production's database name in a bound value was a regression](bound-name-of-the-database.md)
+- [A value from before a sequence's restart proved a false run of draws](bounds-from-before-a-restart.md)
+- [Someone else's `REVOKE` looked like a regression](bug-foreign-revoke.md)
+- [A caught deadlock ends a replay](caught-deadlock-ends-a-replay.md)
+- [A caught serialization failure is a regression](caught-serialization-failure.md)
+- [Mending compared columns that chance had reached](chance-that-mending-lost-track-of.md)
+- [A column named `execute` broke a routine in the replay](column-named-execute.md)
+- [A commit that a held cursor failed](commit-that-a-held-cursor-failed.md)
+- [Time words that no statement shows](computed-time-words.md)
+- [A COPY that asked for defaults got other values](copy-asks-for-defaults.md)
+- [The header of a COPY counted as an inserted row](copy-header-counted-as-a-row.md)
+- [A COPY's rows are not logged in the order of their values](copy-into-partitions.md)
+- [Cursors from before the start](cursors-from-before-the-start.md)
+- [Cursors' names past a result's sample were compared as they were](cursor-name-past-the-sample.md)
+- [Data in dynamic SQL was taken for a command on the server](data-in-dynamic-sql-ended-a-run.md)
+- [Defaults of custom settings in pooled sessions](defaults-of-custom-settings.md)
+- [A lock past the gateways that failed a key check is lost](direct-locker-fails-a-key-check.md)
+- [A `setval` past the gateways proved a false run of draws](direct-setval-proves-a-false-run.md)
+- [A count over a doubled key was never settled](doubled-key-in-a-plain-total.md)
+- [Drawn values went to other rows](draws-that-went-to-other-rows.md)
+- [Dynamic SQL took a column's collation into a fence](dynamic-sql-with-a-collation.md)
+- [An error's context quoted a replay's stand-ins](error-contexts-quoted-stand-ins.md)
+- [An excused error failed its block](excused-error-failed-its-block.md)
+- [A failed fetch loses its cursor](failed-fetch-loses-its-cursor.md)
+- [A statement that failed met a lost session's advisory lock](failed-waiter-met-a-lost-lock.md)
+- [A failure met the lock of its own waiter](waiter-behind-a-failing-waiter.md)
+- [A lock beside a take had no edge to it](lock-beside-a-take.md)
+- [A fault of the test server was called a regression](faults-of-the-test-server.md)
+- [A FETCH without a count was no limit](fetch-without-a-count.md)
+- [An insert whose client read one row lost the other rows' keys](first-row-of-an-insert-loses-keys.md)
+- [A replayed transaction's first write never waited](first-write-never-waited.md)
+- [Someone else's schema change during a run was called a regression](foreign-schema-changes.md)
+- [An index that is older than its function](index-older-than-its-function.md)
+- [A caught lock timeout that code had set](lock-timeouts-that-code-sets.md)
+- [A locking cursor fetched ahead of another session's update](locking-cursor-fetches-too-early.md)
+- [Names of unnamed cursors](names-of-unnamed-cursors.md)
+- [Results that depend on objects' IDs](object-ids-in-results.md)
+- [`pg_upgrade` looked like a change to logins](pg-upgrade-looked-like-new-logins.md)
+- [pg_upgrade counted as a change to every table](pg-upgrade-prints-otherwise.md)
+- [A replay needed set_config, which production had revoked](plain-user-without-set-config.md)
+- [A pooled session lost settings from before the capture](pooled-sessions-lost-settings.md)
+- [A statement that was prepared before its column was widened](prepared-before-a-column-is-widened.md)
+- [A reset to a default that the capture lacks](reset-to-an-unknown-default.md)
+- [A default that was returned in binary was handed out as hex](returned-default-in-binary.md)
+- [A returned default was handed out in its client's encoding and style](returned-default-in-the-clients-style.md)
+- [A returned default is not exact](returned-default-is-not-exact.md)
+- [Returned text that is not exact](returned-text-that-is-not-exact.md)
+- [A missing role that clients only took](role-that-is-only-taken.md)
+- [The total of a `ROLLUP` on a key was taken for one row](rollup-of-a-key-had-one-row.md)
+- [A row that the server computed twice](row-computed-twice.md)
+- [A table dropped in the test store while a replay planned was a regression](schema-change-while-planning.md)
+- [A sequence got a cache during a capture](sequence-that-changes-its-steps.md)
+- [The order passed a lost session's waiter](session-end-is-heard-very-late.md)
+- [Sessions that were lost, interrupted or cut off](sessions-that-end-unheard.md)
+- [A routine's SET clauses](set-clauses-of-routines.md)
+- [A set_config leaves a default in doubt](set-config-leaves-a-default-in-doubt.md)
+- [A lone client skipped the locks of an unrecorded transaction](skipped-locks-of-unrecorded-transactions.md)
+- [A slow read was replayed too late for its snapshot](slow-read-was-placed-at-its-end.md)
+- [Sorts, groups and names that hid chance](sorts-and-names-that-hid-chance.md)
+- [A spare sequence value changed how an insert failed](spare-values-fail-otherwise.md)
+- [A statement that was prepared under `SET LOCAL ROLE` made every upgrade inconclusive](statement-prepared-under-a-role.md)
+- [A stored `now` that a query casts to a time](stored-time-words.md)
+- [A time that was read under another zone](time-read-under-another-zone.md)
+- [A trigger refuses a row for its drawn key](trigger-refuses-a-drawn-key.md)
+- [Values that cannot be repeated, and were in no doubt](unrepeatable-values-in-no-doubt.md)
+- [Three more ways past a sequence's lower bound](unseen-set-backs-prove-a-false-run.md)
+- [VACUUM behind an empty statement was a regression](vacuum-behind-an-empty-statement-is-a-regression.md)
+- [A waiter for a moved row is a regression](waiter-for-a-moved-row.md)
+- [A restore differed from production where a dump takes something for granted](what-a-dump-takes-for-granted.md)
+- [Unseen work on the test database, and a swallowed fault, were called regressions](what-production-left-alone.md)

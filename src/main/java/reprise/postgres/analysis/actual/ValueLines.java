@@ -1,0 +1,89 @@
+package reprise.postgres.analysis.actual;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import reprise.postgres.analysis.actual.TracedTable.ValueLine;
+import reprise.postgres.analysis.catalog.Catalog.Column;
+import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.keys.KeyLayout;
+import reprise.postgres.analysis.keys.Selection;
+
+/**
+ * Chooses a table's {@link ValueLine}s from the capture's common statements. Any choice orders
+ * correctly, and each line costs the table's writes a touch.
+ */
+final class ValueLines {
+  private static final int MAX_LINES = 12;
+
+  private record Wish(List<Column> columns, long mask) {}
+
+  private final Table table;
+  private final Set<Wish> wishes = new LinkedHashSet<>();
+
+  /** The columns that each update changes. */
+  private final Set<Long> updates = new LinkedHashSet<>();
+
+  ValueLines(Table table) {
+    this.table = table;
+  }
+
+  /** Takes the most common first. */
+  void note(Effects effects, Effects.Access access, Selection selection) {
+    if (access.mode() == Effects.Mode.UPDATE) {
+      updates.add(access.changes());
+    }
+    Map<Column, Selection.Choice> columns = selection.columns();
+    List<Column> all = List.copyOf(columns.keySet());
+    List<Column> given =
+        all.stream().filter(it -> !(columns.get(it) instanceof Selection.LookedUp)).toList();
+    // A look-up may find too many values.
+    for (List<Column> some : List.of(given, all)) {
+      if (!isServedByKey(some)) {
+        long own = table.mask(some.stream().map(Column::name).toList());
+        wishes.add(new Wish(some, Search.decisive(effects, access) | own));
+      }
+    }
+  }
+
+  List<ValueLine> choose() {
+    var lines = new ArrayList<ValueLine>();
+    for (Wish wish : wishes.stream().map(this::widened).distinct().limit(MAX_LINES).toList()) {
+      // An old value that is not known leaves those before it on the line.
+      List<Column> columns =
+          wish.columns.stream().sorted(Comparator.comparing(this::isUpdated)).toList();
+      long alike = lines.stream().filter(it -> it.layout().columns().equals(columns)).count();
+      String name =
+          "%s#by %s%s"
+              .formatted(
+                  table.name,
+                  String.join(", ", columns.stream().map(Column::name).toList()),
+                  alike == 0 ? "" : " (" + (alike + 1) + ")");
+      lines.add(new ValueLine(name, new KeyLayout(columns), wish.mask));
+    }
+    lines.sort(
+        Comparator.<ValueLine>comparingInt(it -> -it.layout().columns().size())
+            .thenComparingInt(it -> Long.bitCount(it.mask())));
+    return lines;
+  }
+
+  private boolean isServedByKey(List<Column> columns) {
+    List<Column> key = table.placedKey();
+    long leading = key.stream().takeWhile(columns::contains).count();
+    return leading == columns.size() || (leading > 0 && leading == key.size());
+  }
+
+  /** Reads that pass the same updates share a line. */
+  private Wish widened(Wish wish) {
+    long passed = updates.stream().filter(it -> (it & wish.mask) == 0).reduce(0L, (a, b) -> a | b);
+    return new Wish(wish.columns, ~passed);
+  }
+
+  private boolean isUpdated(Column column) {
+    return updates.stream().anyMatch(it -> (it & table.bit(column)) != 0);
+  }
+}

@@ -1,0 +1,71 @@
+package reprise.postgres.analysis.effects;
+
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import reprise.postgres.analysis.catalog.Table;
+
+/** What one piece of the database's code does, with all that it calls. */
+public final class CodeEffects {
+  public final Set<Effects.Access> accesses = new LinkedHashSet<>();
+
+  public final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
+
+  /** Whether it is being followed, so that code which calls it again learns only a part of it. */
+  public boolean open;
+
+  /** Whether it has an update that leaves other values if its runs come in another order. */
+  public boolean overwrites;
+
+  /** Whether it draws from a sequence, or has a default make up a value. */
+  public boolean draws;
+
+  /** Whether it may raise a message that is no error. */
+  public boolean raisesNotices;
+
+  /** As {@link ResultShape#sums}. */
+  public boolean sums;
+
+  /** Whether it may fail on several rows, of which their order picks one. */
+  public boolean mayMeetBadRows;
+
+  /** What it returns. */
+  public ResultFacts rows = ResultFacts.UNKNOWN;
+
+  public static CodeEffects of(CodeEffects... parts) {
+    var all = new CodeEffects();
+    List.of(parts).forEach(all::include);
+    return all;
+  }
+
+  public void include(CodeEffects inner) {
+    if (inner != this) {
+      accesses.addAll(inner.accesses);
+      doubts.addAll(inner.doubts);
+      overwrites |= inner.overwrites;
+      draws |= inner.draws;
+      raisesNotices |= inner.raisesNotices;
+      mayMeetBadRows |= inner.mayMeetBadRows;
+      sums |= inner.sums;
+    }
+  }
+
+  public List<Effects.Access> reads() {
+    return accesses.stream()
+        .filter(it -> it.mode() == Effects.Mode.READ || it.mode() == Effects.Mode.LOCK)
+        .toList();
+  }
+
+  /** Whether one run of it may overwrite, or read, what another wrote. */
+  public boolean dependsOnOrder() {
+    return overwrites || changesAnyOf(reads());
+  }
+
+  public boolean changesAnyOf(List<Effects.Access> reads) {
+    var changes = new HashMap<Table, Long>();
+    accesses.forEach(it -> changes.merge(it.table(), it.changes(), (a, b) -> a | b));
+    return reads.stream().anyMatch(it -> (changes.getOrDefault(it.table(), 0L) & it.uses()) != 0);
+  }
+}

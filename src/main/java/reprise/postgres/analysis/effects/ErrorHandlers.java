@@ -1,0 +1,14 @@
+package reprise.postgres.analysis.effects;
+
+/** What a statement's code may do about errors. */
+public final class ErrorHandlers {
+  /** It sets a savepoint, or has a block that catches errors. */
+  public boolean maySubcommit;
+
+  public boolean catchesConflicts;
+
+  public boolean catchesDeadlocks;
+
+  /** It may raise the text of a caught error, which may be that of any of several bad rows. */
+  public boolean raisesCaughtError;
+}

@@ -1,0 +1,30 @@
+package reprise.postgres.analysis.effects;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** The values that a statement has the database make up, and its other uses of sequences. */
+public final class Generation {
+  public final Set<Effects.Generated> values = new LinkedHashSet<>();
+
+  /** The columns with such values that it may fill by itself. */
+  public final Set<Effects.Generated> given = new HashSet<>(0);
+
+  /** The sequences whose current values it asks for. An empty name may be any. */
+  public final Set<String> asksBeforeDrawing = new HashSet<>(0);
+
+  public final Set<String> asksAfterDrawing = new HashSet<>(0);
+
+  /** It may read or set a sequence without drawing from it. */
+  public boolean peeksAtSequences;
+
+  /** It makes up values for rows in an order that its row count says nothing about. */
+  public boolean unordered;
+
+  /** It draws values in code that catches errors. A replay hands an undone one out again. */
+  public boolean mayUndoDraws;
+
+  /** It uses a value that is not recorded, and is neither a time nor a new identifier. */
+  public boolean erratic;
+}

@@ -1,0 +1,20 @@
+package reprise.postgres.analysis.effects;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import reprise.postgres.analysis.catalog.Table;
+
+/** What a statement's accesses do not say about its locks on rows and tables. */
+public final class Locking {
+  /** It may wait for a lock and then not keep it. */
+  public boolean mayWaitWithoutKeeping;
+
+  /** The tables in which it skips locked rows. */
+  public final Set<Table> skipping = new LinkedHashSet<>(0);
+
+  /** It takes table locks that keep readers out. */
+  public boolean exclusive;
+
+  /** It takes those only to replace the rows that it is known to change. */
+  public boolean keepsDefinitions;
+}

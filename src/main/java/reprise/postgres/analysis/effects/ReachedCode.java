@@ -1,0 +1,35 @@
+package reprise.postgres.analysis.effects;
+
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import reprise.postgres.analysis.catalog.Catalog;
+
+/** The routines, triggers and dynamic SQL that a statement may run, and what they may do. */
+public final class ReachedCode {
+  /** The database's own that it may call. */
+  public final Set<Catalog.Routine> routines = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  /** It runs code that cannot be read, and so may touch anything. */
+  public boolean opaque;
+
+  /** It is opaque only for dynamic SQL that is built from parts of plain queries. */
+  public boolean opaqueByQueries;
+
+  /** It runs code that cannot be read, but that is stable and so cannot write. */
+  public boolean readsAnything;
+
+  /** It calls volatile code, each statement of which takes a snapshot of its own. */
+  public boolean manySnapshots;
+
+  /** It fires a trigger that may run at its transaction's commit. */
+  public boolean runsAtCommit;
+
+  /** It reaches code that may change the schema. */
+  public boolean changesSchema;
+
+  /** Whether it calls a function that runs the SQL in its arguments. */
+  public boolean runsGivenQuery;
+
+  public boolean commandsServer;
+}

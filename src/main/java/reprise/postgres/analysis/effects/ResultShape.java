@@ -1,0 +1,31 @@
+package reprise.postgres.analysis.effects;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a statement's text decides about the rows that it returns. */
+public final class ResultShape {
+  public boolean oneRow;
+
+  /** Only the number of its rows is defined. */
+  public boolean anyRows;
+
+  /** Whether its result is one row, or has one order only. */
+  public boolean totallyOrdered;
+
+  /** It is proved to promise no order. */
+  public boolean orderOpen;
+
+  /**
+   * Whether it has one row at most, or lists its rows, so that a row limit always does the same.
+   */
+  public boolean leavesNoChoice;
+
+  /** Null unless it is a query whose columns have no say in which rows it has. */
+  public @Nullable ResultParts parts;
+
+  /** It adds values up, which for floating-point ones depends on their order. */
+  public boolean sums;
+
+  /** It may call a routine of the database's own that has the name of sum, round or the like. */
+  public boolean overloadsSums;
+}

@@ -1,0 +1,43 @@
+package reprise.postgres.analysis.generated;
+
+import java.util.HashSet;
+import java.util.Set;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.footprint.Footprint;
+
+/** Which of a session's {@code currval} and {@code lastval} a replay has as production had. */
+public final class CurrentValues {
+  /** Stands for the sequence that was drawn from last. */
+  public static final String LAST = "#last";
+
+  private final Set<String> known = new HashSet<>(0);
+
+  /**
+   * Takes the session's next statement, and tells whether a replay has the values that it asks for.
+   *
+   * @param repeated whether a replay is sure to run it as production did
+   */
+  public boolean follow(Footprint footprint, boolean repeated) {
+    Effects effects = footprint.effects;
+    boolean had = known.containsAll(effects.generation.asksBeforeDrawing);
+    if (effects.code.opaque) {
+      known.clear();
+    }
+    if (footprint.values.drewKnown.isEmpty()) {
+      return had && known.containsAll(effects.generation.asksAfterDrawing);
+    }
+    known.add(LAST);
+    footprint.values.drewKnown.forEach(
+        (sequence, recorded) -> {
+          if (recorded && repeated) {
+            known.add(sequence);
+          } else if (sequence.isEmpty()) {
+            known.clear();
+          } else {
+            known.remove(sequence);
+            known.remove(LAST);
+          }
+        });
+    return had && known.containsAll(effects.generation.asksAfterDrawing);
+  }
+}

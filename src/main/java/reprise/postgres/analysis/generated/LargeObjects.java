@@ -1,0 +1,179 @@
+package reprise.postgres.analysis.generated;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.pgwire.Fields;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.OwnWrite;
+import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.keys.KeyValues;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.sql.text.NewLargeObject;
+import reprise.postgres.sql.text.Tokens;
+import reprise.sqltext.Token;
+
+/**
+ * Follows a transaction's large objects. They count as the rows of one table, keyed by their OIDs.
+ */
+public final class LargeObjects {
+  /** That table's name, also in digests. */
+  public static final String TABLE = "large objects";
+
+  private static final Touch ALL = Touch.wholeTable(Touch.Mode.READ, TABLE);
+  private static final String SLOT = "object";
+  private static final long OID = 26;
+  private static final Set<String> BY_OID = Tokens.words("lo_open lo_get lo_put lo_unlink");
+  private static final Set<String> BY_DESCRIPTOR =
+      Tokens.words(
+          "lo_close loread lowrite lo_lseek lo_lseek64 lo_tell lo_tell64 lo_truncate"
+              + " lo_truncate64");
+  private static final Set<String> WRITING =
+      Tokens.words("lo_put lo_unlink lowrite lo_truncate lo_truncate64");
+
+  /** What a statement may do to them. */
+  public static final class Use {
+    public boolean reads;
+    public boolean writes;
+    public boolean showsContents;
+    private boolean hasDescriptors;
+    private int makingCalls;
+    private int calls;
+
+    /** Takes a call of a built-in function, and tells whether that is one on large objects. */
+    public boolean call(String name) {
+      boolean makes = NewLargeObject.FUNCTIONS.contains(name);
+      if (!makes && !BY_OID.contains(name) && !BY_DESCRIPTOR.contains(name)) {
+        return false;
+      }
+      reads = true;
+      calls++;
+      makingCalls += makes ? 1 : 0;
+      writes |= makes || WRITING.contains(name);
+      showsContents |= !makes && !WRITING.contains(name);
+      hasDescriptors |= name.equals("lo_open") || BY_DESCRIPTOR.contains(name);
+      return true;
+    }
+
+    private boolean onlyMakesOne() {
+      return calls == 1 && makingCalls == 1;
+    }
+
+    public boolean hasEffect() {
+      return writes || hasDescriptors;
+    }
+  }
+
+  private final Map<Long, Touch> descriptors = new HashMap<>();
+
+  /**
+   * Adds the OIDs of those that a statement made to its values. Returns false if they are unknown.
+   */
+  public static boolean giveNewOids(
+      Effects effects, Exchange call, WritingTransaction writer, ExecutionValues values) {
+    if (effects.largeObjects.makingCalls == 0 || call.outcome.failed()) {
+      return true;
+    }
+    List<String> oids =
+        NewLargeObject.FUNCTIONS.contains(
+                effects.command.name(NewLargeObject.loneCallIn(effects.command)))
+            ? result(call).stream().mapToObj(Long::toString).toList()
+            : storedOids(effects, call, writer);
+    boolean known =
+        oids.size() == effects.largeObjects.makingCalls
+            && oids.size() == NewLargeObject.callsIn(effects.command);
+    if (known) {
+      values.given.add(new ExecutionValues.Given(StoredCalls.NO_RELATION, SLOT, oids));
+    }
+    return known;
+  }
+
+  /** Takes the transaction's next statement that uses any, and gives a read of them. */
+  public Touch usedBy(Footprint footprint) {
+    Tokens sql = footprint.effects.command;
+    int at = NewLargeObject.loneCallIn(sql);
+    String function = at < 0 || sql.inside(at + 1).has("(") ? "" : sql.name(at);
+    OptionalLong argument =
+        function.isEmpty()
+            ? OptionalLong.empty()
+            : firstArgument(sql.inside(at + 1), footprint.call);
+    if (BY_DESCRIPTOR.contains(function)) {
+      return descriptors.getOrDefault(argument.orElse(-1), ALL);
+    } else if (footprint.effects.largeObjects.onlyMakesOne()) {
+      return object(
+          footprint.values.given.stream()
+              .filter(
+                  it -> it.relation().equals(StoredCalls.NO_RELATION) && it.column().equals(SLOT))
+              .mapToLong(it -> Long.parseLong(it.values().getFirst()))
+              .findAny());
+    } else if (function.equals("lo_open")) {
+      result(footprint.call).ifPresent(it -> descriptors.put(it, object(argument)));
+    } else if (footprint.effects.largeObjects.hasDescriptors) {
+      descriptors.clear();
+    }
+    return BY_OID.contains(function) ? object(argument) : ALL;
+  }
+
+  /** What its own write put into its table's one column for OIDs. */
+  private static List<String> storedOids(
+      Effects effects, Exchange call, WritingTransaction writer) {
+    OwnWrite write = effects.ownWrite;
+    if (write == null || (call.outcome.rowCount() > 1 && !effects.writing.fixedOrder)) {
+      return List.of();
+    }
+    List<String> columns =
+        write.table.all(Catalog.Relation::columns).stream()
+            .filter(it -> it.type() == OID)
+            .map(Catalog.Column::name)
+            .distinct()
+            .toList();
+    return columns.size() != 1
+        ? List.of()
+        : write.changes(call, writer).orElse(List.of()).stream()
+            .flatMap(it -> Stream.ofNullable(it.after().get(columns.getFirst())))
+            .toList();
+  }
+
+  private static OptionalLong firstArgument(Tokens arguments, Exchange call) {
+    Tokens first = arguments.slice(0, arguments.find(0, Set.of(",")));
+    if (first.size() != (first.is(1, "::") ? 3 : 1) || !first.is(0, Token.Kind.PARAMETER)) {
+      return OptionalLong.empty();
+    }
+    int index = Integer.parseInt(first.get(0).text().substring(1)) - 1;
+    byte[] value = index >= 0 && index < call.arguments.size() ? call.arguments.get(index) : null;
+    return number(
+        value, value != null && Statement.isBinary(call.statement.parameterFormats(), index));
+  }
+
+  private static OptionalLong number(byte @Nullable [] value, boolean binary) {
+    if (value == null || value.length == 0) {
+      return OptionalLong.empty();
+    }
+    return binary
+        ? OptionalLong.of(new BigInteger(1, value).longValue())
+        : KeyValues.ofText(KeyValues.Family.INTEGER, new String(value, UTF_8).replace("'", ""));
+  }
+
+  private static OptionalLong result(Exchange call) {
+    return call.outcome.failed() || call.outcome.rowCount() != 1
+        ? OptionalLong.empty()
+        : number(
+            Fields.values(new ByteReader(call.outcome.sample())).getFirst(),
+            Statement.isBinary(call.statement.resultFormats(), 0));
+  }
+
+  private static Touch object(OptionalLong oid) {
+    return oid.isEmpty() ? ALL : Touch.row(Touch.Mode.READ, TABLE, oid.getAsLong() & 0xFFFFFFFFL);
+  }
+}

@@ -1,0 +1,230 @@
+package reprise.postgres.analysis.nondeterminism;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.walk.Builtins;
+import reprise.postgres.analysis.walk.Scope;
+import reprise.postgres.analysis.walk.Source;
+import reprise.postgres.analysis.walk.ValueType;
+import reprise.postgres.sql.parse.Code;
+import reprise.postgres.sql.parse.Command;
+import reprise.postgres.sql.parse.Command.Locking;
+import reprise.postgres.sql.parse.Expr;
+import reprise.postgres.sql.parse.From;
+import reprise.postgres.sql.text.Tokens;
+import reprise.sqltext.Token;
+
+/**
+ * Follows {@link Nondeterminism} through a trigger or a routine, step by step and through its
+ * variables.
+ */
+record NondeterminismInCode(Nondeterminism nondeterminism) {
+  private static final Set<String> TANGLES = Tokens.words("loop alias <<");
+
+  private static final Expr NEW = new Expr.Name(List.of("new"), false);
+
+  /** Whether it only computes values, as an assignment or a condition does. */
+  static boolean isExpression(Command.Query query) {
+    return query.isBare()
+        && query.body() instanceof Command.Select select
+        && select.from().isEmpty()
+        && select.where() == null;
+  }
+
+  /** Follows a DO block, or a command that only calls a routine. Returns false for any other. */
+  boolean followCall(Command command, Scope scope, boolean runVaries) {
+    if (command instanceof Command.Block(String language, String body)
+        && language.equals("plpgsql")) {
+      new Run(null, 0, 0, runVaries, false)
+          .follow(body, nondeterminism.schema.parser.plPgSql(body));
+      return true;
+    }
+    Expr.Call call = loneCall(command);
+    List<Catalog.Routine> routines =
+        call == null ? List.of() : nondeterminism.schema.routines(call.name());
+    if (call == null
+        || routines.isEmpty()
+        || !routines.stream().allMatch(it -> it.isReadable() && !it.isAggregate())) {
+      return false;
+    }
+    boolean given =
+        nondeterminism.isIn(scope, runVaries, it -> it.terms.all(call.arguments(), scope));
+    for (Catalog.Routine routine : routines) {
+      boolean steered = given || hasNondeterministicDefault(routine, call);
+      if (nondeterminism.isNew(routine, runVaries, steered)) {
+        new Run(null, 0, 0, runVaries, steered)
+            .follow(routine.body(), nondeterminism.schema.code(routine));
+      }
+    }
+    return true;
+  }
+
+  private boolean hasNondeterministicDefault(Catalog.Routine routine, Expr.Call call) {
+    int parameters = routine.parameters().size();
+    return (parameters == 0 || call.arguments().size() < parameters)
+        && nondeterminism.decides(
+            new Scope(new Scope.Context(true, null, Set.of())),
+            it -> it.routines.sql(routine.appendix(), null));
+  }
+
+  /**
+   * Returns the open columns of the row as the trigger leaves it.
+   *
+   * @param old those of OLD
+   * @param row those of NEW
+   */
+  long fire(Table table, Catalog.Trigger trigger, long old, long row, boolean runVaries) {
+    List<Catalog.Routine> routines = nondeterminism.schema.routines(trigger.routine());
+    if (routines.isEmpty() || !routines.stream().allMatch(Catalog.Routine::isReadable)) {
+      // Its arguments name the columns that it reads and fills. One with none may skip the row.
+      long named = table.mask(trigger.arguments());
+      boolean makesValues = Builtins.makesValues(trigger.routine());
+      return row | (named == 0 ? (row == 0 ? 0 : Table.ALL) : makesValues || row != 0 ? named : 0);
+    }
+    long left = row;
+    for (Catalog.Routine routine : routines) {
+      var run =
+          new Run(table, old, row, runVaries, trigger.seesAllRows() && (row != 0 || runVaries));
+      run.follow(trigger.condition(), nondeterminism.schema.sql(trigger.condition()), true);
+      run.follow(routine.body(), nondeterminism.schema.code(routine));
+      left |= run.row;
+    }
+    return trigger.is(Catalog.Trigger.ROW) ? left : row;
+  }
+
+  /** Whether a step may depend on a later one, or a variable may go by another name. */
+  private static boolean isTangled(String text, Code code, boolean opensVariables) {
+    Tokens sql = Tokens.of(text);
+    return code.catches()
+        || sql.hasAny(TANGLES)
+        || (opensVariables && sql.list().stream().anyMatch(it -> it.kind() == Token.Kind.PARAMETER))
+        || code.variables().stream()
+            .map(name -> name.split("\\.", -1))
+            .anyMatch(parts -> parts.length == 2 && sql.has(parts[0], ".", parts[1]));
+  }
+
+  private static Expr.@Nullable Call loneCall(Command command) {
+    if (command instanceof Command.Wrapped(Command inner)) {
+      return loneCall(inner);
+    }
+    if (!(command instanceof Command.Query query
+        && query.isBare()
+        && query.body() instanceof Command.Select select
+        && select.where() == null
+        && select.targets().size() == 1)) {
+      return null;
+    }
+    Expr shown = select.targets().getFirst().value();
+    if (select.from().size() == 1
+        && select.from().getFirst() instanceof From.Functions functions
+        && functions.calls().size() == 1
+        && shown instanceof Expr.Name) {
+      return functions.calls().getFirst() instanceof Expr.Call call ? call : null;
+    }
+    return select.from().isEmpty() && shown instanceof Expr.Call call ? call : null;
+  }
+
+  /** One run of some code. */
+  private final class Run {
+    private final @Nullable Table table;
+    private final boolean runVaries;
+    private final Set<String> openVariables = new LinkedHashSet<>();
+
+    /** The open columns of NEW, and of OLD. */
+    long row;
+
+    private long old;
+
+    /**
+     * Whether nondeterminism may decide which of the steps from here on are run, or what they are
+     * given.
+     */
+    private boolean steered;
+
+    Run(@Nullable Table table, long old, long row, boolean runVaries, boolean steered) {
+      this.table = table;
+      this.old = old;
+      this.row = row;
+      this.runVaries = runVaries;
+      this.steered = steered;
+    }
+
+    void follow(String text, Code code) {
+      follow(text, code, false);
+    }
+
+    void follow(String text, Code code, boolean isCondition) {
+      boolean depends = false;
+      for (Code.Step step : code.steps()) {
+        depends |= follow(step);
+      }
+      if (depends && (isCondition || isTangled(text, code, !openVariables.isEmpty()))) {
+        steered = true;
+        code.steps().forEach(this::follow);
+      }
+    }
+
+    /** Returns whether the step is nondeterministic. */
+    private boolean follow(Code.Step step) {
+      Command command = step.command();
+      boolean picks = nondeterminism.follow(command, scope(), runVaries || steered);
+      Scope scope = scope();
+      boolean depends =
+          picks || nondeterminism.decides(scope, it -> it.run(command, scope, Locking.NONE));
+      if (depends || steered) {
+        step.targets().forEach(this::assign);
+        row |= step.use() == Code.Use.RETURN && !returnsNew(command) ? Table.ALL : 0;
+      }
+      // A condition has no target, and nor has a cursor. Rows that nondeterminism picks decide
+      // FOUND and the row count.
+      boolean maySteer =
+          step.targets().isEmpty()
+              && (step.use() == Code.Use.EACH_ROW
+                  || (step.use() == Code.Use.NONE && command instanceof Command.Query));
+      steered |= picks || (depends && maySteer);
+      return depends;
+    }
+
+    private static boolean returnsNew(Command command) {
+      return command instanceof Command.Query query
+          && query.body() instanceof Command.Select select
+          && select.targets().stream().map(Command.Target::value).toList().equals(List.of(NEW));
+    }
+
+    private void assign(Expr.Name target) {
+      List<String> parts = target.parts();
+      if (table != null && parts.contains("new")) {
+        row |= parts.getLast().equals("new") ? Table.ALL : table.maskOrAll(parts.subList(1, 2));
+      } else if (table != null && parts.contains("old")) {
+        old = Table.ALL;
+      } else {
+        openVariables.add(parts.getFirst());
+      }
+    }
+
+    /** Variables are sources of an outer level, so that any use of one is noted. */
+    private Scope scope() {
+      var scope = new Scope(new Scope.Context(true, table, Set.of()));
+      if (table != null) {
+        add(scope, new Source(0, "old", table, table.rows(), true), old);
+        add(scope, new Source(0, "new", table, table.rows(), true), row);
+      }
+      for (String name : openVariables) {
+        var columns = ResultFacts.columns(List.of(name), List.of(ValueType.PLAIN));
+        var value = new ResultFacts(columns, true, ResultFacts.Order.FIXED, List.of(), true, 0);
+        add(scope, new Source(0, name, null, value, false), Table.ALL);
+      }
+      return scope;
+    }
+
+    private void add(Scope scope, Source variable, long open) {
+      scope.sources.add(variable);
+      nondeterminism.inputs.put(variable, open);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package reprise.postgres.analysis.nondeterminism;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.CodeEffects;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.effects.Effects;
+
+/**
+ * Finds code that runs for each of many rows, in the order in which those lie on disk, and leaves
+ * something else in another order.
+ */
+public final class RowOrderEffects {
+  private final Effects effects;
+  private final Set<Table> orderDependent = new HashSet<>();
+  private final Set<Table> firedByOwnRows = new HashSet<>();
+  private final Set<Table> firedByOtherRows = new HashSet<>();
+  private boolean orderedValues;
+  private boolean manyOtherRows;
+
+  public RowOrderEffects(Effects effects) {
+    this.effects = effects;
+  }
+
+  /** Notes a write to a table that may reach many rows, and fire its triggers for each. */
+  public void manyRows(Table table, boolean own) {
+    effects.writing.manyRows = true;
+    manyOtherRows |= !own;
+    if (!table.all(Catalog.Relation::triggers).isEmpty()) {
+      effects.generation.unordered |= !own;
+      (own ? firedByOwnRows : firedByOtherRows).add(table);
+    }
+  }
+
+  /** Notes a default or an assignment that calls code whose runs depend on each other. */
+  public void orderedValue() {
+    orderedValues = true;
+  }
+
+  /** Notes a trigger. One that runs before its row also sees the rows that came earlier. */
+  public void fire(Table table, Catalog.Trigger trigger, CodeEffects trace) {
+    boolean depends =
+        trace.dependsOnOrder()
+            || (trigger.is(Catalog.Trigger.BEFORE)
+                && trace.reads().stream().anyMatch(it -> it.table() == table));
+    if (depends && trigger.is(Catalog.Trigger.ROW)) {
+      orderDependent.add(table);
+    }
+  }
+
+  /** Once all of the statement has been followed. */
+  public void judge() {
+    effects.writing.orderMatters |=
+        (orderedValues && effects.writing.manyRows)
+            || !Collections.disjoint(firedByOwnRows, orderDependent);
+    if ((orderedValues && manyOtherRows)
+        || !Collections.disjoint(firedByOtherRows, orderDependent)) {
+      effects.doubts.add(Doubt.ARBITRARY);
+    }
+  }
+}

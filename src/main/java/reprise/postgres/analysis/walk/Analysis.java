@@ -1,0 +1,367 @@
+package reprise.postgres.analysis.walk;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.CodeEffects;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.OwnWrite;
+import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.generated.StoredCalls;
+import reprise.postgres.analysis.nondeterminism.ApproximateSearches;
+import reprise.postgres.analysis.nondeterminism.RowOrderEffects;
+import reprise.postgres.sql.parse.Code;
+import reprise.postgres.sql.parse.Command;
+import reprise.postgres.sql.parse.Command.Locking;
+import reprise.postgres.sql.parse.Expr;
+import reprise.postgres.sql.text.Outside;
+import reprise.postgres.sql.text.QueryRunners;
+import reprise.postgres.sql.text.RowVersions;
+import reprise.postgres.sql.text.SettingChange;
+import reprise.postgres.sql.text.Sums;
+import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
+
+/**
+ * Works out one statement's {@link Effects} from its parse tree, in one pass. This class hands each
+ * kind of node to its follower, and holds what those share.
+ */
+public final class Analysis {
+  private static final Set<String> COUNT_OWN_ROWS =
+      Tokens.words("( select table values with insert update delete");
+
+  private static final Pattern NOTIFIES = Pattern.compile("(?i)\\b(pg_)?notify\\b");
+  private static final Pattern RAISES_NOTICE =
+      Pattern.compile("(?i)\\braise\\s+(debug|log|info|notice|warning)\\b");
+  private static final Pattern LOOKS_UP_SERVER_OBJECT =
+      Pattern.compile("(?i)tablespace|pg_get_object_address");
+  private static final Pattern TESTS_LOCKS =
+      Pattern.compile("(?i)\\b(nowait|lock_timeout|lock_not_available|55P03)\\b");
+
+  final Schema schema;
+  public final Effects effects = new Effects();
+  final RowOrderEffects repeats = new RowOrderEffects(effects);
+  final Builtins builtins;
+  final Choices choices;
+  final ApproximateSearches approximate;
+  public final Terms terms;
+  public final Routines routines;
+  public final Writes writes;
+  final ColumnNames columnNames = new ColumnNames();
+  final Calls calls = new Calls(this);
+  public final Sources sources = new Sources(this);
+  final Selections selections = new Selections(this);
+  public final Queries queries = new Queries(this);
+
+  /** The defaults that are being followed, in this analysis and those that led to it. */
+  final Set<String> filling;
+
+  /** Whether it reaches code that calls itself. */
+  boolean recurses;
+
+  /** False for an execution in which code is known to have changed no definition. */
+  public boolean followsDefinitions = true;
+
+  /** The statement whose rows and row count the client gets. */
+  private @Nullable Command own;
+
+  private @Nullable Code parsed;
+
+  /** Those of its calls whose values count as known, by identity. */
+  private final Set<Expr> knownCalls = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  /** The table whose triggers may have some of those. */
+  private @Nullable Table knownOn;
+
+  private CodeEffects trace = new CodeEffects();
+  private boolean unreadQueries;
+  private boolean looksUpServerObject;
+  private boolean testsLocks;
+  private int numbers;
+  private Set<Integer> repeatedParameters = Set.of();
+
+  public Analysis(Schema schema) {
+    this(schema, new HashSet<>());
+  }
+
+  Analysis(Schema schema, Set<String> filling) {
+    this.schema = schema;
+    this.filling = filling;
+    builtins = new Builtins(effects, schema);
+    choices = new Choices(effects, schema);
+    approximate = new ApproximateSearches(schema);
+    terms = new Terms(this);
+    routines = new Routines(this);
+    writes = new Writes(this);
+  }
+
+  /** {@code foreign} is true if the text is not UTF-8, so that only its ASCII can be read. */
+  public Effects of(String text, boolean foreign) {
+    Tokens sql = Tokens.of(text);
+    effects.verb = Verb.of(sql);
+    effects.command = sql;
+    effects.versions = RowVersions.of(sql);
+    effects.session.settingChanges = SettingChange.in(sql);
+    effects.executes = sql.has(";", "execute");
+    repeatedParameters = sql.repeatedParameters();
+    effects.withoutAfterTriggers =
+        () -> schema.effectsWithoutAfterTriggers(text, foreign, followsDefinitions);
+    effects.withoutDefinitions = () -> schema.effectsWithoutDefinitions(text, foreign);
+    if (foreign && sql.list().stream().anyMatch(it -> it.isName() && !isAscii(it.text()))) {
+      unreadable(false);
+    }
+    effects.code.runsGivenQuery |= QueryRunners.areNamedIn(sql);
+    if (Outside.isReachedBy(sql)) {
+      effects.doubts.add(Doubt.UNREPLAYED);
+    }
+    effects.code.commandsServer = Outside.hasServerCommand(sql);
+    effects.result.overloadsSums =
+        Sums.CALLED.stream().anyMatch(name -> !schema.routines(name).isEmpty() && sql.has(name));
+    noteWords(text);
+    switch (effects.verb) {
+      case QUERY, DATA, COPY, SCHEMA, MAINTENANCE, LOCK ->
+          statements(parsed == null ? schema.parser.statements(text) : parsed);
+      case SAVEPOINT -> effects.handlers.maySubcommit = true;
+      case SESSION -> builtins.sessionCommand(sql);
+      default -> {}
+    }
+    if (looksUpServerObject && effects.handlers.maySubcommit) {
+      effects.doubts.add(Doubt.CAUGHT_LOOKUP);
+    }
+    if (testsLocks && effects.handlers.maySubcommit) {
+      effects.doubts.add(Doubt.SKIPS_LOCKED);
+    }
+    if (approximate.areAmong(effects.accesses)) {
+      effects.doubts.add(Doubt.APPROXIMATE);
+    }
+    effects.code.opaqueByQueries = unreadQueries && !effects.code.opaque;
+    effects.code.opaque |= unreadQueries;
+    effects.writing.indirect |= !sql.isAny(0, COUNT_OWN_ROWS) || effects.code.opaque;
+    effects.times.readsClock |= effects.code.opaque;
+    effects.result.orderOpen &= !effects.code.opaque;
+    selections.finish();
+    repeats.judge();
+    effects.badRows.judge(effects.accesses.size());
+    choices.openUnless(
+        !effects.result.anyRows || !(effects.changesRows() || effects.session.changes));
+    // Only for one row does the count tell how a check came out.
+    if (effects.versions != null && effects.versions.areChecked() && !effects.result.oneRow) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+    effects.ownWrite = OwnWrite.of(schema, own, effects);
+    if (own != null && knownCalls.isEmpty()) {
+      effects.storedCalls =
+          StoredCalls.of(schema, own, effects, calls -> knowing(calls).of(text, foreign));
+    }
+    return effects;
+  }
+
+  boolean knows(Expr.Call call, Scope scope) {
+    return knownCalls.contains(call)
+        && (!scope.context.nested() || scope.context.triggeredBy() == knownOn);
+  }
+
+  /** Another of the same statement. */
+  private Analysis knowing(List<Expr> known) {
+    var again = new Analysis(schema);
+    again.parsed = parsed;
+    again.knownOn = Objects.requireNonNull(effects.ownWrite).table;
+    again.knownCalls.addAll(known);
+    again.followsDefinitions = followsDefinitions;
+    again.writes.followsAfterTriggers = writes.followsAfterTriggers;
+    return again;
+  }
+
+  /** Follows a statement, or a subquery. {@code locking} applies to the tables that it reads. */
+  public ResultFacts run(Command command, Scope scope, Locking locking) {
+    switch (command) {
+      case Command.Query query -> {
+        return queries.of(query, scope, locking);
+      }
+      case Command.Insert insert -> {
+        return new WriteCommands(this, insert, insert.with(), scope).insert(insert);
+      }
+      case Command.Change change -> {
+        return new WriteCommands(this, change, change.with(), scope).change(change);
+      }
+      case Command.Wrapped(Command inner) -> {
+        ResultFacts rows = run(inner, scope, locking);
+        return rows.order() == ResultFacts.Order.FIXED ? rows : ResultFacts.UNKNOWN;
+      }
+      // Only a plain EXECUTE is read together with the statement that it runs.
+      case Command.Execute _ -> unreadable(true);
+      case Command.Block block -> routines.block(block);
+      case Command.Definition _ when scope.context.nested() && skipsDefinition() -> {}
+      case Command.Definition definition -> new DdlCommands(this).of(definition, scope);
+      case Command.Utility(Tokens words) -> new DdlCommands(this).utility(words, scope);
+      case Command.Unknown(Tokens words) -> new DdlCommands(this).unknown(words);
+      case Command.Dynamic dynamic -> routines.execute(dynamic, scope, () -> false);
+    }
+    return ResultFacts.UNKNOWN;
+  }
+
+  /** Searches a statement or code as text, since dynamic SQL is in its strings. */
+  void noteWords(String text) {
+    effects.notifies |= NOTIFIES.matcher(text).find();
+    trace.raisesNotices |= RAISES_NOTICE.matcher(text).find();
+    looksUpServerObject |= LOOKS_UP_SERVER_OBJECT.matcher(text).find();
+    testsLocks |= TESTS_LOCKS.matcher(text).find();
+  }
+
+  /** Notes a schema change in code, and tells whether to leave it out. */
+  boolean skipsDefinition() {
+    effects.code.changesSchema = true;
+    if (!followsDefinitions) {
+      new DdlCommands(this).dependOnSchema(Table.ALL);
+    }
+    return !followsDefinitions;
+  }
+
+  /** Notes code that may touch anything. {@code queries} is true if it looks like plain queries. */
+  void unreadable(boolean queries) {
+    unreadQueries |= queries;
+    effects.code.opaque |= !queries;
+    effects.doubts.add(Doubt.UNREADABLE);
+  }
+
+  /** Notes code that may write any row, and leaves nothing if its transaction gets no ID. */
+  void mayWriteRows() {
+    unreadQueries = true;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A subquery may look just like its statement.
+  boolean isOwn(Command command) {
+    return command == own;
+  }
+
+  /** Notes a LIMIT that need not pick the same rows again. */
+  void cutsOpenOrder(Command.Query query) {
+    if (isOwn(query) && effects.verb == Verb.QUERY) {
+      effects.result.anyRows = true;
+    } else {
+      choices.openUnless(false);
+    }
+  }
+
+  void add(Effects.Access access) {
+    effects.accesses.add(access);
+    trace.accesses.add(access);
+  }
+
+  /** Notes an update, and whether several like it leave the same in any order. */
+  void noteUpdate(boolean commutes) {
+    trace.overwrites |= !commutes;
+  }
+
+  /** Notes what runs for a row of a source before that row is locked. */
+  void noteComputed(Source source, CodeEffects computed) {
+    if (source.table != null) {
+      effects.recomputed.note(List.of(source.table), computed);
+      effects.recomputed.note(routines.tablesBehind(source.table), computed);
+    }
+  }
+
+  void noteBadRows(boolean possible) {
+    trace.mayMeetBadRows |= possible;
+  }
+
+  void noteDraw() {
+    trace.draws = true;
+  }
+
+  CodeEffects trace(Runnable follow) {
+    return trace(new CodeEffects(), follow);
+  }
+
+  /** Adds to a trace what is followed, which also counts for the code that led to it. */
+  CodeEffects trace(CodeEffects inner, Runnable follow) {
+    CodeEffects outer = cut();
+    boolean wasOpen = inner.open;
+    recurses |= wasOpen;
+    inner.open = true;
+    trace = inner;
+    follow.run();
+    cut().open = wasOpen;
+    outer.include(inner);
+    resume(outer);
+    return inner;
+  }
+
+  /** Ends the current trace, moves the doubts so far into it, and gives it. */
+  CodeEffects cut() {
+    CodeEffects ended = trace;
+    ended.doubts.addAll(effects.doubts);
+    effects.doubts.clear();
+    ended.sums |= effects.result.sums;
+    effects.result.sums = false;
+    trace = new CodeEffects();
+    return ended;
+  }
+
+  /** Goes on with a trace that was cut. */
+  void resume(CodeEffects earlier) {
+    trace = earlier;
+    effects.doubts.addAll(earlier.doubts);
+    effects.result.sums |= earlier.sums;
+  }
+
+  /** Whether the client's statement has this parameter more than once. */
+  boolean isRepeated(int parameter) {
+    return repeatedParameters.contains(parameter);
+  }
+
+  int nextNumber() {
+    return numbers++;
+  }
+
+  /** An EXECUTE comes behind the statement that it runs. */
+  private void statements(Code code) {
+    parsed = code;
+    for (Code.Step step : code.steps()) {
+      var scope = new Scope(Scope.Context.CLIENT);
+      if (step.command() instanceof Command.Execute(var arguments)) {
+        CodeEffects given = trace(() -> terms.all(arguments, scope));
+        if (!given.doubts.isEmpty() || !given.accesses.isEmpty()) {
+          effects.result.parts = null;
+        }
+        continue;
+      }
+      own = step.command();
+      ResultFacts rows = run(own, scope, Locking.NONE);
+      effects.result.parts = own instanceof Command.Query && !recurses ? rows.parts() : null;
+      effects.result.totallyOrdered = rows.order() == ResultFacts.Order.FIXED;
+      effects.result.orderOpen = rows.order() == ResultFacts.Order.OPEN;
+      effects.result.oneRow = rows.isOneRow();
+      if (effects.verb == Verb.COPY && own instanceof Command.Query && copiesTypeIds(rows)) {
+        effects.doubts.add(Doubt.SERVER_STATE);
+        effects.result.parts = null;
+      }
+    }
+    if (effects.command.is(0, "explain")) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+  }
+
+  /** The server does not describe the columns of a COPY. */
+  private boolean copiesTypeIds(ResultFacts rows) {
+    Tokens sql = effects.command;
+    return IntStream.range(0, sql.size())
+            .anyMatch(i -> sql.is(i, "binary") || sql.string(i).equals("binary"))
+        && (!rows.complete()
+            || rows.columns().values().stream()
+                .anyMatch(it -> it.oid() == 0 || schema.showsTypeIds((int) it.oid())));
+  }
+
+  private static boolean isAscii(String text) {
+    return text.chars().allMatch(c -> c < 0x80);
+  }
+}

@@ -1,0 +1,140 @@
+package reprise.postgres.analysis.walk;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.effects.CodeEffects;
+import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.nondeterminism.HarmlessNondeterminism;
+import reprise.postgres.analysis.walk.ValueType.Trait;
+import reprise.postgres.sql.parse.Expr;
+
+/** Follows an expression's calls: of functions, aggregates and the database's own operators. */
+record Calls(Analysis analysis) {
+  private static final List<String> COMPARISONS = List.of("=", "<>", "<", "<=", ">", ">=");
+
+  Term of(Expr.Call call, Scope scope) {
+    String name = call.name();
+    if (analysis.knows(call, scope)) {
+      return Term.fixed(call, name + analysis.nextNumber(), Builtins.resultType(name, List.of()));
+    }
+    List<Expr> followed = new HarmlessNondeterminism(analysis.schema).arguments(call);
+    if (name.equals("pg_notify") && !followed.isEmpty()) {
+      analysis.effects.channels.add(followed.getFirst(), scope);
+      analysis.effects.channels.hasNondeterministicPayload |= !followed.equals(call.arguments());
+    } else if (Builtins.isAdvisory(name) && !followed.isEmpty()) {
+      analysis.effects.advisory.keys.add(call, scope, !followed.equals(call.arguments()));
+    }
+    List<Term> arguments = analysis.terms.all(followed, scope);
+    List<Term> order = analysis.terms.all(call.order(), scope);
+    List<Term> filter = analysis.terms.all(call.filter(), scope);
+    run(name, scope);
+    analysis.routines.call("::" + name);
+    if (name.equals("nullif")) {
+      operator("=", scope);
+    }
+    analysis.builtins.call(name, call.arguments());
+    if (name.equals("current_setting")
+        && Term.sourcesOf(arguments.stream().limit(1).toList()) != 0) {
+      analysis.builtins.settingFromRows(call.arguments());
+    }
+    if (name.equals("nextval")) {
+      analysis.noteDraw();
+      scope.levels().forEach(level -> level.draws = true);
+    }
+
+    var operands = new ArrayList<>(arguments);
+    operands.addAll(order);
+    ValueType type = Builtins.resultType(name, operands);
+    type = analysis.schema.routines(name).isEmpty() ? type : type.with(Trait.UNTYPED);
+    if (type.is(Trait.TIME)) {
+      ValueType common = type;
+      arguments.forEach(argument -> analysis.terms.convert(argument, common, scope));
+    }
+    operands.addAll(filter);
+    Term term = Term.of(call, name + call.distinct(), operands, type);
+    analysis.effects.badRows.call(name, term, scope);
+    analysis.effects.concatenations.note(term, scope, analysis.schema);
+
+    Expr.Window window = call.window();
+    if (window != null) {
+      scope.hasWindows = true;
+      window(call, window, scope);
+    }
+    if (window != null || call.withinGroup() || analysis.schema.isAggregate(name)) {
+      scope.aggregates |= window == null;
+      if (!analysis.choices.isOrderless(name, arguments)) {
+        scope.levels().forEach(level -> level.aggregatesInOrder = true);
+      }
+      if (window == null && !call.withinGroup() && analysis.schema.presortsAggregates()) {
+        scope.sorts(scope.sortsOfAggregates, call.distinct() ? arguments : order);
+      }
+      scope.checks.add(() -> analysis.choices.aggregate(call, arguments, order, scope));
+      String spelling = window == null ? "" : "window " + analysis.nextNumber();
+      return Term.of(call, spelling, List.of(term), type).over(scope.bits());
+    }
+    return term;
+  }
+
+  /** A field of a row, which may be a call of a function that takes the row. */
+  Term field(Expr expr, String name, Term row, Scope scope) {
+    run(name, scope);
+    ValueType type = ValueType.from(List.of(row)).with(Trait.UNTYPED);
+    Term term = Term.of(expr, "." + name, List.of(row), type);
+    if (!analysis.schema.routines(name).isEmpty()) {
+      BadRows.mayFail(term, scope);
+    }
+    return term;
+  }
+
+  /** Follows the database's own operators that a symbol may mean, and tells if there are any. */
+  boolean operator(String symbol, Scope scope) {
+    List<String> own =
+        (Terms.COMPARES.matcher(symbol).matches()
+                ? COMPARISONS.stream()
+                : Stream.of(symbol.split(" ", 2)[0]).filter(it -> !it.matches("[a-z]+")))
+            .filter(it -> !analysis.schema.routines(it).isEmpty())
+            .toList();
+    own.forEach(it -> run(it, scope));
+    return !own.isEmpty();
+  }
+
+  /** Follows a routine that may run for each row of this level and of the outer ones. */
+  private void run(String name, Scope scope) {
+    List<Catalog.Routine> routines = analysis.schema.routines(name);
+    if (Builtins.returnsRows(name)) {
+      scope.returnsSet(ResultFacts.Order.FIXED);
+    }
+    if (routines.isEmpty()) {
+      return;
+    }
+    CodeEffects trace = analysis.routines.call(name);
+    boolean inOrder = trace.dependsOnOrder();
+    boolean isVolatile = routines.stream().anyMatch(it -> it.volatility().equals("v"));
+    for (Scope level : scope.levels()) {
+      level.callsInOrder |= inOrder;
+      level.draws |= trace.draws;
+      level.readByCalls.addAll(isVolatile ? trace.reads() : List.of());
+    }
+    if (routines.stream().anyMatch(Catalog.Routine::mayReturnRows)) {
+      scope.returnsSet(trace.rows.order());
+    }
+  }
+
+  private void window(Expr.Call call, Expr.Window window, Scope scope) {
+    var keys = new ArrayList<Term>();
+    boolean countsRows = false;
+    Expr.Window part = window;
+    for (int depth = 0; part != null && depth <= scope.windows.size(); depth++) {
+      keys.addAll(analysis.terms.all(part.partition(), scope));
+      keys.addAll(analysis.terms.all(part.order(), scope));
+      analysis.terms.all(part.bounds(), scope);
+      countsRows |= part.countsRows();
+      part = scope.windows.get(part.base());
+    }
+    boolean byRows = countsRows;
+    scope.sorts(scope.sortsOfWindows, keys);
+    scope.checks.add(() -> analysis.choices.window(call.name(), byRows, keys, scope));
+  }
+}

@@ -1,0 +1,206 @@
+package reprise.postgres.analysis.walk;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.catalog.TemporaryVersions;
+import reprise.postgres.analysis.effects.CodeEffects;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.sql.parse.Clause;
+import reprise.postgres.sql.parse.Command;
+import reprise.postgres.sql.text.TemporaryRoutine;
+import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
+
+/** Follows the statements that define, empty, lock or maintain things. */
+public final class DdlCommands {
+  /** What {@link reprise.postgres.analysis.catalog.WindowCatalog} cannot add to a catalog. */
+  private static final Set<String> UNLEARNED =
+      Tokens.words("rule extension aggregate operator cast event");
+
+  private static final Set<String> BEFORE_COLUMN = Tokens.words("alter column");
+  private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
+  private static final Set<String> BEFORE_TEMPORARY =
+      Tokens.words("create replace local global into");
+  private static final Set<String> KEEP_TABLES =
+      Tokens.words("notify listen unlisten commit rollback close deallocate prepare analyze");
+
+  private final Analysis analysis;
+  private final Effects effects;
+  private final Schema schema;
+
+  DdlCommands(Analysis analysis) {
+    this.analysis = analysis;
+    effects = analysis.effects;
+    schema = analysis.schema;
+  }
+
+  public static boolean makesTemporary(Tokens sql) {
+    return IntStream.range(0, sql.size())
+        .anyMatch(i -> sql.isAny(i, TEMPORARY) && sql.isAny(i - 1, BEFORE_TEMPORARY));
+  }
+
+  void of(Command.Definition definition, Scope scope) {
+    Tokens sql = definition.words();
+    if (!scope.context.nested()
+        && (TemporaryVersions.isOne(sql) || TemporaryRoutine.areDroppedBy(sql))) {
+      // No other session can see it.
+      dependOnSchema(0);
+      schema.catalog().eventTriggers().forEach(analysis.routines::call);
+      return;
+    }
+    changesSchema(sql, scope);
+    if (hidesCode(definition)) {
+      effects.doubts.add(Doubt.SCHEMA_CHANGE);
+    }
+    boolean alters = sql.is(0, "alter");
+    if (sql.has("including")
+        || (alters && definition.clauses().stream().anyMatch(DdlCommands::draws))) {
+      effects.doubts.add(Doubt.GENERATED);
+    }
+    if (alters || sql.slice(0, 3).has("index")) {
+      analysis.terms.all(definition.expressions(), scope);
+    }
+    Command query = definition.query();
+    if (query != null && (!sql.slice(0, 6).has("view") || sql.is(1, "materialized"))) {
+      analysis.run(query, scope, Command.Locking.NONE);
+    }
+    CodeEffects replaced =
+        analysis.trace(
+            () -> definition.tables().forEach(name -> replaces(name, alters ? Table.ALL : 0)));
+    var others = new LinkedHashSet<>(definition.names());
+    definition.tables().forEach(others::remove);
+    for (String name : others.stream().filter(schema::hasTable).toList()) {
+      analysis.add(
+          new Effects.Access(
+              schema.table(name), Effects.Mode.READ, RowReach.ANY, Table.ALL, Table.ALL, 0, false));
+    }
+    if (sql.is(0, "truncate")) {
+      if (!scope.context.nested()) {
+        effects.unconditional.addAll(replaced.accesses);
+      }
+      definition
+          .tables()
+          .forEach(it -> analysis.writes.follow(schema.table(it), Catalog.Trigger.TRUNCATE));
+    }
+  }
+
+  /** Orders a statement against schema changes, which write every table, and nothing else. */
+  void dependOnSchema(long uses) {
+    analysis.add(
+        new Effects.Access(
+            schema.table("#schema"), Effects.Mode.READ, RowReach.ANY, uses, uses, 0, false));
+  }
+
+  void selectInto(String table, Scope scope) {
+    changesSchema(effects.command, scope);
+    replaces(table, 0);
+  }
+
+  void utility(Tokens sql, Scope scope) {
+    if (sql.is(0, "refresh")) {
+      effects.locking.keepsDefinitions = !scope.context.nested();
+      refresh(schema.table(sql.name(sql.find(0, Set.of("with")) - 1)));
+    }
+    if (sql.is(0, "notify")) {
+      effects.channels.add(sql.name(1));
+    }
+    if (sql.is(0, "explain") || sql.is(0, "show")) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    } else if (sql.is(0, "set") || sql.is(0, "reset")) {
+      effects.session.changes = true;
+    } else if (scope.context.nested() ? !sql.isAny(0, KEEP_TABLES) : effects.verb != Verb.DATA) {
+      changesSchema(sql, scope);
+    }
+  }
+
+  /** It may do whatever a statement that starts as it does can. */
+  void unknown(Tokens sql) {
+    Verb verb = Verb.of(sql);
+    analysis.unreadable(verb == Verb.QUERY);
+    if (verb == Verb.SCHEMA) {
+      effects.locking.exclusive = true;
+      effects.doubts.add(Doubt.SCHEMA_CHANGE);
+    }
+  }
+
+  private void changesSchema(Tokens sql, Scope scope) {
+    effects.code.opaque |= scope.context.nested() || cascades(sql);
+    effects.locking.exclusive |= !scope.context.nested() && !makesTemporary(sql);
+    effects.generation.peeksAtSequences |=
+        sql.hasAny(Hints.PEEKS)
+            || IntStream.range(0, sql.size())
+                .anyMatch(i -> !schema.sequences(sql.name(i)).isEmpty());
+    if (Verb.of(sql) == Verb.SCHEMA && !sql.is(0, "truncate")) {
+      schema.catalog().eventTriggers().forEach(analysis.routines::call);
+    }
+  }
+
+  /** Whether later statements may do more, through what it defines, than the schema shows. */
+  private boolean hidesCode(Command.Definition definition) {
+    Tokens sql = definition.words();
+    if (sql.is(0, "drop") || sql.is(0, "truncate")) {
+      return false;
+    }
+    int kind = sql.is(1, "or", "replace") ? 3 : 1;
+    return sql.isAny(kind, UNLEARNED)
+        || (sql.is(kind, "domain") && !definition.expressions().isEmpty() && callsRoutine(sql))
+        || (sql.is(0, "alter") && sql.has("rename") && !sql.is(kind, "index"))
+        || (sql.is(0, "alter", "table") && altersIdentity(definition))
+        || (!definition.clauses().stream().allMatch(Clause.Column.class::isInstance)
+            && !schema.knows(definition));
+  }
+
+  /**
+   * A replay has turned each identity into a default, which takes other changes. Only the fill of
+   * an identity has no cast.
+   */
+  private boolean altersIdentity(Command.Definition definition) {
+    Tokens sql = definition.words();
+    List<String> identities =
+        schema.table(definition.tables().getFirst()).filled().stream()
+            .filter(column -> column.fill().matches("nextval\\('.*'\\)") && column.number() > 0)
+            .map(Catalog.Column::name)
+            .toList();
+    return sql.has("add", "generated")
+        || IntStream.range(0, sql.size())
+            .anyMatch(i -> sql.isAny(i - 1, BEFORE_COLUMN) && identities.contains(sql.name(i)));
+  }
+
+  private boolean callsRoutine(Tokens sql) {
+    return sql.has("default")
+        || IntStream.range(0, sql.size()).anyMatch(i -> !schema.routines(sql.name(i)).isEmpty());
+  }
+
+  private static boolean cascades(Tokens sql) {
+    return IntStream.range(0, sql.size())
+        .anyMatch(i -> sql.is(i, "cascade") && !sql.is(i - 2, "on"));
+  }
+
+  /** A new serial column gets values for the rows that are there. */
+  private static boolean draws(Clause clause) {
+    return clause instanceof Clause.Fill fill && !Writes.sequenceOf(fill.expression()).isEmpty();
+  }
+
+  private void replaces(String table, long uses) {
+    analysis.add(
+        new Effects.Access(
+            schema.table(table), Effects.Mode.DELETE, RowReach.ANY, uses, 0, Table.ALL, false));
+  }
+
+  /** The view's query has no stand-in for the clock. */
+  private void refresh(Table view) {
+    replaces(view.name, 0);
+    analysis.writes.follow(view, Catalog.Trigger.TRUNCATE);
+    if (effects.times.readsClock) {
+      effects.doubts.add(Doubt.VOLATILE);
+    }
+  }
+}

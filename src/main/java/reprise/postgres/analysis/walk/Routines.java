@@ -1,0 +1,281 @@
+package reprise.postgres.analysis.walk;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.CodeEffects;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.effects.ResultFacts.Order;
+import reprise.postgres.sql.parse.Code;
+import reprise.postgres.sql.parse.Command;
+import reprise.postgres.sql.parse.Command.Locking;
+import reprise.postgres.sql.text.Outside;
+import reprise.postgres.sql.text.Repeatable;
+import reprise.postgres.sql.text.Tokens;
+
+/** Follows the database's own code: routines, views, policies and checks. Each is read once. */
+public final class Routines {
+  private static final CodeEffects NOTHING = new CodeEffects();
+
+  private final Analysis analysis;
+  private final Effects effects;
+  private final Schema schema;
+  private final Map<List<Object>, CodeEffects> traces = new HashMap<>();
+  private final Map<Table, Long> usedByPolicies = new HashMap<>();
+
+  Routines(Analysis analysis) {
+    this.analysis = analysis;
+    effects = analysis.effects;
+    schema = analysis.schema;
+  }
+
+  /** Follows every routine that has the name. */
+  CodeEffects call(String name) {
+    return call(name, null);
+  }
+
+  CodeEffects call(String name, @Nullable Table triggeredBy) {
+    List<Catalog.Routine> routines = schema.routines(name);
+    if (routines.isEmpty()) {
+      return NOTHING;
+    }
+    return once(
+        List.of("routine", name, triggeredBy == null ? "" : triggeredBy),
+        () ->
+            ResultFacts.unlisted(
+                routines.stream()
+                    .map(it -> follow(it, triggeredBy))
+                    .reduce(Order::then)
+                    .orElseThrow()));
+  }
+
+  void block(Command.Block block) {
+    effects.code.manySnapshots = true;
+    if (block.language().equals("plpgsql")) {
+      follow(block.body(), schema.parser.plPgSql(block.body()), null, false);
+    } else {
+      analysis.unreadable(false);
+    }
+  }
+
+  /** Follows SQL from the catalog, such as a table's checks. */
+  public void sql(String text, @Nullable Table triggeredBy) {
+    if (!text.isEmpty()) {
+      once(
+          List.of("sql", text, triggeredBy == null ? "" : triggeredBy),
+          () -> ResultFacts.unlisted(follow(text, schema.sql(text), triggeredBy, false)));
+    }
+  }
+
+  /** Follows an access to a table or a view, and gives its rows. */
+  ResultFacts onAccess(Table table, Locking locking) {
+    CodeEffects trace = accessTrace(table, locking);
+    return table.hasKind("v") ? trace.rows : table.rows();
+  }
+
+  /** The columns that the policies of a table read, once an access to it has been followed. */
+  long usedByPolicies(Table table) {
+    return usedByPolicies.getOrDefault(table, 0L);
+  }
+
+  /** The tables that a view reads, through other views too. */
+  List<Table> tablesBehind(Table view) {
+    return view.hasKind("v")
+        ? accessTrace(view, Locking.NONE).accesses.stream()
+            .map(Effects.Access::table)
+            .filter(table -> table != view)
+            .distinct()
+            .toList()
+        : List.of();
+  }
+
+  private CodeEffects accessTrace(Table table, Locking locking) {
+    return once(List.of("access", table, locking), () -> followAccess(table, locking));
+  }
+
+  /** A view's query comes first in its code. The rest are conditions on the table's rows. */
+  private ResultFacts followAccess(Table table, Locking locking) {
+    var scope = new Scope(new Scope.Context(true, null, Set.of()));
+    var rows = new Source(analysis.nextNumber(), table.name, table, table.rows(), true);
+    scope.sources.add(rows);
+    scope.mayStop = !table.withCode().isEmpty();
+    var queries = new ArrayList<ResultFacts>();
+    int allSteps = 0;
+    for (Catalog.Relation part : table.withCode()) {
+      noteText(part.onAccess());
+      List<Code.Step> steps = schema.sql(part.onAccess()).steps();
+      allSteps += steps.size();
+      int first = part.kind().equals("v") && !steps.isEmpty() ? 1 : 0;
+      if (first == 1) {
+        queries.add(analysis.run(steps.getFirst().command(), new Scope(scope.context), locking));
+      }
+      steps.stream().skip(first).forEach(it -> analysis.run(it.command(), scope, Locking.NONE));
+    }
+    effects.badRows.conclude(scope);
+    usedByPolicies.put(table, rows.used & ~Table.EXISTENCE);
+    return queries.size() == 1 && table.isOneRelation()
+        ? viewRows(table, allSteps == 1 ? queries.getFirst() : queries.getFirst().with(null))
+        : table.rows().ordered(Order.UNKNOWN, null);
+  }
+
+  private static ResultFacts viewRows(Table view, ResultFacts query) {
+    ResultFacts listed = view.rows();
+    if (!listed.complete()) {
+      return ResultFacts.unlisted(query.order());
+    }
+    List<String> names = List.copyOf(listed.columns().keySet());
+    return listed.ordered(query.order(), query.renamed(names).key()).with(query.parts());
+  }
+
+  private CodeEffects once(List<Object> key, Supplier<ResultFacts> follow) {
+    CodeEffects known = traces.get(key);
+    if (known != null) {
+      return analysis.trace(known, () -> {});
+    }
+    var trace = new CodeEffects();
+    traces.put(key, trace);
+    return analysis.trace(trace, () -> trace.rows = follow.get());
+  }
+
+  /** Gives the order of the rows that the routine returns. */
+  private Order follow(Catalog.Routine routine, @Nullable Table triggeredBy) {
+    String name = routine.name();
+    boolean isVolatile = routine.volatility().equals("v");
+    boolean immutable = routine.volatility().equals("i");
+    effects.code.routines.add(routine);
+    if (routine.isReadable()) {
+      var order = new Order[1];
+      CodeEffects trace =
+          analysis.trace(
+              () ->
+                  order[0] =
+                      follow(
+                          routine.body(), schema.code(routine), triggeredBy, routine.firstRow()));
+      boolean accesses = !trace.accesses.isEmpty();
+      effects.code.manySnapshots |= isVolatile && (accesses || effects.code.opaque);
+      effects.writing.indirect |= isVolatile && accesses && triggeredBy == null;
+      return order[0];
+    }
+    if (Outside.REMOTE_ROUTINES.matcher(name).matches()) {
+      effects.doubts.add(Doubt.UNREPLAYED);
+    } else if (routine.isCutOff()) {
+      effects.code.opaque |= !immutable;
+      effects.doubts.add(Doubt.REMOTE);
+    } else if (routine.language().startsWith("pl") && Outside.isInForeignCode(routine.body())) {
+      effects.code.opaque |= !immutable;
+      effects.doubts.add(Doubt.UNREPLAYED);
+    } else if (name.equals("lo_manage")) {
+      effects.largeObjects.call("lo_unlink");
+    } else if (Builtins.makesValues(name)) {
+      effects.doubts.add(Doubt.VOLATILE);
+    } else if (!immutable && !Builtins.isPure(name)) {
+      if (isVolatile && routine.language().equals("c") && !Builtins.setsSetting(name)) {
+        analysis.mayWriteRows();
+      } else {
+        effects.code.opaque |= isVolatile;
+      }
+      effects.code.readsAnything = true;
+      effects.generation.erratic = true;
+      effects.doubts.add(Doubt.VOLATILE);
+    }
+    return Order.UNKNOWN;
+  }
+
+  /**
+   * @param firstRow true if only the first row of its result is taken
+   * @return the order of its result's rows
+   */
+  private Order follow(String text, Code code, @Nullable Table triggeredBy, boolean firstRow) {
+    noteText(text);
+    effects.handlers.maySubcommit |= code.catches();
+    effects.locking.mayWaitWithoutKeeping |= code.catches();
+    effects.handlers.catchesConflicts |=
+        code.catches() && CaughtErrors.includeConflicts(Tokens.of(text));
+    effects.handlers.catchesDeadlocks |=
+        code.catches() && CaughtErrors.includeDeadlocks(Tokens.of(text));
+    var order = new Order[1];
+    CodeEffects trace = analysis.trace(() -> order[0] = steps(code, triggeredBy, firstRow));
+    if (code.catches() && trace.mayMeetBadRows) {
+      CaughtErrors.Use use = CaughtErrors.useIn(Tokens.of(text));
+      analysis.choices.openUnless(use != CaughtErrors.Use.VALUE);
+      effects.handlers.raisesCaughtError |= use == CaughtErrors.Use.MESSAGE;
+    }
+    effects.generation.mayUndoDraws |= code.catches() && trace.draws;
+    return order[0];
+  }
+
+  private Order steps(Code code, @Nullable Table triggeredBy, boolean firstRow) {
+    var context = new Scope.Context(true, triggeredBy, code.variables());
+    var results = new ArrayList<Order>();
+    for (Code.Step step : code.steps()) {
+      Order order =
+          step.command() instanceof Command.Dynamic dynamic
+              ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
+              : analysis.run(step.command(), new Scope(context), Locking.NONE).order();
+      boolean hasRows = WriteCommands.returnsRows(step.command());
+      switch (step.use()) {
+        case FIRST_ROW -> analysis.choices.openUnless(order == Order.FIXED);
+        case EACH_ROW -> {
+          analysis.choices.openUnless(order == Order.FIXED);
+          effects.generation.unordered |= order != Order.FIXED;
+        }
+        case RESULT -> {
+          analysis.choices.openUnless(!firstRow || !hasRows || order == Order.FIXED);
+          results.addAll(hasRows ? List.of(order) : List.of());
+        }
+        case RETURN_NEXT -> results.add(order == Order.FIXED ? order : Order.UNKNOWN);
+        case NONE, RETURN -> {}
+      }
+    }
+    return results.stream().allMatch(Order.FIXED::equals)
+        ? Order.FIXED
+        : results.size() == 1 ? results.getFirst() : Order.UNKNOWN;
+  }
+
+  private void noteText(String code) {
+    analysis.noteWords(code);
+    if (Outside.isInCode(code)) {
+      effects.doubts.add(Doubt.UNREPLAYED);
+    }
+    boolean commandsServer = Outside.hasServerCommand(Tokens.of(code));
+    effects.code.commandsServer |= commandsServer;
+    effects.code.opaque |= commandsServer;
+  }
+
+  /** {@code onlyQueries} tells whether a command that cannot be read looks like a plain query. */
+  Order execute(Command.Dynamic dynamic, Scope scope, BooleanSupplier onlyQueries) {
+    analysis.terms.of(dynamic.text(), scope);
+    analysis.terms.all(dynamic.arguments(), scope);
+    if (DynamicSql.defines(dynamic.text()) && analysis.skipsDefinition()) {
+      return Order.FIXED;
+    }
+    String command =
+        new DynamicSql(scope.context.triggeredBy()).commandOf(dynamic.text()).orElse(null);
+    if (command == null) {
+      analysis.unreadable(onlyQueries.getAsBoolean());
+      // The doubt covers the order too.
+      return Order.FIXED;
+    }
+    // No stand-in reaches into a string.
+    if (!Repeatable.rewrite(command).equals(command)) {
+      effects.doubts.add(Doubt.VOLATILE);
+    }
+    return once(
+            List.of("command", command),
+            () ->
+                ResultFacts.unlisted(
+                    follow(command, schema.parser.statements(command), null, false)))
+        .rows
+        .order();
+  }
+}

@@ -1,0 +1,147 @@
+package reprise.postgres.analysis.walk;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.sql.parse.Expr;
+
+/** One level of a statement: the names that its expressions see, and what those have shown. */
+public final class Scope {
+  /**
+   * The code that a statement is in.
+   *
+   * @param nested true for code in the catalog or in a DO block
+   * @param triggeredBy the table whose trigger it is in
+   * @param variables as in {@link reprise.postgres.sql.parse.Code}
+   */
+  public record Context(boolean nested, @Nullable Table triggeredBy, Set<String> variables) {
+    public static final Context CLIENT = new Context(false, null, Set.of());
+  }
+
+  /**
+   * A sort that a window or an aggregate puts the level's rows through, for all the others too.
+   *
+   * @param check the index of its call's check
+   */
+  record Sort(List<Term> keys, int check) {}
+
+  final @Nullable Scope outer;
+  public final Context context;
+  public final List<Source> sources = new ArrayList<>();
+
+  /** Its WITH queries. */
+  final Map<String, ResultFacts> queries = new HashMap<>();
+
+  /** Null unless it is a query's. */
+  @Nullable PartFinder parts;
+
+  Map<String, Expr.Window> windows = Map.of();
+  List<Term> groups = List.of();
+
+  /** Whether a group's rows may differ in those, as a ROLLUP's total does. */
+  boolean groupingSets;
+
+  /** The bits of the outer sources that it depends on. */
+  long correlated;
+
+  /** Whether the clause that is being read picks rows, as WHERE does. */
+  boolean testing;
+
+  /** Whether that clause is ORDER BY, which picks the rows that are locked first. */
+  boolean sorting;
+
+  /** Whether a plan may leave some of its rows out before it has computed on them. */
+  boolean mayStop;
+
+  /** Whether its conditions hold a subquery, which a plan may join. */
+  boolean joinsSubquery;
+
+  boolean aggregates;
+  boolean hasWindows;
+  final List<Sort> sortsOfWindows = new ArrayList<>(0);
+  final List<Sort> sortsOfAggregates = new ArrayList<>(0);
+
+  /** Whether it may have an aggregate whose result depends on the order of its rows. */
+  boolean aggregatesInOrder;
+
+  /** The order of the rows that its select list's functions return, or null if none does. */
+  public ResultFacts.@Nullable Order sets;
+
+  /** Whether it calls code whose runs depend on each other. */
+  boolean callsInOrder;
+
+  /** Whether it calls code that draws values, which go to its rows in their order. */
+  boolean draws;
+
+  /** What volatile routines read that it calls. They see what their statement has written. */
+  final List<Effects.Access> readByCalls = new ArrayList<>(0);
+
+  final BadRows.Risk risk = new BadRows.Risk();
+
+  /** Checks that need all of its clauses. */
+  final List<Runnable> checks = new ArrayList<>(0);
+
+  public Scope(Context context) {
+    this(null, context);
+  }
+
+  private Scope(@Nullable Scope outer, Context context) {
+    this.outer = outer;
+    this.context = context;
+  }
+
+  public Scope inner() {
+    return new Scope(this, context);
+  }
+
+  /** This one, and then each outer one. */
+  public List<Scope> levels() {
+    var levels = new ArrayList<Scope>();
+    for (Scope level = this; level != null; level = level.outer) {
+      levels.add(level);
+    }
+    return levels;
+  }
+
+  /** Follows what gives rows to one of its sources, which gets the result under these names. */
+  ResultFacts source(List<String> aliases, Supplier<ResultFacts> follow) {
+    Supplier<ResultFacts> named = () -> follow.get().renamed(aliases);
+    return parts == null ? named.get() : parts.source(named);
+  }
+
+  /** Notes the sort of the call whose check comes next. */
+  void sorts(List<Sort> kind, List<Term> keys) {
+    if (!keys.isEmpty()) {
+      kind.add(new Sort(keys, checks.size()));
+    }
+  }
+
+  void returnsSet(ResultFacts.Order order) {
+    sets = sets == null ? order : sets.then(order);
+  }
+
+  boolean picksRows() {
+    return testing || sorting;
+  }
+
+  long bits() {
+    return sources.stream().mapToLong(source -> source.bit).reduce(0, (a, b) -> a | b);
+  }
+
+  @Nullable ResultFacts query(String name) {
+    ResultFacts own = queries.get(name);
+    return own != null || outer == null ? own : outer.query(name);
+  }
+
+  /** Notes that it depends on a source of that level. */
+  void refersTo(Scope level, Source source) {
+    levels().stream().takeWhile(it -> it != level).forEach(it -> it.correlated |= source.bit);
+  }
+}

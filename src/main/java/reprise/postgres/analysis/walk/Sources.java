@@ -1,0 +1,182 @@
+package reprise.postgres.analysis.walk;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.sql.parse.Command.Locking;
+import reprise.postgres.sql.parse.Expr;
+import reprise.postgres.sql.parse.From;
+
+/** Adds the items of a FROM clause to their level, with the conditions that their rows meet. */
+public record Sources(Analysis analysis) {
+  private static final Set<String> SERVER_SCHEMAS = Set.of("pg_catalog", "information_schema");
+
+  public void from(List<From> items, @Nullable Expr where, Scope scope, Locking locking) {
+    items.forEach(item -> add(item, scope, locking));
+    if (where != null) {
+      Conditions.constrain(analysis.terms.test(where, scope), scope.sources);
+    }
+  }
+
+  /** A table or a view, with the code that any access to it runs. */
+  public Source table(From.Relation item, Scope scope, Locking locking) {
+    Table table = analysis.schema.table(item.name());
+    noteKind(item, table);
+    ResultFacts rows =
+        scope.source(
+            item.alias().columns(), () -> analysis.routines.onAccess(table, locking.ofAll()));
+    long usedByPolicies = analysis.routines.usedByPolicies(table);
+    boolean plain = item.alias().columns().isEmpty();
+    Source source = add(item.name(), item.alias(), table, rows, plain, scope);
+    source.schema = item.alias().name().isEmpty() ? item.schema() : "";
+    source.qualifier = item.schema();
+    source.used |= usedByPolicies;
+    source.tested |= usedByPolicies;
+    return source;
+  }
+
+  Source derived(ResultFacts rows, From.Alias alias, Scope scope) {
+    return add("", alias, null, rows, false, scope);
+  }
+
+  private Source add(
+      String name,
+      From.Alias alias,
+      @Nullable Table table,
+      ResultFacts rows,
+      boolean plain,
+      Scope scope) {
+    var source =
+        new Source(
+            analysis.nextNumber(),
+            alias.name().isEmpty() ? name : alias.name(),
+            table,
+            rows.renamed(alias.columns()),
+            plain);
+    scope.sources.add(source);
+    return source;
+  }
+
+  private List<Source> add(From item, Scope scope, Locking locking) {
+    return switch (item) {
+      case From.Relation relation -> {
+        ResultFacts query = relation.schema().isEmpty() ? scope.query(relation.name()) : null;
+        yield List.of(
+            query == null
+                ? table(relation, scope, locking)
+                : add(relation.name(), relation.alias(), null, query, false, scope));
+      }
+      case From.Derived(var query, From.Alias alias) -> {
+        Source source =
+            derived(
+                scope.source(alias.columns(), () -> analysis.run(query, scope, locking.ofAll())),
+                alias,
+                scope);
+        source.query = query;
+        yield List.of(source);
+      }
+      case From.Functions functions -> List.of(functions(functions, scope));
+      case From.Join join -> join(join, scope, locking);
+    };
+  }
+
+  private void noteKind(From.Relation item, Table table) {
+    Effects effects = analysis.effects;
+    boolean isSequence = !analysis.schema.sequences(item.name()).isEmpty();
+    effects.generation.peeksAtSequences |= isSequence || Hints.PEEKS.contains(item.name());
+    if (isSequence
+        || SERVER_SCHEMAS.contains(item.schema())
+        || (item.name().startsWith("pg_") && !analysis.schema.hasTable(item.name()))) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+    if (item.sampled()) {
+      effects.doubts.add(Doubt.VOLATILE);
+    }
+    if (table.hasKind("f")) {
+      effects.doubts.add(Doubt.REMOTE);
+    }
+    if (table.hasKind("m")) {
+      effects.doubts.add(Doubt.MATERIALIZED);
+    }
+  }
+
+  /** They run once, unless their arguments come from other sources. */
+  private Source functions(From.Functions item, Scope scope) {
+    boolean calledInOrder = scope.callsInOrder;
+    List<Term> calls = analysis.terms.all(item.calls(), scope);
+    long correlated = Term.sourcesOf(calls);
+    scope.callsInOrder &= calledInOrder || (correlated & scope.bits()) != 0;
+    String name = item.calls().getFirst() instanceof Expr.Call call ? call.name() : "";
+    ResultFacts.Order order = scope.sets;
+    scope.sets = null;
+    if (order == null
+        && !analysis.schema.routines(name).stream().allMatch(Catalog.Routine::isReadable)) {
+      order = ResultFacts.Order.UNKNOWN;
+    }
+    analysis.choices.openUnless(
+        !item.numbered() || order == null || order == ResultFacts.Order.FIXED);
+    var rows =
+        new ResultFacts(
+            ResultFacts.columns(List.of(""), List.of(ValueType.from(calls))),
+            false,
+            order == null ? ResultFacts.Order.FIXED : order,
+            order == null ? List.of() : null,
+            analysis.schema.routines(name).isEmpty(),
+            correlated);
+    return add(name, item.alias(), null, rows, false, scope);
+  }
+
+  private List<Source> join(From.Join join, Scope scope, Locking locking) {
+    List<Source> left = add(join.left(), scope, locking);
+    List<Source> right = add(join.right(), scope, locking);
+    var both = new ArrayList<>(left);
+    both.addAll(right);
+    List<Source> constrained =
+        switch (join.kind()) {
+          case INNER -> both;
+          case LEFT -> right;
+          case RIGHT -> left;
+          case FULL -> List.of();
+        };
+    if (join.on() != null) {
+      Term condition = analysis.terms.test(join.on(), scope);
+      // It cannot see this level's other sources, so a name that seems to be theirs is not.
+      if (scope.sources.stream()
+          .allMatch(it -> both.contains(it) || (condition.sources() & it.bit) == 0)) {
+        Conditions.constrain(condition, constrained);
+      }
+    }
+    join.using().forEach(column -> using(column, left, right, constrained, scope));
+    if (join.natural()) {
+      analysis.calls.operator("=", scope);
+      both.forEach(source -> source.use("*", true));
+    }
+    if (!join.alias().name().isEmpty()) {
+      both.forEach(source -> source.hideBehind(join.alias()));
+    }
+    return both;
+  }
+
+  private void using(
+      String column, List<Source> left, List<Source> right, List<Source> constrained, Scope scope) {
+    analysis.calls.operator("=", scope);
+    var sides = new ArrayList<Term>();
+    for (List<Source> side : List.of(left, right)) {
+      List<Source> having = side.stream().filter(it -> it.mayHave(column)).toList();
+      having.forEach(source -> source.use(column, true));
+      if (having.size() == 1) {
+        sides.add(having.getFirst().term(column));
+      }
+    }
+    if (sides.size() == 2) {
+      Conditions.equate(sides.getFirst(), sides.getLast(), constrained);
+    }
+  }
+}

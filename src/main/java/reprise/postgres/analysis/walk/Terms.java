@@ -1,0 +1,235 @@
+package reprise.postgres.analysis.walk;
+
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.nondeterminism.RelativeTimes;
+import reprise.postgres.analysis.walk.ValueType.Trait;
+import reprise.postgres.sql.parse.Command;
+import reprise.postgres.sql.parse.Expr;
+import reprise.postgres.sql.text.Tokens;
+
+/** Follows an expression: resolves it, and notes what it reads, calls and may fail on. */
+public final class Terms {
+  /** The operators and the syntax that give a truth value, whatever their operands are. */
+  static final Pattern TESTS =
+      Pattern.compile(
+          "(=|<>|[<>]=?|!?~~?\\*?|escape|and|or|not|in|between|is|isnull|notnull)( .*)?");
+
+  /** Syntax that applies the database's own comparisons, if it has any for the types. */
+  static final Pattern COMPARES =
+      Pattern.compile("(not )?(in|between.*)|is.* distinct from|case.*");
+
+  private static final Pattern KEEPS_NAMES =
+      Pattern.compile("(=|<>|not in|in|is|isnull|notnull)( .*)?");
+
+  private static final Set<String> GIVE_TEXT = Tokens.words("->> #>>");
+
+  /** Date, time and timestamp, and the ranges of those. */
+  private static final Set<Long> UNZONED = Set.of(1082L, 1083L, 1114L, 3908L, 3912L);
+
+  private final Analysis analysis;
+  private final Effects effects;
+  private final Names names;
+
+  Terms(Analysis analysis) {
+    this.analysis = analysis;
+    effects = analysis.effects;
+    names = new Names(analysis);
+  }
+
+  public List<Term> all(List<Expr> expressions, Scope scope) {
+    return expressions.stream().map(it -> of(it, scope)).toList();
+  }
+
+  /** A condition, or anything else that picks rows. */
+  Term test(Expr condition, Scope scope) {
+    boolean before = scope.testing;
+    scope.testing = true;
+    Term term = of(condition, scope);
+    scope.testing = before;
+    scope.joinsSubquery |= term.is(Trait.QUERY);
+    return term;
+  }
+
+  public Term of(Expr expr, Scope scope) {
+    return switch (expr) {
+      case Expr.Constant constant -> constant(constant);
+      case Expr.Parameter(int number) ->
+          Term.fixed(
+              expr,
+              "$" + number,
+              scope.context.nested() ? ValueType.PLAIN.with(Trait.VARIES) : ValueType.PLAIN);
+      case Expr.Name name -> column(names.resolve(name, scope), scope);
+      case Expr.Cast cast -> cast(cast, scope);
+      case Expr.Operator operator -> operator(operator, scope);
+      case Expr.Call call -> analysis.calls.of(call, scope);
+      case Expr.Subquery subquery -> subquery(subquery, scope);
+    };
+  }
+
+  /** Notes that a value is given a type: by a cast, or as it is stored or compared. */
+  public void convert(Term value, ValueType to, Scope scope) {
+    if (value.is(Trait.OBJECT_ID) ? to.isNumericId() : to.is(Trait.OBJECT_ID) && isNumber(value)) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+    if (to.is(Trait.TIME)) {
+      asTime(value, mayBeZoned(to), scope);
+    }
+  }
+
+  private static boolean mayBeZoned(ValueType type) {
+    return !UNZONED.contains(type.oid());
+  }
+
+  private static boolean isNumber(Term value) {
+    return value.type().isNumericId()
+        || (value.expr() instanceof Expr.Constant(String source) && source.matches("'?\\d+'?"));
+  }
+
+  /** A restore gives objects other IDs, in another order. Only their names stay. */
+  private static boolean usesObjectId(String symbol, List<Term> operands) {
+    if (symbol.equals("||") || operands.stream().noneMatch(it -> it.is(Trait.OBJECT_ID))) {
+      return false;
+    }
+    return !KEEPS_NAMES.matcher(symbol).matches()
+        || operands.stream().anyMatch(it -> isNumber(it) || it.expr() instanceof Expr.Parameter);
+  }
+
+  private void asTime(Term value, boolean zoned, Scope scope) {
+    if (value.expr() instanceof Expr.Parameter(int number) && !scope.context.nested()) {
+      effects.times.parameters.add(number - 1);
+    } else if (value.expr() instanceof Expr.Constant constant) {
+      if (RelativeTimes.isInTime(constant.source())) {
+        effects.doubts.add(Doubt.VOLATILE);
+      } else if (zoned && RelativeTimes.lacksZone(constant.source())) {
+        effects.times.hasZonedTime |= !scope.context.nested();
+        effects.times.callsZonedTime |= scope.context.nested();
+      }
+    } else if (!value.is(Trait.VARIES)
+        && (value.symbol().matches("row|array") || value.type().isText())) {
+      value.operands().forEach(operand -> asTime(operand, zoned, scope));
+    }
+  }
+
+  private Term constant(Expr.Constant constant) {
+    if (constant.isString() && RelativeTimes.isAlone(constant.source())) {
+      effects.doubts.add(Doubt.VOLATILE);
+    }
+    if (constant.isString()) {
+      effects.times.noteText(constant.source());
+    }
+    return Term.fixed(constant, constant.source(), ValueType.PLAIN);
+  }
+
+  /** A generated column may be computed as it is read. */
+  private Term column(Term term, Scope scope) {
+    if (term.field() instanceof Term.Field(Source source, String column)
+        && source.table != null
+        && source.table.isDerived(column)) {
+      BadRows.mayFail(term, scope);
+    }
+    return term;
+  }
+
+  private Term cast(Expr.Cast cast, Scope scope) {
+    Term operand = of(cast.operand(), scope);
+    ValueType type = operand.type().as(cast);
+    analysis.routines.call("::" + cast.type());
+    analysis.routines.call("::" + cast.spelling());
+    convert(operand, type, scope);
+    if (type.is(Trait.TIME) && !type.is(Trait.UNTYPED) && mayBeText(operand)) {
+      castToTime(operand);
+    }
+    Term term = Term.of(cast, cast.spelling(), List.of(operand), type);
+    effects.concatenations.note(term, scope, analysis.schema);
+    if (!type.isText()) {
+      BadRows.mayFail(term, scope);
+    }
+    return term;
+  }
+
+  private static boolean mayBeText(Term value) {
+    return value.type().isText() || !value.is(Trait.TIME) || value.is(Trait.UNTYPED);
+  }
+
+  /** Notes the stored text that a value comes from. */
+  private void castToTime(Term value) {
+    effects.concatenations.noteCastToTime(value, analysis.schema);
+    if (value.field() instanceof Term.Field(Source source, String column)
+        && source.table != null
+        && !source.table.hasKind("v")) {
+      effects.times.castColumns.merge(
+          source.table, source.table.maskOrAll(List.of(column)), (a, b) -> a | b);
+    } else if (value.operands().isEmpty()) {
+      effects.times.castsAnyText |= value.is(Trait.VARIES) || value.is(Trait.QUERY);
+    } else {
+      // A routine may read the text itself.
+      effects.times.castsAnyText |=
+          value.expr() instanceof Expr.Call call
+              && !analysis.schema.routines(call.name()).isEmpty();
+      value.operands().forEach(this::castToTime);
+    }
+  }
+
+  private Term operator(Expr.Operator operator, Scope scope) {
+    List<Term> operands = all(operator.operands(), scope);
+    String symbol = operator.symbol();
+    if (symbol.startsWith(".")) {
+      analysis.builtins.field(symbol.substring(1));
+      return analysis.calls.field(operator, symbol.substring(1), operands.getFirst(), scope);
+    }
+    boolean own = analysis.calls.operator(symbol, scope);
+    boolean isTest = TESTS.matcher(symbol).matches();
+    ValueType type = ValueType.from(operands);
+    if (type.is(Trait.TIME)) {
+      boolean zoned = operands.stream().map(Term::type).allMatch(Terms::mayBeZoned);
+      operands.forEach(operand -> asTime(operand, zoned, scope));
+    }
+    if (usesObjectId(symbol, operands)) {
+      effects.doubts.add(Doubt.SERVER_STATE);
+    }
+    if (own) {
+      type = type.with(Trait.UNTYPED);
+    } else if (isTest) {
+      type = type.as(16);
+    } else if (GIVE_TEXT.contains(symbol)) {
+      type = type.as(25);
+    } else if (symbol.startsWith("collate") && !symbol.matches("collate.* (C|POSIX|default)")) {
+      type = type.with(Trait.LOOSE);
+    } else if (symbol.equals("/") && !operands.stream().allMatch(Terms::mayBeInteger)) {
+      type = type.with(Trait.LOOSE);
+    }
+    Term term = Term.of(operator, symbol, operands, type);
+    effects.badRows.operator(term, own, scope);
+    analysis.approximate.note(term);
+    effects.concatenations.note(term, scope, analysis.schema);
+    return term;
+  }
+
+  private static boolean mayBeInteger(Term term) {
+    return term.type().oid() != ValueType.NUMERIC;
+  }
+
+  private Term subquery(Expr.Subquery subquery, Scope scope) {
+    ResultFacts rows = analysis.run(subquery.query(), scope, Command.Locking.NONE);
+    analysis.columnNames.note(subquery, rows);
+    ValueType type =
+        rows.columns().size() == 1 ? rows.columns().firstEntry().getValue() : rows.anyType();
+    switch (subquery.kind()) {
+      case ONE_VALUE -> {
+        if (!rows.isOneRow()) {
+          scope.risk.mayFail(true);
+        }
+      }
+      case ARRAY -> analysis.choices.openUnless(rows.order() == ResultFacts.Order.FIXED);
+      case EXISTS -> type = type.as(16);
+      case SET -> {}
+    }
+    return Term.fixed(subquery, "subquery " + analysis.nextNumber(), type.with(Trait.QUERY))
+        .over(rows.correlated());
+  }
+}

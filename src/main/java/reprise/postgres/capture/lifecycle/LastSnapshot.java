@@ -1,0 +1,168 @@
+package reprise.postgres.capture.lifecycle;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.footprint.RowBalance;
+import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.capture.production.SnapshotAttempts;
+import reprise.postgres.capture.production.SnapshotReader;
+import reprise.postgres.capture.production.StartNotes;
+import reprise.postgres.capture.production.SubclassFlags;
+import reprise.postgres.capture.production.Surroundings;
+import reprise.postgres.capture.production.TableScans;
+import reprise.postgres.capture.production.TableScans.Inventory;
+import reprise.postgres.capture.production.WrittenRows;
+import reprise.postgres.capture.roster.ClockWitnesses;
+import reprise.postgres.changes.logical.AlteredRelation;
+import reprise.postgres.changes.wal.WalCommits;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.state.describe.CaptureBoundary;
+import reprise.postgres.state.describe.CatalogVersions;
+import reprise.postgres.state.scan.ContentDigests;
+import reprise.vault.Vault;
+
+/**
+ * Takes a capture's last snapshot, and reads all that a stop needs under it. If a client changes a
+ * table before that is read, it takes a later snapshot and reads that table first.
+ */
+final class LastSnapshot {
+  /** After this many tries, such a table is left out of the final state. */
+  private static final int STRICT_TRIES = 7;
+
+  /** The same, where the tries take long. */
+  private static final int SLOW_STRICT_TRIES = 3;
+
+  private final OffLoop loop;
+  private final ServerUrl url;
+  private final Vault vault;
+  private final String folder;
+  private final boolean logged;
+  private final SnapshotAttempts tries;
+  private final Optional<StartNotes> startNotes;
+
+  /** The latest that a try has read. */
+  private @Nullable Inventory inventory;
+
+  /** Unless {@code logged}, it reads only unlogged tables. */
+  LastSnapshot(OffLoop loop, ServerUrl url, Vault vault, String folder, boolean logged) {
+    this.logged = logged;
+    this.loop = loop;
+    this.url = url;
+    this.vault = vault;
+    this.folder = folder;
+    tries = new SnapshotAttempts(loop);
+    startNotes = StartNotes.read(loop, vault, folder);
+  }
+
+  EndState take(Snapshot first, TableDigests opening, Supplier<ClockWitnesses> witnesses) {
+    String database =
+        startNotes.map(StartNotes::surroundings).map(Surroundings::database).orElse(null);
+    if (database != null && !database.equals(url.database())) {
+      throw Failure.badInput(
+          "the capture is of the database %s, and production's URL names %s: put that right"
+              .formatted(database, url.database()));
+    }
+    return tries.repeat(url, folder, reader -> take(reader, first, opening, witnesses.get()));
+  }
+
+  private EndState take(
+      SnapshotReader reader, Snapshot first, TableDigests opening, ClockWitnesses witnesses) {
+    Database present = reader.present();
+    Set<Long> contended = TableScans.families(present, tries.contended, logged);
+    Map<String, SurvivingRows.Wanted> wanted =
+        inventory == null ? Map.of() : SurvivingRows.wanted(new Schema(inventory.catalog()));
+    reader.lock(contended, tries.failures());
+    long asked = loop.env().nanoTime();
+    Snapshot snapshot = reader.freeze();
+    long unlisted = present.number("SELECT age('%d'::xid8::xid)".formatted(snapshot.xmax()));
+    long after = CaptureBoundary.clock(present);
+    CompletableFuture<Optional<String>> misdated =
+        CompletableFuture.supplyAsync(
+            () -> Optional.ofNullable(witnesses.doubt(Math.min(snapshot.clock(), after), asked)),
+            Thread::startVirtualThread);
+    var scans =
+        new TableScans(
+            new WrittenRows(loop, vault, GatewayControl.rawFolder(folder)),
+            new TableScans.Writers(first.xmax(), snapshot.xmax() - first.xmax(), opening),
+            ContentDigests::of);
+    boolean lenient = tries.failures() >= (tries.isOverdue() ? SLOW_STRICT_TRIES : STRICT_TRIES);
+    if (inventory != null) {
+      scans.first(reader, wanted, contended, _ -> lenient);
+    }
+    reader.unlock();
+    Surroundings.Change around =
+        startNotes
+            .map(StartNotes::surroundings)
+            .map(it -> Surroundings.of(present).since(it))
+            .orElse(null);
+    Inventory last = reader.read(it -> Inventory.of(it, logged));
+    inventory = last;
+    if (!lenient) {
+      reader.requireUnchanged(change -> !change.ofFile());
+    }
+    TableDigests digests = scans.all(reader, last, _ -> lenient);
+    SubclassFlags flags =
+        startNotes.map(it -> reader.read(db -> SubclassFlags.since(it.parents(), db))).orElse(null);
+    CatalogVersions versions = reader.read(CatalogVersions::of);
+    List<AlteredRelation> altered = reader.read(it -> AlteredRelation.since(first, it));
+    reader.thaw();
+    return new EndState(
+        new CaptureBoundary(snapshot, last.catalog(), versions),
+        after,
+        present.serverIdentity(),
+        digests,
+        catchUp(),
+        OffLoop.await(misdated).orElse(null),
+        startNotes.filter(it -> it.hasCrashedSince(present)).isPresent(),
+        flags,
+        scans.saved(),
+        unlisted,
+        gained(opening, digests),
+        around,
+        altered);
+  }
+
+  private static Map<String, Long> gained(TableDigests opening, TableDigests closing) {
+    var gained = new TreeMap<String, Long>();
+    closing
+        .tables()
+        .forEach(
+            (name, after) -> {
+              TableDigests.Digest before =
+                  opening.tables().getOrDefault(name, ContentDigests.UNKNOWN);
+              if (!before.equals(after)) {
+                boolean known =
+                    !before.equals(ContentDigests.UNKNOWN) && !after.equals(ContentDigests.UNKNOWN);
+                gained.put(name, known ? after.rows() - before.rows() : RowBalance.UNKNOWN);
+              }
+            });
+    return gained;
+  }
+
+  private String catchUp() {
+    try (var database = new Database(url)) {
+      try {
+        new WalCommits(loop, vault, GatewayControl.rawFolder(folder)).catchUp(database);
+        return "";
+      } catch (Failure failure) {
+        if (failure.kind == Failure.Kind.UNREACHABLE || failure.code == Failure.Code.LINK_LOST) {
+          throw failure;
+        }
+        return Failure.describe(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package reprise.postgres.capture.lifecycle;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
+import reprise.model.Codec;
+import reprise.model.Request;
+import reprise.postgres.analysis.actual.TableTracer;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.analysis.nondeterminism.StoredTimes;
+import reprise.postgres.capture.production.StartNotes;
+import reprise.postgres.capture.production.WrittenRows;
+import reprise.postgres.capture.stream.RawBlocks;
+import reprise.postgres.capture.stream.RawStream;
+import reprise.postgres.changes.logical.Authors;
+import reprise.postgres.changes.logical.RowIndex;
+import reprise.postgres.changes.logical.RowLog;
+import reprise.postgres.changes.wal.WalCommits;
+import reprise.postgres.changes.wal.WalTransaction;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.order.doubt.UnseenLockers;
+import reprise.postgres.order.merge.Ordering;
+import reprise.postgres.order.session.Intake;
+import reprise.postgres.raw.ClockJumps;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.state.base.Archive;
+import reprise.postgres.state.base.BaseRows;
+import reprise.postgres.state.base.TimeWords;
+import reprise.postgres.state.cut.CutIndexWriter;
+import reprise.postgres.state.describe.BaseParts;
+import reprise.postgres.state.describe.Beginning;
+import reprise.runtime.Progress;
+import reprise.vault.Vault;
+
+/**
+ * Feeds a capture's raw streams to an {@link Ordering}. It reads only the vault, so its result is a
+ * function of what the start, the gateways and the stop have saved there.
+ */
+final class OrderingPass {
+  /** Whether statements in doubt are to be mended. Saved if the capture has row changes. */
+  static final String MENDS = "postgres/rows/mends";
+
+  static final Codec<Boolean> MENDS_CODEC = Codec.json(Boolean.class);
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final String folder;
+  private final CaptureSource.Opening opening;
+  private final Beginning beginning;
+  private final EndState ending;
+  private final List<RawBlocks> streams;
+  private final Snapshot first;
+  private final Ordering.@Nullable Rows rows;
+
+  OrderingPass(
+      OffLoop loop,
+      Vault vault,
+      String folder,
+      CaptureSource.Opening opening,
+      Beginning beginning,
+      EndState ending,
+      List<RawBlocks> streams) {
+    this.loop = loop;
+    this.vault = vault;
+    this.folder = folder;
+    this.opening = opening;
+    this.beginning = beginning;
+    this.ending = ending;
+    this.streams = streams;
+    first = beginning.moment().snapshot();
+    rows = RowLog.open(loop, vault, folder).map(this::rows).orElse(null);
+  }
+
+  /** {@code batches} is as for an {@link Ordering}. */
+  Ordering.Summary run(Consumer<Supplier<List<Request>>> batches, Progress progress) {
+    progress.update("reading the statements", 0, 0, "");
+    var schema =
+        Schema.during(beginning.moment().catalog(), ending.moment().catalog(), statements());
+    if (rows != null) {
+      TableTracer.apply(schema, rows.index().log, first, new BaseRows(loads(), base()));
+    }
+    var survivors =
+        new SurvivingRows(
+            schema,
+            this::written,
+            this::statements,
+            this::records,
+            this::sequenceMovers,
+            rows == null ? null : rows.index());
+    var ordering =
+        new Ordering(
+            schema,
+            beginning.shell().server(),
+            first,
+            ending.moment().snapshot(),
+            loop.call(() -> vault.keys(folder, ClockJumps.KEYS)),
+            rows,
+            unseenLockers(),
+            new StoredTimes(
+                schema,
+                beginning.hasRows()
+                    ? new TimeWords(loads(), base())::in
+                    : TimeWords.anywhereIn(beginning.moment().catalog())),
+            ending.surroundings() == null ? List.of() : ending.surroundings().unlogged(),
+            batches);
+    long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
+    RawStream.merge(
+        streams.stream()
+            .map(
+                stream ->
+                    new RawStream(stream, new Intake(schema, survivors, first), ending.after()))
+            .toList(),
+        ordering,
+        done -> progress.update("ordering blocks", done, blocks, ""));
+    return ordering.finish();
+  }
+
+  private Stream<String> statements() {
+    return streams.stream().flatMap(RawBlocks::statements);
+  }
+
+  private Stream<Exchange> records() {
+    return streams.stream().flatMap(RawBlocks::records);
+  }
+
+  /** Those whose row changes the capture has. */
+  Set<String> decodedTables() {
+    return rows == null
+        ? Set.of()
+        : rows.index().keys.with(rows.upkeep().attached()).tables().keySet();
+  }
+
+  /** Saves what {@link #run} has learnt of the row changes' authors, and of cuts. */
+  void saveIndexes() {
+    if (rows != null) {
+      rows.authors().save();
+      rows.cuts().save();
+    }
+  }
+
+  private Ordering.Rows rows(RowLog log) {
+    return new Ordering.Rows(
+        new RowIndex(log, first),
+        new Authors(loop, vault, folder),
+        new CutIndexWriter(loop, vault, folder),
+        MENDS_CODEC.decode(loop.require(vault, folder, MENDS)),
+        new UpkeepFinder(beginning.moment(), ending.moment())
+            .find(
+                Objects.requireNonNullElse(ending.altered(), List.of()),
+                new WalCommits(loop, vault, GatewayControl.rawFolder(folder))));
+  }
+
+  private List<BaseParts.Load> loads() {
+    BaseParts parts = beginning.parts();
+    return parts == null ? List.of() : parts.loads();
+  }
+
+  private Archive base() {
+    return new Archive(
+        opening.baseParts() - 1, part -> loop.require(vault, folder, Captures.baseKey(part + 1)));
+  }
+
+  private UnseenLockers unseenLockers() {
+    return new UnseenLockers(
+        first,
+        ending.moment().snapshot().xmax() + Objects.requireNonNullElse(ending.unlisted(), 0L),
+        this::records,
+        () ->
+            LongStream.concat(
+                commits(WalTransaction::lockedNoRows),
+                StartNotes.read(loop, vault, folder).map(StartNotes::xids).stream()
+                    .flatMap(List::stream)
+                    .mapToLong(first::widen)));
+  }
+
+  /** The transactions that may have set a sequence back, with -1 for one that has no ID. */
+  private LongStream sequenceMovers() {
+    return LongStream.concat(
+        commits(it -> it.has(WalTransaction.Mark.SEQUENCE))
+            .filter(xid -> !first.sees(xid) && ending.moment().snapshot().sees(xid)),
+        new WalCommits(loop, vault, GatewayControl.rawFolder(folder))
+            .setBacks()
+            .mapToLong(xid -> xid == 0 ? -1 : first.widen(xid)));
+  }
+
+  /** The IDs of such transactions in the WAL. */
+  private LongStream commits(Predicate<WalTransaction> wanted) {
+    LongStream.Builder found = LongStream.builder();
+    new WalCommits(loop, vault, GatewayControl.rawFolder(folder))
+        .forEach(
+            writer -> {
+              if (wanted.test(writer)) {
+                found.add(first.widen(writer.xid()));
+              }
+            });
+    return found.build();
+  }
+
+  private List<List<String>> written(SurvivingRows.Wanted table) {
+    WrittenRows.Saved written =
+        ending.written() == null ? null : ending.written().get(table.qualified());
+    if (written == null) {
+      return List.of();
+    }
+    var rows = new WrittenRows(loop, vault, GatewayControl.rawFolder(folder));
+    long last = ending.moment().snapshot().xmax();
+    if (last <= 1L << 32) {
+      return rows.load(table, written, null);
+    }
+    WrittenRows.Saved lookAlikes =
+        StartNotes.read(loop, vault, folder)
+            .map(outset -> outset.lookAlikes().get(table.qualified()))
+            .orElse(null);
+    boolean known =
+        lookAlikes == null
+            ? !opening.digests().tables().containsKey(table.qualified())
+            : last - first.xmax() <= WrittenRows.LOOK_AHEAD;
+    return known ? rows.load(table, written, lookAlikes) : List.of();
+  }
+}

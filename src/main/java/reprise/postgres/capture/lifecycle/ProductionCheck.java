@@ -1,0 +1,86 @@
+package reprise.postgres.capture.lifecycle;
+
+import java.time.Duration;
+import java.util.List;
+import reprise.model.Failure;
+import reprise.postgres.capture.production.HazardFinder;
+import reprise.postgres.capture.production.Target;
+import reprise.postgres.capture.roster.Gateways;
+import reprise.postgres.changes.logical.Slot;
+import reprise.postgres.changes.wal.WalFiles;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.Problems;
+import reprise.postgres.state.base.Dump;
+import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.scan.PlannedCode;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.vault.Vault;
+
+/** Finds all at once what a start would find one by one. It only reads. */
+public final class ProductionCheck {
+  private static final Duration FOR_GATEWAYS = Duration.ofSeconds(10);
+  private static final String NO_ROW_CHANGES =
+      "a write that bypasses the gateways will be a gap, and there will be no slices or clones,"
+          + " since row changes cannot be recorded: ";
+
+  private ProductionCheck() {}
+
+  public static void ofServer(Database production, Problems found) {
+    found.attempt(
+        true,
+        "capture from a primary of version 13 or later, with track_counts = on",
+        () -> Start.requireFit(production));
+    for (String program : List.of("pg_dump", "pg_restore")) {
+      found.attempt(
+          true,
+          "put the client programs of production's version, or a later one, first on the PATH",
+          () -> Dump.requireProgram(program, production));
+    }
+    found.ask(
+        production,
+        Database.script(ProductionCheck.class, "problems.sql")
+            .replace("{users own}", ContentDigests.USERS_OWN)
+            .replace("{no row changes}", NO_ROW_CHANGES));
+    Slot.obstacles(production)
+        .forEach(it -> found.weakens(NO_ROW_CHANGES + it.getFirst(), it.getLast()));
+    String user = Database.quote(production.url().user());
+    found.attempt(
+        true,
+        "on production, ALTER ROLE " + user + " BYPASSRLS",
+        () -> Dump.requireEveryRow(production));
+    found.attempt(
+        true,
+        "on production, GRANT EXECUTE on these functions TO PUBLIC",
+        () -> HazardFinder.requireRights(production));
+    for (String code : PlannedCode.tablesOf(production).values()) {
+      found.blocks(
+          "reading a table would run another user's code with the rights of production's URL: "
+              + code,
+          "write the constant's value there, or make " + user + " the function's owner");
+    }
+    try {
+      WalFiles.requireAccess(production);
+    } catch (Failure denied) {
+      found.weakens(
+          "mismatches may be inconclusive, since only the WAL rules out writes that bypass the"
+              + " gateways: "
+              + Failure.describe(denied),
+          "in production's database, GRANT EXECUTE ON FUNCTION "
+              + WalFiles.READER
+              + " TO "
+              + user
+              + ". Where nobody may, replay once on an unchanged server first");
+    }
+  }
+
+  public static void ofGateways(
+      Env env, Cluster cluster, Vault vault, Database production, Problems found) {
+    var gateways = new Gateways(env, cluster, vault);
+    gateways.waitAtMost(FOR_GATEWAYS);
+    found.attempt(
+        true,
+        "run `reprise up` on the machine of each production gateway",
+        () -> gateways.requireTarget(Target.of(production)));
+  }
+}

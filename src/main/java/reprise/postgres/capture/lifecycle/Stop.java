@@ -1,0 +1,281 @@
+package reprise.postgres.capture.lifecycle;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureSource;
+import reprise.capture.Gap;
+import reprise.capture.Uncertainty.Cause;
+import reprise.model.Codec;
+import reprise.model.Failure;
+import reprise.postgres.capture.production.SnapshotAttempts;
+import reprise.postgres.capture.production.SnapshotReader;
+import reprise.postgres.capture.roster.ClockWitnesses;
+import reprise.postgres.capture.roster.Gateways;
+import reprise.postgres.capture.roster.Roster;
+import reprise.postgres.capture.stream.RawBlocks;
+import reprise.postgres.changes.logical.RowUse;
+import reprise.postgres.changes.wal.WalCommits;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.order.merge.Ordering;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.End;
+import reprise.postgres.state.describe.Needs;
+import reprise.postgres.state.describe.RecoveryLimit;
+import reprise.postgres.state.describe.Sequences;
+import reprise.runtime.Progress;
+import reprise.vault.Agreement;
+import reprise.vault.Vault;
+
+/**
+ * Ends a capture: takes its last snapshot, has the gateways seal their raw streams, and puts those
+ * in order as the capture's one stream. The recorders agree on each stage's result, so stops may be
+ * repeated, and may race.
+ */
+final class Stop {
+  private static final Logger LOG = LoggerFactory.getLogger(Stop.class);
+  private static final String ANSWERS = "postgres/answers";
+  private static final String CLOSING = "postgres/closing";
+  private static final Codec<CaptureSource.Closing> CLOSING_CODEC =
+      Codec.json(CaptureSource.Closing.class);
+
+  private final OffLoop loop;
+  private final ServerUrl url;
+  private final Vault vault;
+  private final Gateways gateways;
+  private final TrialRestore rehearsal;
+  private final String folder;
+  private final CaptureSource.Opening opening;
+  private final Progress progress;
+  private final List<Gap> gaps = new ArrayList<>();
+
+  Stop(
+      OffLoop loop,
+      ServerUrl url,
+      Vault vault,
+      Gateways gateways,
+      TrialRestore rehearsal,
+      String folder,
+      CaptureSource.Opening opening,
+      Progress progress) {
+    this.loop = loop;
+    this.url = url;
+    this.vault = vault;
+    this.gateways = gateways;
+    this.rehearsal = rehearsal;
+    this.folder = folder;
+    this.opening = opening;
+    this.progress = progress;
+  }
+
+  CaptureSource.Closing run() {
+    CaptureSource.Closing closing = once(CLOSING, CLOSING_CODEC, this::closeUnlessOvertaken);
+    if (closing.gaps().isEmpty()) {
+      loop.call(() -> vault.delete(GatewayControl.rawFolder(folder)));
+    }
+    return closing;
+  }
+
+  /** The stop that wins deletes the raw streams under the others. */
+  private CaptureSource.Closing closeUnlessOvertaken() {
+    try {
+      return close();
+    } catch (RuntimeException error) {
+      if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
+        throw error;
+      }
+      return agreedClosing().orElseThrow(() -> error);
+    }
+  }
+
+  private Optional<CaptureSource.Closing> agreedClosing() {
+    return loop.call(() -> Agreement.chosen(vault, folder, CLOSING)).map(CLOSING_CODEC::decode);
+  }
+
+  private CaptureSource.Closing close() {
+    gateways.requireAllKnown();
+    Beginning beginning = Beginning.read(loop, vault, folder);
+    EndState ending = once(End.KEY, EndState.CODEC, () -> end(beginning));
+    var roster = Roster.of(loop, vault, gateways, folder, beginning);
+    Roster.Answers answers =
+        once(
+            ANSWERS,
+            Codec.json(Roster.Answers.class),
+            () -> roster.stop(ending.misdated() != null));
+    once(Sequences.KEY, Sequences.CODEC, () -> visit(reader -> reader.read(Sequences::of)));
+    long end = ending.moment().snapshot().clock();
+    BiConsumer<Cause, String> gap =
+        (code, cause) ->
+            gaps.add(
+                new Gap(
+                    instant(opening.wallMicros()),
+                    instant(Math.max(end, opening.wallMicros())),
+                    code,
+                    cause));
+    if (!ending.server().equals(opening.database())) {
+      gap.accept(
+          Cause.PRODUCTION_LOST,
+          "PostgreSQL was restarted or replaced, so some commits may not be recorded");
+    } else if (Boolean.TRUE.equals(ending.crashed())) {
+      gap.accept(
+          Cause.PRODUCTION_LOST,
+          "PostgreSQL recovered from a crash, which empties unlogged tables and may lose commits");
+    }
+    endRowChanges(beginning);
+    Remains.save(
+        loop,
+        vault,
+        folder,
+        Objects.requireNonNullElse(answers.streams(), roster.streams()),
+        () -> gaps.isEmpty() ? null : visit(it -> Remains.servingSince(it.present())));
+    List<RawBlocks> streams = roster.sealedStreams(answers, opening, end, gaps::add);
+    if (gaps.isEmpty() && ending.misdated() != null) {
+      gap.accept(Cause.DISORDER, ending.misdated());
+    }
+    if (gaps.isEmpty()) {
+      try {
+        return order(
+            beginning,
+            ending,
+            streams,
+            it -> gap.accept(Cause.UNRECORDED_COMMIT, Objects.requireNonNull(it.gap())));
+      } catch (Failure failure) {
+        if (failure.kind != Failure.Kind.REFUSED) {
+          throw failure;
+        }
+        gap.accept(Cause.DISORDER, Failure.describe(failure));
+      }
+    }
+    return new CaptureSource.Closing(List.of(), end, ending.digests(), gaps, List.of());
+  }
+
+  /**
+   * The gateways record on until this is saved. So a stop that is killed before then has ended
+   * nothing, and the next one takes a later snapshot.
+   */
+  private EndState end(Beginning beginning) {
+    report("digesting production's tables", 0, 0);
+    return new LastSnapshot(loop, url, vault, folder, beginning.hasRows())
+        .take(
+            beginning.moment().snapshot(),
+            opening.digests(),
+            () ->
+                new ClockWitnesses(
+                    loop,
+                    vault,
+                    gateways,
+                    folder,
+                    Roster.of(loop, vault, gateways, folder, beginning).streams()));
+  }
+
+  void endRowChanges(Beginning beginning) {
+    report("reading the row changes", 0, 0);
+    if (!beginning.hasRows()) {
+      once(
+          RecoveryLimit.KEY,
+          RecoveryLimit.CODEC,
+          () -> visit(it -> RecoveryLimit.write(it.present())));
+    }
+    if (gateways.rowChanges(vault, folder).end().isPresent()) {
+      once(OrderingPass.MENDS, OrderingPass.MENDS_CODEC, rehearsal::allowsMending);
+    }
+  }
+
+  /** Writes the capture's stream. {@code gap} hears of a write that it cannot hold. */
+  CaptureSource.Closing order(
+      Beginning beginning,
+      EndState ending,
+      List<RawBlocks> streams,
+      Consumer<BypassCheck.Finding> gap) {
+    var saved = new SavedOrder(loop, vault, folder, ending, streams);
+    SavedOrder.Order order =
+        saved.find().orElseGet(() -> runPass(beginning, ending, streams, saved));
+    Ordering.Summary summary = order.summary();
+    report("looking for writes that bypassed the gateways", 0, 0);
+    BypassCheck.Finding bypass =
+        visit(
+            reader ->
+                new BypassCheck(
+                        reader,
+                        summary.recordedXids(),
+                        summary.reach(),
+                        ending,
+                        () -> streams.stream().flatMap(RawBlocks::texts),
+                        order.decodedTables())
+                    .find(
+                        new WalCommits(loop, vault, GatewayControl.rawFolder(folder)), beginning));
+    if (bypass.gap() != null) {
+      gap.accept(bypass);
+    }
+    Optional<CaptureSource.Closing> agreed = agreedClosing();
+    if (agreed.isPresent()) {
+      // What it has read of the raw folder may not have been whole, so it saves nothing.
+      return agreed.get();
+    }
+    RowUse use = summary.rows();
+    if (use != null && gaps.isEmpty()) {
+      use.save(loop, vault, folder);
+      use.note().forEach(LOG::warn);
+    }
+    return new CaptureSource.Closing(
+        List.of(order.stream()),
+        ending.moment().snapshot().clock(),
+        ending.digests(),
+        gaps,
+        summary.caveats(),
+        null,
+        Stream.concat(bypass.doubts().stream(), summary.taints().stream()).toList());
+  }
+
+  private SavedOrder.Order runPass(
+      Beginning beginning, EndState ending, List<RawBlocks> streams, SavedOrder saved) {
+    var draft = new DraftStream(loop, vault, folder);
+    var pass = new OrderingPass(loop, vault, folder, opening, beginning, ending, streams);
+    Ordering.Summary summary =
+        pass.run(draft::append, (phase, done, total, _) -> report(phase, done, total));
+    String stream = draft.seal(ending.moment().snapshot().clock());
+    var order = new SavedOrder.Order(stream, summary, pass.decodedTables());
+    if (agreedClosing().isPresent()) {
+      return order;
+    }
+    pass.saveIndexes();
+    loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(summary.needs()));
+    return saved.save(order);
+  }
+
+  /** Reads production briefly, under a new snapshot. */
+  <T> T visit(Function<SnapshotReader, T> work) {
+    return new SnapshotAttempts(loop)
+        .repeat(
+            url,
+            folder,
+            reader -> {
+              reader.freeze();
+              return work.apply(reader);
+            });
+  }
+
+  private void report(String phase, long done, long total) {
+    loop.env().execute(() -> progress.update(phase, done, total, ""));
+  }
+
+  private <T> T once(String key, Codec<T> codec, Supplier<T> work) {
+    return loop.once(vault, folder, key, codec, work);
+  }
+
+  private static Instant instant(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+}

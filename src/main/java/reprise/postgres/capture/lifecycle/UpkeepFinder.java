@@ -1,0 +1,124 @@
+package reprise.postgres.capture.lifecycle;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.changes.logical.AlteredRelation;
+import reprise.postgres.changes.logical.Upkeep;
+import reprise.postgres.changes.wal.WalCommits;
+import reprise.postgres.changes.wal.WalTransaction;
+import reprise.postgres.order.merge.UpkeepSchedule;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.state.describe.CaptureBoundary;
+
+/**
+ * Finds which transactions attached, detached or dropped partitions, or refreshed views. The
+ * catalog at a capture's end shows the last for each relation that is left. The WAL shows the
+ * others, when each committed, and the transaction that a subtransaction was of.
+ */
+final class UpkeepFinder {
+  private final Snapshot first;
+  private final Catalog start;
+  private final Map<Long, Catalog.Relation> before;
+  private final Map<Long, Catalog.Relation> after;
+  private final Map<Long, Set<Upkeep>> byXid = new HashMap<>();
+  private final Set<Long> topLevel = new HashSet<>();
+  private final Map<Long, Long> times = new HashMap<>();
+
+  UpkeepFinder(CaptureBoundary start, CaptureBoundary end) {
+    first = start.snapshot();
+    this.start = start.catalog();
+    before = byOid(start.catalog());
+    after = byOid(end.catalog());
+  }
+
+  UpkeepSchedule find(List<AlteredRelation> altered, WalCommits trail) {
+    altered.forEach(
+        it -> upkeepOf(it).ifPresent(upkeep -> of(first.widen((int) it.xmin())).add(upkeep)));
+    if (!byXid.isEmpty() || before.keySet().stream().anyMatch(this::isDroppedPartition)) {
+      follow(trail);
+    }
+    return new UpkeepSchedule(byXid, topLevel, times);
+  }
+
+  private Optional<Upkeep> upkeepOf(AlteredRelation altered) {
+    Catalog.Relation now = after.get(altered.oid());
+    if (now == null) {
+      return Optional.empty();
+    } else if (now.kind().equals("m")) {
+      return Optional.of(Upkeep.refresh(now.qualified(), false))
+          .filter(_ -> isLastingView(now.oid()));
+    }
+    return altered.parent().isEmpty()
+        ? parentAtStart(now.oid()).map(parent -> Upkeep.detach(now.qualified(), parent))
+        : Optional.of(Upkeep.attach(now.qualified(), altered));
+  }
+
+  private void follow(WalCommits trail) {
+    var drops = new TreeMap<String, Long>();
+    trail.forEach(
+        commit -> {
+          long xid = first.widen(commit.xid());
+          long oid = Integer.toUnsignedLong(commit.file());
+          Catalog.Relation relation =
+              commit.has(WalTransaction.Mark.OF_RELATION) ? before.get(oid) : null;
+          Set<Upkeep> ofChild =
+              commit.has(WalTransaction.Mark.OF_SUBTRANSACTION)
+                  ? byXid.remove(first.widen(commit.file()))
+                  : null;
+          if (ofChild != null) {
+            of(xid).addAll(ofChild);
+          } else if (relation != null && isLastingView(oid)) {
+            of(xid).add(Upkeep.refresh(relation.qualified(), false));
+          } else if (relation != null && isDroppedPartition(oid)) {
+            drops.put(relation.qualified(), xid);
+          }
+          if (byXid.containsKey(xid)) {
+            topLevel.add(xid);
+          }
+        });
+    drops.forEach((table, xid) -> of(xid).add(Upkeep.drop(table)));
+    topLevel.addAll(drops.values());
+    trail
+        .times()
+        .filter(it -> byXid.containsKey(first.widen(it.xid())))
+        .forEach(it -> times.put(first.widen(it.xid()), it.micros()));
+  }
+
+  private boolean isLastingView(long oid) {
+    Catalog.Relation view = before.get(oid);
+    return view != null && view.kind().equals("m") && view.equals(after.get(oid));
+  }
+
+  private boolean isDroppedPartition(long oid) {
+    return !after.containsKey(oid) && parentAtStart(oid).isPresent();
+  }
+
+  private Optional<String> parentAtStart(long oid) {
+    Catalog.Relation table = before.get(oid);
+    List<String> parents =
+        table == null || table.ancestors().isEmpty()
+            ? List.of()
+            : start.relations().stream()
+                .filter(
+                    it -> it.kind().equals("p") && it.name().equals(table.ancestors().getLast()))
+                .map(Catalog.Relation::qualified)
+                .toList();
+    return parents.size() == 1 ? Optional.of(parents.getFirst()) : Optional.empty();
+  }
+
+  private Set<Upkeep> of(long xid) {
+    return byXid.computeIfAbsent(xid, _ -> new LinkedHashSet<>());
+  }
+
+  private static Map<Long, Catalog.Relation> byOid(Catalog catalog) {
+    return catalog.relations().stream().collect(Collectors.toMap(Catalog.Relation::oid, it -> it));
+  }
+}

@@ -1,0 +1,88 @@
+package reprise.postgres.capture.production;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureSource;
+import reprise.model.Failure;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.ServerUrl;
+import reprise.runtime.Futures;
+
+/** A command's tries at reading production under one snapshot, and what they have learnt. */
+public final class SnapshotAttempts {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotAttempts.class);
+  private static final int LEAST = 6;
+  private static final Duration FIRST_REST = Duration.ofMillis(100);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(5);
+
+  /** The relations that clients locked or changed under earlier tries. */
+  public final Set<Long> contended = new ConcurrentSkipListSet<>();
+
+  private final OffLoop loop;
+  private final Duration patience;
+  private final long began = System.nanoTime();
+  private int failures;
+  private Duration rest = Duration.ZERO;
+
+  /** It gives up once {@code patience} has run out, but not within its first few tries. */
+  public SnapshotAttempts(OffLoop loop, Duration patience) {
+    this.loop = loop;
+    this.patience = patience;
+  }
+
+  public SnapshotAttempts(OffLoop loop) {
+    this(loop, Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS));
+  }
+
+  public int failures() {
+    return failures;
+  }
+
+  public boolean isOverdue() {
+    return System.nanoTime() - began > patience.toNanos();
+  }
+
+  /** Gives the work a new reader each time that it is overtaken. */
+  public <T> T repeat(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
+    while (true) {
+      rest();
+      try {
+        return once(url, folder, work);
+      } catch (Overtaken overtaken) {
+        count(overtaken);
+      }
+    }
+  }
+
+  public <T> T once(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
+    try (var reader = new SnapshotReader(url, folder, contended, patience)) {
+      return work.apply(reader);
+    } catch (Failure failure) {
+      throw failure.code == Failure.Code.LINK_LOST
+          ? new Overtaken(Failure.describe(failure))
+          : failure;
+    }
+  }
+
+  /** Comes before each try. */
+  public void rest() {
+    loop.call(() -> Futures.sleep(loop.env(), rest));
+  }
+
+  /** Fails if that was the last try. */
+  public void count(Overtaken overtaken) {
+    if (++failures >= LEAST && isOverdue()) {
+      throw Failure.failed(
+          "gave way to production's clients %d times, last because %s: try again when that is over"
+              .formatted(failures, overtaken.getMessage()));
+    }
+    LOG.warn("trying again with a later snapshot: {}", overtaken.getMessage());
+    rest =
+        Duration.ofMillis(
+            Math.clamp(2 * rest.toMillis(), FIRST_REST.toMillis(), LONGEST_REST.toMillis()));
+  }
+}

@@ -1,0 +1,88 @@
+package reprise.postgres.capture.stream;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import reprise.capture.Captures;
+import reprise.capture.block.Block;
+import reprise.capture.block.BlockReader;
+import reprise.model.Statement;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.raw.Exchange;
+import reprise.sqltext.SqlShape;
+import reprise.vault.Vault;
+
+/** The blocks of a gateway's raw stream. Each is fetched when an iterator comes to it. */
+public record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
+    implements Iterable<CompletableFuture<List<Exchange>>> {
+  private static final int READS_AT_ONCE = 8;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  @Override
+  public Iterator<CompletableFuture<List<Exchange>>> iterator() {
+    return keys.stream().map(key -> fetch(key).thenApplyAsync(RawBlocks::decode)).iterator();
+  }
+
+  /** The server's clock had reached this by its last record. */
+  public long reached() {
+    return keys.isEmpty()
+        ? 0
+        : decode(OffLoop.await(fetch(keys.getLast()))).stream()
+            .mapToLong(record -> record.start)
+            .max()
+            .orElse(0);
+  }
+
+  /** The last horizon before a time. A block that was never confirmed may be absent. */
+  public OptionalLong horizonBefore(long time) {
+    return keys.reversed().stream()
+        .flatMap(key -> loop.call(() -> vault.get(folder, key)).stream())
+        .flatMap(block -> Exchange.allOf(Block.decode(block)).reversed().stream())
+        .mapToLong(record -> record.horizon)
+        .filter(horizon -> horizon < time)
+        .findFirst();
+  }
+
+  /** The shapes of its statements, once a block, from a pass of its own. */
+  public Stream<String> statements() {
+    return ofEachBlock(all -> all.stream().map(new VaryingLiterals(all)::shapeOf));
+  }
+
+  /** The same, with all literals that the gateway left in. */
+  public Stream<String> texts() {
+    return ofEachBlock(all -> all.stream().map(it -> SqlShape.key(it.text())));
+  }
+
+  /** From a pass of their own. */
+  public Stream<Exchange> records() {
+    return keys.stream()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, key -> decode(OffLoop.await(fetch(key)))))
+        .flatMap(List::stream);
+  }
+
+  private Stream<String> ofEachBlock(Function<List<Statement>, Stream<String>> read) {
+    Function<String, List<String>> ofBlock =
+        key ->
+            read.apply(new BlockReader(OffLoop.await(fetch(key))).statements()).distinct().toList();
+    return keys.stream()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE + CORES, ofBlock))
+        .flatMap(List::stream);
+  }
+
+  private CompletableFuture<byte[]> fetch(String key) {
+    return loop.start(() -> new Captures(loop.env(), vault).readBlock(folder, key));
+  }
+
+  private static List<Exchange> decode(byte[] block) {
+    List<Exchange> records = Exchange.allOf(Block.decode(block));
+    if (records.stream().anyMatch(it -> it.is(Exchange.Flag.EXTENDED))) {
+      var literals = new VaryingLiterals(records.stream().map(it -> it.statement).toList());
+      records.forEach(literals::takeOut);
+    }
+    return records;
+  }
+}

@@ -1,0 +1,93 @@
+package reprise.postgres.changes.logical;
+
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import reprise.capture.block.Packing;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.postgres.connection.OffLoop;
+import reprise.vault.Vault;
+
+/**
+ * Which request made which row changes. The ordering pass notes each by its place. Some places stay
+ * empty, so a request's ID is its place less the empty ones before it.
+ */
+public final class Authors {
+  private static final String PARTS = "postgres/rows/authors/";
+  private static final String EMPTY_PLACES = "postgres/rows/empty-places";
+
+  /** A request's transaction, the LSN after it, and its place. */
+  private record Author(long xid, long until, long place) {}
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final String folder;
+  private final BitSet emptyPlaces = new BitSet();
+  private final ByteWriter part = new ByteWriter();
+  private Author latest = new Author(0, 0, 0);
+  private int parts;
+
+  public Authors(OffLoop loop, Vault vault, String folder) {
+    this.loop = loop;
+    this.vault = vault;
+    this.folder = folder;
+  }
+
+  /**
+   * {@code until} is beyond all its changes, and before those of its transaction's next request.
+   */
+  public void note(long xid, long until, long place) {
+    part.signed(xid - latest.xid).signed(until - latest.until).signed(place - latest.place);
+    latest = new Author(xid, until, place);
+    if (part.size() >= Part.FULL_BYTES) {
+      cut();
+    }
+  }
+
+  public void noteEmpty(long place) {
+    emptyPlaces.set(Math.toIntExact(place));
+  }
+
+  public void save() {
+    cut();
+    loop.put(
+        vault, folder, EMPTY_PLACES, Packing.of(new ByteWriter().raw(emptyPlaces.toByteArray())));
+  }
+
+  /** The ID of the request that left each version. A bypass commit's are missing. */
+  public Map<Versions.Version, Long> of(Collection<Versions.Version> versions) {
+    Map<Long, List<Versions.Version>> byXid =
+        versions.stream().collect(Collectors.groupingBy(Versions.Version::xid));
+    var places = new HashMap<Versions.Version, Long>();
+    for (String key : loop.call(() -> vault.keys(folder, PARTS))) {
+      ByteReader in = unpack(key);
+      for (var next = new Author(0, 0, 0); in.hasMore(); ) {
+        next =
+            new Author(next.xid + in.signed(), next.until + in.signed(), next.place + in.signed());
+        for (Versions.Version version : byXid.getOrDefault(next.xid, List.of())) {
+          if (version.position() < next.until) {
+            places.putIfAbsent(version, next.place);
+          }
+        }
+      }
+    }
+    ByteReader bits = unpack(EMPTY_PLACES);
+    BitSet empty = BitSet.valueOf(bits.raw(bits.remaining()));
+    places.replaceAll((_, place) -> place - empty.get(0, Math.toIntExact(place)).cardinality());
+    return places;
+  }
+
+  private void cut() {
+    loop.put(vault, folder, PARTS + "%08d".formatted(parts++), Packing.of(part));
+    part.truncate(0);
+    latest = new Author(0, 0, 0);
+  }
+
+  private ByteReader unpack(String key) {
+    return Packing.unpack(new ByteReader(loop.require(vault, folder, key)));
+  }
+}

@@ -1,0 +1,108 @@
+package reprise.postgres.changes.logical;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import reprise.model.ByteReader;
+import reprise.postgres.raw.Snapshot;
+import reprise.runtime.Caches;
+
+/**
+ * Tells which parts of a {@link RowLog} have which transactions, of those that a snapshot does not
+ * see. It reads only as far as it must, and takes 4 bytes of {@link SpillSpace} for each ID.
+ * Several threads may use it at once.
+ */
+final class PartIndex {
+  private static final int PARTS_AT_ONCE = 16;
+
+  /** So that a process reads a log once, however many slices it prepares. */
+  private static final Cache<Key, PartIndex> SHARED = Caches.ofSize(4);
+
+  private record Key(String folder, int parts, long xmax, long clock) {
+    static Key of(RowLog log, Snapshot first) {
+      return new Key(log.folder(), log.parts(), first.xmax(), first.clock());
+    }
+  }
+
+  private final Snapshot first;
+  private final int parts;
+
+  /** For each ID from the snapshot's lowest on, its first part plus one, or 0. */
+  private final SpillingInts firstParts = new SpillingInts();
+
+  /** The lowest and the highest ID in each part that has been read. */
+  private final List<LongSummaryStatistics> ranges = new ArrayList<>();
+
+  private volatile boolean complete;
+
+  PartIndex(Snapshot first, int parts) {
+    this.first = first;
+    this.parts = parts;
+    complete = parts == 0;
+  }
+
+  static PartIndex shared(RowLog log, Snapshot first) {
+    return SHARED.get(Key.of(log, first), _ -> new PartIndex(first, log.parts()));
+  }
+
+  /** Takes the next part. */
+  synchronized void add(byte[] blob) {
+    var range = new LongSummaryStatistics();
+    IntList xids = Part.xids(new ByteReader(blob));
+    for (int i = 0; i < xids.size(); i++) {
+      long xid = first.widen(xids.getInt(i));
+      if (!first.sees(xid)) {
+        firstParts.setIfZero(place(xid), ranges.size() + 1);
+        range.accept(xid);
+      }
+    }
+    ranges.add(range);
+    complete = ranges.size() == parts;
+  }
+
+  /** Gives the parts from one number up to another. */
+  interface Reader {
+    Stream<byte[]> blobs(int from, int to);
+  }
+
+  /** It is -1 if the transaction is in none. */
+  int firstPartOf(long xid, Reader log) {
+    if (first.sees(xid)) {
+      return -1;
+    }
+    return complete ? known(xid) : readUpTo(xid, log);
+  }
+
+  /** False only for a part that has been read, and has none of those transactions. */
+  boolean mayHave(int part, LongPredicate wanted) {
+    LongSummaryStatistics range;
+    synchronized (this) {
+      if (part >= ranges.size()) {
+        return true;
+      }
+      range = ranges.get(part);
+    }
+    return LongStream.rangeClosed(range.getMin(), range.getMax()).anyMatch(wanted);
+  }
+
+  private synchronized int readUpTo(long xid, Reader log) {
+    while (known(xid) < 0 && !complete) {
+      log.blobs(ranges.size(), Math.min(parts, ranges.size() + PARTS_AT_ONCE))
+          .forEachOrdered(this::add);
+    }
+    return known(xid);
+  }
+
+  private int known(long xid) {
+    return place(xid) < firstParts.size() ? firstParts.getInt(place(xid)) - 1 : -1;
+  }
+
+  private int place(long xid) {
+    return Math.toIntExact(xid - first.lowestUnseen());
+  }
+}

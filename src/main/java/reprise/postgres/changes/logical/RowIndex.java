@@ -1,0 +1,158 @@
+package reprise.postgres.changes.logical;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import reprise.model.Failure;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.raw.Snapshot;
+
+/**
+ * Finds a transaction's row changes by its ID. It is quick if those that are asked for lie close
+ * together. Several threads may use it at once.
+ */
+public final class RowIndex {
+  private static final int CACHED_PARTS = 64;
+  private static final int PARTS_AHEAD = 4;
+  private static final int MAX_PARTS_EACH = 128;
+
+  /** {@code micros} is the server's clock just before it committed. */
+  public record Commit(long xid, long micros, List<RowChange> changes) {
+    /** Those from one position of the log up to another. */
+    public List<RowChange> between(long from, long to) {
+      return changes.subList(countBefore(from), countBefore(to));
+    }
+
+    private int countBefore(long position) {
+      return -1
+          - Collections.binarySearch(
+              changes, changes.getFirst(), (it, _) -> it.position() < position ? -1 : 1);
+    }
+
+    public String describe() {
+      return "transaction %d at %s".formatted(xid, Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+    }
+  }
+
+  public final RowKeys keys;
+
+  public final RowLog log;
+  private final Snapshot first;
+  private final PartIndex parts;
+
+  /** The least recently used goes first. By frequency, a part that is read ahead would. */
+  private final Int2ObjectLinkedOpenHashMap<CompletableFuture<Int2ObjectMap<byte[]>>> cache =
+      new Int2ObjectLinkedOpenHashMap<>();
+
+  /** The last parts that {@link #parts} has read, which are likely to be wanted next. */
+  private final Map<Integer, byte[]> justRead = new ConcurrentHashMap<>();
+
+  private int furthest;
+
+  /** It has those that {@code first} does not see. It reads the whole log at once. */
+  public RowIndex(RowLog log, Snapshot first) {
+    this(log, first, new PartIndex(first, log.parts()));
+    log.blobs().forEachOrdered(parts::add);
+  }
+
+  private RowIndex(RowLog log, Snapshot first, PartIndex parts) {
+    this.log = log;
+    this.first = first;
+    this.parts = parts;
+    keys = log.keys;
+  }
+
+  /** One that reads the log only as far as it is asked, and as this process has not yet. */
+  public static RowIndex onDemand(RowLog log, Snapshot first) {
+    return new RowIndex(log, first, PartIndex.shared(log, first));
+  }
+
+  /** Whether it committed changes to rows. */
+  public boolean has(long xid) {
+    return parts.firstPartOf(xid, this::readForIndex) >= 0;
+  }
+
+  /** Whether its changes take more than that as text. */
+  public boolean exceeds(long xid, long bytes) {
+    long left = bytes;
+    int part = parts.firstPartOf(xid, this::readForIndex);
+    for (; left >= 0 && part >= 0 && part < log.parts(); part++) {
+      byte[] lines = OffLoop.await(pieces(part)).get((int) xid);
+      if (lines == null) {
+        break;
+      }
+      left -= lines.length;
+    }
+    return left < 0;
+  }
+
+  /** Empty if it has none, or too many to hold in memory, or one in an unknown form. */
+  public Optional<Commit> find(long xid) {
+    var changes = new ArrayList<RowChange>();
+    int part = parts.firstPartOf(xid, this::readForIndex);
+    for (int i = 0; part >= 0 && i < MAX_PARTS_EACH; i++) {
+      byte[] lines = lines(part + i, xid);
+      Part.Piece piece;
+      try {
+        piece = Part.piece(lines);
+      } catch (Failure unknownForm) {
+        return Optional.empty();
+      }
+      changes.addAll(piece.changes());
+      if (piece.committedMicros() != 0) {
+        return Optional.of(
+            new Commit(xid, Math.max(first.clock(), piece.committedMicros()), changes));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Stream<byte[]> readForIndex(int from, int to) {
+    justRead.clear();
+    List<byte[]> blobs = log.blobs(from, to).toList();
+    for (int part = from; part < to; part++) {
+      justRead.put(part, blobs.get(part - from));
+    }
+    return blobs.stream();
+  }
+
+  private byte[] lines(int part, long xid) {
+    return Objects.requireNonNull(OffLoop.await(pieces(part)).get((int) xid));
+  }
+
+  /** Whoever first comes to a part has the next ones read, so that nobody waits for those. */
+  private synchronized CompletableFuture<Int2ObjectMap<byte[]>> pieces(int part) {
+    furthest = Math.max(furthest, part);
+    while (furthest < Math.min(part + PARTS_AHEAD, log.parts() - 1)) {
+      var _ = load(++furthest);
+    }
+    return load(part);
+  }
+
+  private CompletableFuture<Int2ObjectMap<byte[]>> load(int part) {
+    CompletableFuture<Int2ObjectMap<byte[]>> pieces = cache.getAndMoveToLast(part);
+    if (pieces == null) {
+      pieces =
+          CompletableFuture.supplyAsync(
+              () ->
+                  Part.split(
+                      Objects.requireNonNullElseGet(justRead.remove(part), () -> log.blob(part))),
+              Thread::startVirtualThread);
+      var _ = cache.put(part, pieces);
+      if (cache.size() > CACHED_PARTS) {
+        var _ = cache.removeFirst();
+      }
+    }
+    return pieces;
+  }
+}

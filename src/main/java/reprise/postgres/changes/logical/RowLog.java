@@ -1,0 +1,229 @@
+package reprise.postgres.changes.logical;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reprise.model.ByteReader;
+import reprise.model.Codec;
+import reprise.model.Failure;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.WorkQueue;
+import reprise.postgres.raw.Snapshot;
+import reprise.vault.Vault;
+
+/**
+ * A capture's whole row changes, in the order of the server's log. That is not the order in which
+ * snapshots see commits, so they are cut by transaction and never by position.
+ */
+public final class RowLog {
+  public static final String SEAL = "postgres/rows/seal";
+  private static final int READS_AT_ONCE = 8;
+  private static final int SAMPLED_PARTS = 64;
+  private static final int CHECKS_AT_ONCE = 1024;
+
+  /** {@code lost} is empty if the parts hold every commit of the window, or else says why not. */
+  record Seal(int parts, RowKeys keys, String lost, List<Bookmark.Takeover> takeovers) {
+    static final Codec<Seal> CODEC = Codec.json(Seal.class);
+
+    /** Captures before version 9 had one reader. */
+    Seal {
+      takeovers = Objects.requireNonNullElse(takeovers, List.of());
+    }
+
+    String keyOfPart(int number) {
+      return Bookmark.keyOfPart(takeovers, number);
+    }
+
+    static Seal lost(String why) {
+      return new Seal(0, RowKeys.NONE, why, List.of());
+    }
+  }
+
+  /** Takes a change, and the ID of its transaction. */
+  public interface Visitor {
+    void visit(long xid, RowChange change);
+  }
+
+  /** The changes between a capture's two ends, of the transactions that a run has. */
+  public record Window(RowLog log, Snapshot first, Snapshot last, LongPredicate has) {
+    public RowKeys keys() {
+      return log.keys;
+    }
+
+    public void forEach(Visitor visitor) {
+      log.between(first, last, has, visitor);
+    }
+  }
+
+  public final RowKeys keys;
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final String folder;
+  private final Seal seal;
+  private final int parts;
+
+  private RowLog(OffLoop loop, Vault vault, String folder, Seal seal) {
+    this.loop = loop;
+    this.vault = vault;
+    this.folder = folder;
+    this.seal = seal;
+    keys = seal.keys;
+    parts = seal.parts;
+  }
+
+  /** Empty if the capture has none, or not all. */
+  public static Optional<RowLog> open(OffLoop loop, Vault vault, String folder) {
+    return seal(loop, vault, folder)
+        .filter(seal -> seal.lost.isEmpty())
+        .map(seal -> new RowLog(loop, vault, folder, seal));
+  }
+
+  /** Empty unless the capture began to record them, and does without. */
+  public static Optional<String> whyLost(OffLoop loop, Vault vault, String folder) {
+    return seal(loop, vault, folder).map(Seal::lost).filter(why -> !why.isEmpty());
+  }
+
+  private static Optional<Seal> seal(OffLoop loop, Vault vault, String folder) {
+    return loop.call(() -> vault.get(folder, SEAL)).map(Seal.CODEC::decode);
+  }
+
+  /** Gives the seal back if each of its parts has two good copies. */
+  static Seal verify(OffLoop loop, Vault vault, String folder, Seal seal) {
+    return IntStream.range(0, seal.parts)
+        .mapToObj(seal::keyOfPart)
+        .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
+        .flatMap(keys -> loop.call(() -> vault.verify(folder, keys)).stream())
+        .filter(copies -> copies.good() < 2)
+        .findFirst()
+        .map(copies -> Seal.lost("no good copy is left of " + copies.key()))
+        .orElse(seal);
+  }
+
+  /** Visits the changes that lead from the state under one snapshot to that under a later one. */
+  public void between(Snapshot from, Snapshot to, Visitor visitor) {
+    between(from, to, _ -> true, visitor);
+  }
+
+  private void between(Snapshot from, Snapshot to, LongPredicate wanted, Visitor visitor) {
+    PartIndex index = PartIndex.shared(this, from);
+    blobs(IntStream.range(0, parts).filter(part -> index.mayHave(part, wanted)))
+        .filter(
+            blob ->
+                Part.xids(new ByteReader(blob)).intStream().mapToLong(from::widen).anyMatch(wanted))
+        .forEachOrdered(
+            blob ->
+                Part.split(blob)
+                    .forEach(
+                        (low, lines) -> {
+                          long xid = from.widen(low);
+                          if (to.sees(xid) && !from.sees(xid) && wanted.test(xid)) {
+                            Part.piece(lines).changes().forEach(it -> visitor.visit(xid, it));
+                          }
+                        }));
+  }
+
+  /** The IDs of all its transactions, in the order of their commits. */
+  public LongList commits(Snapshot first) {
+    var commits = new LongArrayList();
+    blobs()
+        .forEachOrdered(
+            blob -> {
+              for (int low : Part.xids(new ByteReader(blob)).toIntArray()) {
+                if (commits.isEmpty() || commits.topLong() != first.widen(low)) {
+                  commits.add(first.widen(low));
+                }
+              }
+            });
+    return commits;
+  }
+
+  /**
+   * Visits the changes to some tables that a snapshot does not see, the last first, as {@code
+   * digest} gives each part's on any thread. Stops at one in an unknown form, and then returns
+   * false.
+   */
+  public <T> boolean backward(
+      Snapshot first,
+      Set<String> tables,
+      Function<List<RowChange>, T> digest,
+      Consumer<T> visitor) {
+    return IntStream.range(0, parts)
+        .mapToObj(i -> parts - 1 - i)
+        .gather(
+            Gatherers.mapConcurrent(
+                WorkQueue.ofThisMachine(),
+                part -> changes(blob(part), first, tables).map(it -> digest.apply(it.reversed()))))
+        .allMatch(
+            changes -> {
+              changes.ifPresent(visitor);
+              return changes.isPresent();
+            });
+  }
+
+  /** The tables in an even sample of the parts. */
+  public Set<String> oftenChanged() {
+    return IntStream.iterate(0, i -> i < parts, i -> i + Math.ceilDiv(parts, SAMPLED_PARTS))
+        .boxed()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, part -> Part.tables(blob(part))))
+        .flatMap(Set::stream)
+        .collect(Collectors.toSet());
+  }
+
+  /** About how large the changes are as text, if every part is full. */
+  public long mostBytes() {
+    return (long) parts * Part.FULL_BYTES;
+  }
+
+  private static Optional<List<RowChange>> changes(
+      byte[] blob, Snapshot first, Set<String> tables) {
+    var changes = new ArrayList<RowChange>();
+    try {
+      Part.forEachChange(
+          blob,
+          (xid, position, line) -> {
+            if (!first.sees(first.widen(xid)) && tables.contains(RowChange.tableOf(line))) {
+              changes.add(RowChange.parse(position, line));
+            }
+          });
+    } catch (Failure unknownForm) {
+      return Optional.empty();
+    }
+    return Optional.of(changes);
+  }
+
+  int parts() {
+    return parts;
+  }
+
+  String folder() {
+    return folder;
+  }
+
+  Stream<byte[]> blobs() {
+    return blobs(0, parts);
+  }
+
+  Stream<byte[]> blobs(int from, int to) {
+    return blobs(IntStream.range(from, to));
+  }
+
+  private Stream<byte[]> blobs(IntStream numbers) {
+    return numbers.boxed().gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::blob));
+  }
+
+  byte[] blob(int part) {
+    return loop.require(vault, folder, seal.keyOfPart(part));
+  }
+}

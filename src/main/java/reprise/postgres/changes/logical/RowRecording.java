@@ -1,0 +1,139 @@
+package reprise.postgres.changes.logical;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureSource;
+import reprise.model.Failure;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
+import reprise.runtime.Futures;
+import reprise.runtime.RpcClient;
+import reprise.vault.Vault;
+
+/** The commands' side of a {@link RowRecorder}. No failure here fails a capture. */
+public record RowRecording(OffLoop loop, Vault vault, List<RpcClient> gateways, String folder) {
+  private static final Logger LOG = LoggerFactory.getLogger(RowRecording.class);
+  static final String BEGUN = "postgres/rows/begun";
+  private static final String NO_ANSWER = "no gateway answers";
+  private static final Duration FOR_WRITERS = Duration.ofSeconds(20);
+  private static final Duration ANSWER = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
+
+  /**
+   * Comes before the capture's first snapshot, and holds up no client. Returns why it could not
+   * begin, or nothing.
+   */
+  public String begin(Database database, Duration patience) {
+    if (!database.text("SHOW wal_level").equals("logical")) {
+      return "wal_level is not logical";
+    }
+    long millis = Math.clamp(patience.toMillis(), 1000, FOR_WRITERS.toMillis());
+    var start = new RowRecorder.Start(folder, millis);
+    String why =
+        loop.call(
+            () ->
+                gateways
+                    .getFirst()
+                    .callPatiently(RowRecorder.START, start, ANSWER.plusMillis(millis))
+                    .exceptionally(Failure::describe));
+    if (why.isEmpty()) {
+      loop.put(vault, folder, BEGUN, new byte[0]);
+      loop.call(this::inquire);
+      LOG.warn("recording row changes too, through a temporary replication slot");
+    } else {
+      LOG.warn("row changes are not recorded: {}", why);
+    }
+    return why;
+  }
+
+  /** Comes after the last snapshot, and may be repeated. Empty unless the changes are whole. */
+  public Optional<RowLog> end() {
+    if (has(BEGUN)) {
+      RowLog.Seal seal =
+          loop.once(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC, this::verifiedSeal);
+      if (!seal.lost().isEmpty()) {
+        LOG.warn("the capture does without its row changes, which were lost: {}", seal.lost());
+      }
+    }
+    return RowLog.open(loop, vault, folder);
+  }
+
+  /** Whether it has begun, and the recorders know of no loss. */
+  public static boolean mayBeWhole(OffLoop loop, Vault vault, String folder) {
+    return loop.call(() -> vault.get(folder, BEGUN)).isPresent()
+        && RowLog.whyLost(loop, vault, folder).isEmpty();
+  }
+
+  /** Why those that it began to record are lost by now. A silent gateway may still have them. */
+  public CompletableFuture<Optional<String>> whyLost() {
+    if (!has(BEGUN) || has(RowLog.SEAL)) {
+      return CompletableFuture.completedFuture(RowLog.whyLost(loop, vault, folder));
+    }
+    return loop.start(this::inquire)
+        .thenApply(losses -> losses.contains("") ? Optional.empty() : Optional.of(cause(losses)));
+  }
+
+  /** Has each gateway stand by. Gives why each takes them for lost, or nothing. */
+  private CompletableFuture<List<String>> inquire() {
+    return Futures.all(
+        gateways.stream()
+            .map(
+                gateway ->
+                    gateway
+                        .call(RowRecorder.INQUIRE, folder, RowRecorder.GLANCE)
+                        .thenApply(
+                            it -> Optional.ofNullable(it.seal()).map(RowLog.Seal::lost).orElse(""))
+                        .exceptionally(error -> RpcClient.isRefusal(error) ? NO_ANSWER : ""))
+            .toList());
+  }
+
+  /** The gateway that was reading knows best. */
+  private static String cause(List<String> losses) {
+    return Collections.min(losses, Comparator.comparingInt(List.of(Slot.GONE, NO_ANSWER)::indexOf));
+  }
+
+  private RowLog.Seal verifiedSeal() {
+    RowLog.Seal seal = seal();
+    return seal.lost().isEmpty() ? RowLog.verify(loop, vault, folder, seal) : seal;
+  }
+
+  /** The first whole one. */
+  private RowLog.Seal seal() {
+    var first = new CompletableFuture<RowLog.Seal>();
+    return loop.call(
+        () ->
+            Futures.all(gateways.stream().map(it -> lossAt(it, first)).toList())
+                .thenCompose(
+                    losses -> {
+                      first.complete(RowLog.Seal.lost(cause(losses)));
+                      return first;
+                    })
+                .applyToEither(first, seal -> seal));
+  }
+
+  private CompletableFuture<String> lossAt(
+      RpcClient gateway, CompletableFuture<RowLog.Seal> whole) {
+    return gateway
+        .callPatiently(RowRecorder.SEAL, folder, ANSWER)
+        .thenCompose(
+            answer -> {
+              RowLog.Seal seal = answer.seal();
+              if (seal != null && seal.lost().isEmpty()) {
+                whole.complete(seal);
+              }
+              return seal == null && !whole.isDone()
+                  ? lossAt(gateway, whole)
+                  : CompletableFuture.completedFuture(seal == null ? "" : seal.lost());
+            })
+        .exceptionally(_ -> NO_ANSWER);
+  }
+
+  private boolean has(String key) {
+    return loop.call(() -> vault.get(folder, key)).isPresent();
+  }
+}

@@ -1,0 +1,5 @@
+/** Connections to a PostgreSQL server. */
+@NullMarked
+package reprise.postgres.connection;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Where a capture can be cut, and what crosses each cut. */
-@NullMarked
-package reprise.postgres.cuts;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,10 @@
+package reprise.postgres.gateway.probe;
+
+/**
+ * A statement that the gateway prepares in a session. Each operator between spaces is qualified.
+ */
+record ProbeStatement(String name, String text) {
+  ProbeStatement {
+    text = text.replaceAll(" ([-+=]|<>|<@|[<>]=?|!~~) ", " OPERATOR(pg_catalog.$1) ");
+  }
+}

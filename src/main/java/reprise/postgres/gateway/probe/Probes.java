@@ -1,0 +1,497 @@
+package reprise.postgres.gateway.probe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.Json;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Fields;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.postgres.connection.Pipe;
+import reprise.postgres.gateway.statement.Deallocation;
+import reprise.postgres.gateway.statement.PlainQuery;
+import reprise.postgres.gateway.wire.OutgoingMessage;
+import reprise.postgres.raw.Hazards;
+import reprise.postgres.raw.Snapshot;
+
+/** The queries that the proxy slips between a client's own, and whose replies it keeps. */
+public final class Probes {
+  /** The SQLSTATE of a statement in a transaction that has failed. */
+  public static final String ABORTED = "25P02";
+
+  /** Follows the server's clock and its commits by the snapshots that probes read. */
+  public interface Observer {
+    /** The earliest that the server's clock can read now. */
+    long earliestServerTime();
+
+    /** {@code floor} is the {@link #earliestServerTime} from when the probe was sent. */
+    void observe(Snapshot snapshot, long floor);
+  }
+
+  /** PostgreSQL counts time from the year 2000. */
+  private static final long EPOCH_MICROS = 946_684_800_000_000L;
+
+  public static final String PORTAL = "reprise_probe";
+  static final String ANSWER = "reprise_answer";
+  private static final Frame EXECUTE = OutgoingMessage.frameOf(new Frontend.Execute(PORTAL, 0));
+  private static final Frame CLOSE = OutgoingMessage.frameOf(new Frontend.Close(true, PORTAL));
+  private static final List<Integer> BINARY = List.of(1);
+  private static final int FEW_SEQUENCES = 4;
+
+  /**
+   * What a snapshot probe found.
+   *
+   * @param xid 0 if the transaction has none
+   * @param logged where the WAL ends, if it asked, and the transaction has an ID and may be decoded
+   * @param plainTables whether it asked about tables, and reading those runs no code
+   * @param style how the session writes values, if it asked
+   */
+  public record Reading(
+      Snapshot snapshot,
+      long xid,
+      long now,
+      String isolation,
+      long logged,
+      Timing timing,
+      boolean plainTables,
+      Style style) {
+    public boolean readCommitted() {
+      return isolation.startsWith("read ");
+    }
+  }
+
+  /** What keeps a value's text from being exact. */
+  public record Style(boolean roundsFloats, boolean abbreviatesZones) {
+    static final Style EXACT = new Style(false, false);
+  }
+
+  /** The server's clock as a probe ran, and the session's {@code statement_timeout}. */
+  public record Timing(long clock, String timeout) {}
+
+  /** How many values a statement drew from a sequence, or -1 if that is unknown, and the last. */
+  public record Drawn(long count, long last) {}
+
+  /**
+   * The part of a session's state that only the server knows.
+   *
+   * @param defaults those that it logged in with, where a new session would get others
+   * @param unset the custom settings that it lacks, and that a new session would have
+   * @param prepared each query that held a PREPARE, and the names that are left of it
+   * @param parameterTypes those of each statement that a Parse has named
+   * @param cursors those WITH HOLD. One whose name may be cut or encoded otherwise is {@code
+   *     hidden}.
+   */
+  public record Held(
+      Map<String, String> settings,
+      Map<String, String> defaults,
+      List<String> unset,
+      Map<String, List<String>> prepared,
+      Map<String, List<Integer>> parameterTypes,
+      List<String> cursors,
+      boolean hidden) {
+    public Held withoutTypes() {
+      return new Held(settings, defaults, unset, prepared, Map.of(), cursors, hidden);
+    }
+  }
+
+  private final Pipe pipe;
+  private final Deallocation deallocation;
+  private final Set<String> prepared = new HashSet<>();
+
+  /** The latest answers, which stand for a probe that does not ask. */
+  private long now;
+
+  private String isolation = "";
+  private String timeout = "0";
+
+  public Probes(Pipe pipe, Deallocation deallocation) {
+    this.pipe = pipe;
+    this.deallocation = deallocation;
+  }
+
+  /** After the client has deallocated the session's statements. */
+  public void forget() {
+    prepared.clear();
+  }
+
+  /** Parses ahead what a first recorded statement needs. */
+  public void prepare(Consumer<Frame> failed) {
+    prepare(
+        SnapshotProbe.of(SnapshotProbe.TRANSACTION | SnapshotProbe.TIMEOUT, 0),
+        listener(failed, _ -> {}));
+    prepare(SnapshotProbe.of(0, 1), listener(failed, _ -> {}));
+  }
+
+  /**
+   * {@code parts} are those of a {@link SnapshotProbe}, and {@code query} one whose tables it asks
+   * about.
+   */
+  public void snapshot(
+      Observer observer,
+      int parts,
+      @Nullable PlainQuery query,
+      Consumer<Frame> failed,
+      Consumer<Reading> found) {
+    long floor = observer.earliestServerTime();
+    List<byte[]> tables = query == null ? List.of() : query.tables();
+    List<byte[]> schemas = query == null ? List.of() : query.schemas();
+    var names = new ArrayList<byte @Nullable []>(tables);
+    names.addAll(schemas);
+    run(
+        SnapshotProbe.of(parts | (schemas.isEmpty() ? 0 : SnapshotProbe.SCHEMAS), tables.size()),
+        names,
+        listener(
+            failed,
+            row -> {
+              Reading reading = read(parts, row.iterator());
+              observer.observe(reading.snapshot(), floor);
+              found.accept(reading);
+            }));
+  }
+
+  private Reading read(int parts, Iterator<byte @Nullable []> row) {
+    var snapshot = new ByteReader(Objects.requireNonNull(row.next()));
+    long clock = number(row.next(), 0) + EPOCH_MICROS;
+    long xid = number(row.next(), 0);
+    if ((parts & SnapshotProbe.TRANSACTION) != 0) {
+      now = number(row.next(), 0) + EPOCH_MICROS;
+      isolation = text(row.next());
+    }
+    if ((parts & SnapshotProbe.TIMEOUT) != 0) {
+      timeout = text(row.next());
+    }
+    long logged = (parts & SnapshotProbe.LOG) == 0 ? 0 : number(row.next(), 0);
+    Style style =
+        (parts & SnapshotProbe.STYLE) == 0
+            ? Style.EXACT
+            : new Style(
+                Integer.parseInt(text(row.next())) < 1, !text(row.next()).startsWith("ISO"));
+    return new Reading(
+        snapshot(snapshot, xid, clock),
+        xid,
+        now,
+        isolation,
+        logged,
+        new Timing(clock, timeout),
+        row.hasNext() && isTrue(row.next()),
+        style);
+  }
+
+  public void process(Consumer<Frame> failed, LongConsumer found) {
+    ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
+  }
+
+  /** Asks for {@link Hazards#PLANNED}, and passes it on once no reply is due. */
+  public void planned(Consumer<Frame> failed, LongConsumer found) {
+    askByCursor(ProbeQuery.PLANNED, failed, row -> found.accept(number(row.getFirst(), 0)));
+  }
+
+  /** Asks for {@link ProbeQuery#OVERLOADED}. A block must not keep the catalogs' locks. */
+  public void overloaded(boolean inBlock, Consumer<Frame> failed, Consumer<List<String>> found) {
+    Consumer<List<byte @Nullable []>> read =
+        row -> found.accept(List.of(text(row.getFirst()).split(",", -1)));
+    if (inBlock) {
+      askByCursor(ProbeQuery.OVERLOADED_IN_A_BLOCK, failed, read);
+    } else {
+      ask(ProbeQuery.OVERLOADED, List.of(), failed, read);
+    }
+  }
+
+  private void askByCursor(
+      ProbeQuery query, Consumer<Frame> failed, Consumer<List<byte @Nullable []>> found) {
+    ask(query, List.of(), failed, _ -> {});
+    var answer = new ArrayList<byte @Nullable []>();
+    ask(ProbeQuery.ANSWER, List.of(), failed, answer::addAll);
+    pipe.send(
+        new Frontend.Close(true, ANSWER),
+        Pipe.muted(
+            reply -> {
+              if (reply.type() == 'E') {
+                failed.accept(reply);
+              } else {
+                found.accept(answer);
+              }
+            }));
+  }
+
+  /** Asks for {@link Hazards#COMMITTING}. */
+  public void committing(Consumer<Frame> failed, LongConsumer found) {
+    ask(ProbeQuery.COMMITTING, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
+  }
+
+  public void begin(Consumer<Frame> failed) {
+    ask(ProbeQuery.BEGIN, List.of(), failed, _ -> {});
+  }
+
+  /**
+   * The client gets its notices, which come from deferred triggers, unless the BEGIN has failed.
+   */
+  public void commit(Consumer<Frame> failed) {
+    Consumer<Frame> replies = replies(failed, _ -> {});
+    run(
+        ProbeQuery.COMMIT.statement,
+        List.of(),
+        new Pipe.Listener() {
+          @Override
+          public void reply(Frame frame) {
+            replies.accept(frame);
+          }
+
+          @Override
+          public boolean mutesNotices() {
+            return pipe.status() != 'T';
+          }
+        });
+  }
+
+  /** Call it first in a transaction of the gateway's own. */
+  void readCommitted(Consumer<Frame> failed) {
+    ask(ProbeQuery.READ_COMMITTED, List.of(), failed, _ -> {});
+  }
+
+  /** For the rest of a transaction of the gateway's own. It needs {@code set_config}. */
+  public void withoutJit(Consumer<Frame> failed) {
+    ask(ProbeQuery.NO_JIT, List.of(), failed, _ -> {});
+  }
+
+  /** Notes the present transaction with no Execute, which would begin a pipeline. */
+  public void markTransaction(Consumer<Frame> failed) {
+    prepared.remove(ProbeQuery.SAME_TRANSACTION.statement.name());
+    prepare(ProbeQuery.SAME_TRANSACTION.statement, listener(failed, _ -> {}));
+  }
+
+  /** The answer is no if the mark may have been dropped. */
+  public void isMarkedTransaction(Consumer<Frame> failed, Consumer<Boolean> found) {
+    if (deallocation.isPossible()
+        || !prepared.contains(ProbeQuery.SAME_TRANSACTION.statement.name())) {
+      found.accept(false);
+      return;
+    }
+    ask(
+        ProbeQuery.SAME_TRANSACTION,
+        List.of(),
+        failed,
+        row -> found.accept(isTrue(row.getFirst())));
+  }
+
+  /** Gives the last value of each of these sequences whose table has the name. */
+  public void positions(
+      String table,
+      List<Hazards.Serial> serials,
+      Consumer<Frame> failed,
+      BiConsumer<Long, Long> found) {
+    ask(
+        ProbeQuery.POSITIONS,
+        List.of(
+            table,
+            array(serials.stream().map(Hazards.Serial::table).toList()),
+            array(serials.stream().map(Hazards.Serial::sequence).toList())),
+        failed,
+        values -> {
+          for (int i = 0; i < values.size(); i += 2) {
+            found.accept(number(values.get(i), 0), number(values.get(i + 1), Long.MIN_VALUE));
+          }
+        });
+  }
+
+  /** It fills {@code reads} for {@link #afterDraws}. */
+  public void beforeDraws(
+      List<Long> sequences, long[] reads, Consumer<Frame> failed, Consumer<Timing> found) {
+    if (sequences.size() <= FEW_SEQUENCES) {
+      askEach(
+          ProbeQuery.BEFORE_DRAW,
+          sequences,
+          failed,
+          (row, i) -> {
+            reads[i] = text(row.get(2)).equals("on") ? Long.parseLong(text(row.get(3))) : -1;
+            found.accept(timing(row));
+          });
+      return;
+    }
+    ask(
+        ProbeQuery.BEFORE_DRAWS,
+        List.of(array(sequences)),
+        failed,
+        row -> found.accept(timing(row)));
+  }
+
+  public void afterDraws(
+      List<Long> sequences, long[] reads, Consumer<Frame> failed, BiConsumer<Long, Drawn> found) {
+    if (sequences.size() <= FEW_SEQUENCES) {
+      askEach(
+          ProbeQuery.AFTER_DRAW,
+          sequences,
+          failed,
+          (row, i) -> {
+            boolean counted = reads[i] >= 0 && text(row.get(0)).equals("on");
+            found.accept(
+                sequences.get(i),
+                drawn(counted ? number(row.get(1), -1) - reads[i] : -1, row.get(2)));
+          });
+      return;
+    }
+    ask(
+        ProbeQuery.AFTER_DRAWS,
+        List.of(array(sequences)),
+        failed,
+        values -> {
+          for (int i = 0; i < sequences.size(); i++) {
+            found.accept(
+                sequences.get(i), drawn(number(values.get(2 * i), -1), values.get(2 * i + 1)));
+          }
+        });
+  }
+
+  private static Drawn drawn(long count, byte @Nullable [] last) {
+    boolean known = count == 0 || (count > 0 && last != null);
+    return new Drawn(known ? count : -1, number(last, 0));
+  }
+
+  private void askEach(
+      ProbeQuery query,
+      List<Long> sequences,
+      Consumer<Frame> failed,
+      ObjIntConsumer<List<byte @Nullable []>> found) {
+    for (int i = 0; i < sequences.size(); i++) {
+      int place = i;
+      List<String> arguments =
+          List.of(sequences.get(i).toString(), "reprise.reads" + i, "reprise.file" + i);
+      ask(query, arguments, failed, row -> found.accept(row, place));
+    }
+  }
+
+  /**
+   * {@code own} are the settings that the client has set, and {@code inCode} those that code names.
+   */
+  public void state(
+      List<String> own,
+      Collection<String> inCode,
+      boolean mayReset,
+      boolean locks,
+      Consumer<Frame> failed,
+      Consumer<Held> found) {
+    ask(
+        mayReset ? ProbeQuery.STATE_WITH_CUSTOM_DEFAULTS : ProbeQuery.STATE,
+        List.of(String.join(",", own), Boolean.toString(locks), String.join(",", inCode)),
+        failed,
+        row -> found.accept(Json.MAPPER.readValue(row.getFirst(), Held.class)));
+  }
+
+  /** For PostgreSQL 14 and later. */
+  void checkInterval(Consumer<Frame> failed, Consumer<String> found) {
+    ask(ProbeQuery.CHECK_INTERVAL, List.of(), failed, row -> found.accept(text(row.getFirst())));
+  }
+
+  private void ask(
+      ProbeQuery query,
+      List<String> arguments,
+      Consumer<Frame> failed,
+      Consumer<List<byte @Nullable []>> found) {
+    var values = new ArrayList<byte @Nullable []>();
+    arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
+    run(query.statement, values, listener(failed, found));
+  }
+
+  private void run(ProbeStatement query, List<byte @Nullable []> values, Pipe.Listener listener) {
+    prepare(query, listener);
+    pipe.send(new Frontend.Bind(PORTAL, query.name(), List.of(), values, BINARY), listener);
+    pipe.send(EXECUTE, listener);
+    pipe.send(CLOSE, listener);
+  }
+
+  private Pipe.Listener listener(Consumer<Frame> failed, Consumer<List<byte @Nullable []>> found) {
+    return Pipe.muted(replies(failed, found));
+  }
+
+  /** The values of all its rows are passed on once the whole probe has succeeded. */
+  private Consumer<Frame> replies(Consumer<Frame> failed, Consumer<List<byte @Nullable []>> found) {
+    var row = new ArrayList<byte @Nullable []>();
+    return frame -> {
+      if (frame.type() == 'D') {
+        row.addAll(Fields.values(frame.body()));
+      } else if (frame.type() == 'E') {
+        if (!((Backend.Report) Backend.parse(frame)).sqlState().equals(ABORTED)) {
+          prepared.clear();
+        }
+        failed.accept(frame);
+      } else if (frame.type() == '3' && !row.isEmpty()) {
+        found.accept(row);
+      }
+    };
+  }
+
+  private void prepare(ProbeStatement query, Pipe.Listener listener) {
+    if (!prepared.add(query.name()) && !deallocation.isPossible()) {
+      return;
+    }
+    pipe.send(new Frontend.Close(false, query.name()), listener);
+    pipe.send(
+        new Frontend.Parse(query.name(), query.text(), List.of()),
+        new Pipe.Listener() {
+          @Override
+          public void reply(Frame frame) {
+            if (frame.type() == 'E') {
+              prepared.remove(query.name());
+            }
+            listener.reply(frame);
+          }
+
+          @Override
+          public void skipped() {
+            prepared.remove(query.name());
+          }
+        });
+  }
+
+  /** A snapshot leaves out its own transaction, which has not ended either. */
+  private static Snapshot snapshot(ByteReader in, long own, long clock) {
+    int count = in.int32();
+    in.int64();
+    long xmax = in.int64();
+    var running = new LongArrayList(count + 1);
+    for (int i = 0; i < count; i++) {
+      running.add(in.int64());
+    }
+    if (own != 0 && own < xmax && !running.contains(own)) {
+      running.add(own);
+      running.sort(null);
+    }
+    return new Snapshot(xmax, running.toLongArray(), clock);
+  }
+
+  private static Timing timing(List<byte @Nullable []> row) {
+    return new Timing(number(row.get(0), 0) + EPOCH_MICROS, text(row.get(1)));
+  }
+
+  private static String array(List<Long> numbers) {
+    return numbers.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+  }
+
+  private static boolean isTrue(byte @Nullable [] value) {
+    return value != null && value[0] != 0;
+  }
+
+  private static String text(byte @Nullable [] value) {
+    return new String(Objects.requireNonNull(value), UTF_8);
+  }
+
+  private static long number(byte @Nullable [] value, long ifNull) {
+    return value == null ? ifNull : new ByteReader(value).int64();
+  }
+}

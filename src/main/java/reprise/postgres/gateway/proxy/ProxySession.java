@@ -1,0 +1,779 @@
+package reprise.postgres.gateway.proxy;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.gateway.FrontDoor;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.pgwire.Startup;
+import reprise.pgwire.Wire;
+import reprise.postgres.connection.Pipe;
+import reprise.postgres.gateway.probe.IdleQueries;
+import reprise.postgres.gateway.probe.Loss;
+import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.gateway.record.KnownState;
+import reprise.postgres.gateway.record.Recording;
+import reprise.postgres.gateway.record.SessionMemory;
+import reprise.postgres.gateway.record.SessionOpening;
+import reprise.postgres.gateway.record.SessionRecorder;
+import reprise.postgres.gateway.statement.SimpleQuery;
+import reprise.postgres.gateway.statement.StateChanges;
+import reprise.postgres.gateway.wire.Cancels;
+import reprise.postgres.gateway.wire.LargeReplies;
+import reprise.postgres.gateway.wire.LoginRelay;
+import reprise.postgres.gateway.wire.OutgoingMessage;
+import reprise.postgres.gateway.wire.PendingCancel;
+import reprise.postgres.gateway.wire.Pipeline;
+import reprise.postgres.gateway.wire.ReportedSettings;
+import reprise.postgres.gateway.wire.UnsentMessages;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.SessionState;
+import reprise.runtime.Futures;
+
+/** One client and its own server connection. Messages pass as they are, unless it is recorded. */
+final class ProxySession {
+  /** More than the sockets hold, so that a server would have noticed its client's end by then. */
+  private static final int MAX_UNREAD_BYTES = 16 << 20;
+
+  /** A cancel of the gateway's own that comes late would hit a later statement. */
+  private static final Duration FOR_OWN_CANCEL = Duration.ofMinutes(5);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ProxySession.class);
+  private static final Frame TERMINATE = OutgoingMessage.frameOf(Frontend.Signal.TERMINATE);
+
+  /** What decides whether the client's next message may go. The first that applies counts. */
+  private enum Phase {
+    ENDED,
+    /** The gateway waits for the answers to questions of its own. */
+    ASKING,
+    /** A cancel is on its way to the server, and would hit whatever went next. */
+    CANCELLING,
+    /** Only a part of the client's last message has gone. */
+    AMID_MESSAGE,
+    LOGGING_IN,
+    SERVING
+  }
+
+  /** It only moves forward. */
+  private enum ClientState {
+    SENDING,
+    /** It sends no more, and may still read. */
+    DONE,
+    GONE
+  }
+
+  /** The state of a session that a recording has lost, until it is greeted again. */
+  private record InGap(Recording recording, Loss why) {}
+
+  /** Whether it is a logical replication connection to the captured database. */
+  boolean runsUnrecordedSql;
+
+  private final Worker worker;
+  private final FrontDoor.Client client;
+  private final Wire server;
+  private final Pipe pipe;
+  private final Pipe.Listener toClient;
+  private final SessionMemory memory = new SessionMemory();
+  private final ReportedSettings reported = new ReportedSettings();
+  private final UnsentMessages waiting = new UnsentMessages();
+  private final CompletableFuture<Done> over = new CompletableFuture<>();
+  private final LoginRelay handshake;
+  private final PendingCancel cancel;
+  private final Probes probes;
+  private final KnownState known;
+  private final IdleQueries idleQueries;
+  private final GapScreen gapScreen;
+  private final @Nullable SessionState login;
+  private @Nullable SessionRecorder recorder;
+  private @Nullable MessageScreen screening;
+  private @Nullable SessionOpening sessionOpening;
+  private @Nullable CompletableFuture<Done> clearance;
+
+  private @Nullable InGap inGap;
+
+  /** Whether a message has gone to the server since its latest greeting. */
+  private boolean served;
+
+  private long unreadBytes;
+
+  /** What has been read past a slow client at a capture's end, as charged to the budget. */
+  private long readPast;
+
+  private long busySince;
+  private boolean surveyDue;
+  private boolean surveyed;
+  private ClientState clientState = ClientState.SENDING;
+
+  /** {@code login} is null for a session that is never recorded, as one on another database. */
+  ProxySession(Worker worker, FrontDoor.Client client, Wire server, @Nullable SessionState login) {
+    this.worker = worker;
+    this.client = client;
+    this.server = server;
+    this.login = login;
+    toClient = client.wire()::forward;
+    pipe =
+        new Pipe(
+            server,
+            frame -> {
+              Recording recording = worker.recording();
+              if (frame.type() == 'A' && recording != null && hearsOfTheCapture(recording)) {
+                recording.heard.add(frame, recording.now());
+              }
+              if (recorder == null || !recorder.claims(frame)) {
+                toClient.reply(frame);
+              }
+            });
+    handshake = new LoginRelay(client, server);
+    cancel = new PendingCancel(pipe);
+    probes = new Probes(pipe, worker.commons.deallocation());
+    known = new KnownState(probes, memory);
+    idleQueries = new IdleQueries(pipe, probes, cancel);
+    gapScreen = new GapScreen(worker, reported, this::advance);
+  }
+
+  void start(Startup.Hello hello) {
+    client.wire().handTo(new FromClient());
+    server.handTo(new FromServer());
+    server.limit(LargeReplies.WHOLE_BYTES);
+    server.limitInParts(Pipe.MAX_MESSAGE_BYTES);
+    handshake.start(hello);
+    client.wire().resume();
+  }
+
+  /** Whether it has a transaction open. */
+  boolean isBusy() {
+    return login != null && (!pipe.isIdle() || (recorder != null && recorder.isRestating()));
+  }
+
+  /** That of its open transaction. */
+  Duration age() {
+    return Duration.ofNanos(worker.env.nanoTime() - busySince);
+  }
+
+  GatewayControl.Kind kind() {
+    if (recorder == null || recorder.recording != worker.recording()) {
+      return GatewayControl.Kind.UNRECORDED;
+    }
+    return recorder.isWriting() ? GatewayControl.Kind.WRITING : GatewayControl.Kind.READING;
+  }
+
+  /** A recorded transaction is waited for only while it is likely to end soon. */
+  boolean holdsUpAStart() {
+    return isBusy()
+        && switch (kind()) {
+          case UNRECORDED -> true;
+          case WRITING -> age().compareTo(GatewayControl.DRAIN_LIMIT) < 0;
+          case READING -> age().compareTo(GatewayControl.YOUNG) < 0;
+        };
+  }
+
+  /** A transaction that the hold did not stop may take advisory locks, which outlast it. */
+  void captureOpened(long heldSince) {
+    if (isBusy() || (recorder != null && busySince - heldSince > 0)) {
+      known.doubtLocks();
+    }
+  }
+
+  /** The gateway has joined a capture after it began to serve. */
+  void joinedLate(Recording recording) {
+    if (served && recorder == null) {
+      inGap = new InGap(recording, Loss.BEFORE_JOINING);
+    }
+  }
+
+  boolean isMeantBy(Startup.Cancel request) {
+    return handshake.isMeantBy(request);
+  }
+
+  /** Takes a cancel that is on its way to the server, and returns that. */
+  CompletableFuture<Done> cancel(CompletableFuture<Done> arrived) {
+    if (holdsBack()) {
+      standStill(arrived, true);
+    }
+    return arrived;
+  }
+
+  /** The server may have committed what a slow client has yet to read, and the capture needs it. */
+  void readOn() {
+    if (recorder != null) {
+      server.resume();
+    }
+  }
+
+  /** Asks for its state now if it is idle, or else once it is. Completes when it is not asking. */
+  CompletableFuture<Done> survey() {
+    GatewayControl.Survey survey = worker.survey();
+    if (survey == null
+        || login == null
+        || recorder != null
+        || clientState != ClientState.SENDING
+        || over.isDone()
+        || !handshake.isOver()) {
+      surveyDue = false;
+      return Futures.done();
+    }
+    surveyDue = !pipe.isIdle() || waiting.isAmidMessage() || worker.isHolding();
+    if (surveyDue) {
+      return Futures.done();
+    }
+    busySince = worker.env.nanoTime();
+    surveyed = true;
+    return idleQueries
+        .ask(
+            failed -> {
+              // Even if it has run nothing, the defaults may have changed since it logged in.
+              known.ask(survey.hints(), survey.hazards(), failed);
+              if (reported.isAtLeast(14) && memory.checkInterval.isDue()) {
+                memory.checkInterval.ask(probes, failed);
+              }
+              probes.prepare(failed);
+            })
+        .applyToEither(over, done -> done);
+  }
+
+  /** Passes on what may go now. */
+  void advance() {
+    if (surveyDue) {
+      survey();
+    }
+    try {
+      while (admits(waiting.peek())) {
+        if (waiting.isAmidMessage()) {
+          gapScreen.taken();
+          server.forward(waiting.remove());
+        } else {
+          send(waiting.remove());
+        }
+      }
+    } catch (Failure malformed) {
+      refuse("08P01", Failure.describe(malformed));
+    } catch (RuntimeException | StackOverflowError bug) {
+      breakOff(bug);
+    }
+    if (!holdsBack()) {
+      cancel.lapse();
+      if (clientState != ClientState.SENDING) {
+        server.shutdownOutput();
+      }
+    }
+    if (waiting.isFull() || !server.writable()) {
+      client.wire().pause();
+    } else {
+      client.wire().resume();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "the session of user %s with server process %d (%s)"
+        .formatted(
+            client.parameters().get("user"),
+            handshake.process(),
+            client.parameters().getOrDefault("application_name", "no application name"));
+  }
+
+  /** Behind a slow client, the statement may have ended unseen, so it is left to the server. */
+  private void interrupt() {
+    if (client.wire().writable()) {
+      standStill(worker.toServer(handshake.cancel()), false);
+    }
+  }
+
+  private void standStill(CompletableFuture<Done> arrived, boolean byClient) {
+    cancel.sent(byClient);
+    arrived
+        .acceptEither(
+            Futures.sleep(worker.env, byClient ? Cancels.TIMEOUT : FOR_OWN_CANCEL),
+            _ -> cancel.arrived())
+        .thenRunAsync(this::advance, worker.env);
+  }
+
+  /** Whether some of what the client has asked for is still to go to the server. */
+  private boolean holdsBack() {
+    return !waiting.isEmpty() || (recorder != null && recorder.isRestating());
+  }
+
+  /** Sends what the gateway has to send first. Returns whether the client's next may go now. */
+  private boolean admits(@Nullable Frame next) {
+    char type = next == null ? 0 : next.type();
+    return switch (phase()) {
+      case ENDED, ASKING -> false;
+      case CANCELLING -> {
+        if (recorder != null) {
+          recorder.proceed();
+        }
+        yield false;
+      }
+      case AMID_MESSAGE -> next != null && gapScreen.admitsPart(next);
+      // Requests that are sent ahead wait for the login's end, so that nothing runs unseen.
+      case LOGGING_IN -> type == 'p' || type == 'X';
+      case SERVING -> admitsRequest(next, type);
+    };
+  }
+
+  private Phase phase() {
+    if (over.isDone()) {
+      return Phase.ENDED;
+    } else if (idleQueries.isAsking()) {
+      return Phase.ASKING;
+    } else if (cancel.isOnItsWay()) {
+      return Phase.CANCELLING;
+    } else if (waiting.isAmidMessage()) {
+      return Phase.AMID_MESSAGE;
+    }
+    return handshake.isOver() ? Phase.SERVING : Phase.LOGGING_IN;
+  }
+
+  /** Here a session joins a recording or leaves it. */
+  private boolean admitsRequest(@Nullable Frame next, char type) {
+    if (next != null && type != 'X' && login != null && !isCleared()) {
+      return false;
+    }
+    if (sessionOpening != null && !sessionOpening.proceed(idleQueries)) {
+      return false;
+    }
+    sessionOpening = null;
+    if (recorder != null && screening != null) {
+      recorder.proceed();
+      if (recorder.isQuiet()) {
+        screening.rest();
+      }
+    }
+    Loss lost = recorder == null ? null : recorder.sessionLog.loss();
+    if (recorder != null && lost != null && recorder.isQuiet() && !isBusy()) {
+      enterGap(recorder, lost);
+    }
+    Recording recording = recordingDue();
+    if (recorder != null
+        && (recorder.recording != recording || isGreetingStale(recorder))
+        && recorder.isQuiet()) {
+      dropRecorder();
+    }
+    if (next == null || login == null || (recorder == null && type == 'X')) {
+      return next != null;
+    }
+    if (recorder == null && recording != null && (!isInGapOf(recording) || rejoins(recording))) {
+      served = false;
+      recorder =
+          new SessionRecorder(
+              recording,
+              pipe,
+              probes,
+              client.wire(),
+              recording.seat.mark(client.session()),
+              login.user(),
+              memory,
+              reported,
+              cancel,
+              this::interrupt);
+      busySince = worker.env.nanoTime();
+      screening =
+          new MessageScreen(recorder, worker, idleQueries, memory.checkInterval, this::advance);
+      sessionOpening = new SessionOpening(recorder, known, login, handshake.process());
+      if (!sessionOpening.proceed(idleQueries)) {
+        return false;
+      }
+      sessionOpening = null;
+    }
+    if (recorder != null && screening != null) {
+      return admitsRecorded(recorder, screening, next);
+    }
+    Recording current = worker.recording();
+    if (current != null && isInGapOf(current) && !gapScreen.admits(next, current)) {
+      return false;
+    }
+    return !(worker.isHolding() || (current != null && !isInGapOf(current)))
+        || pipe.isCopyingIn()
+        || "dcf".indexOf(type) >= 0
+        || !(pipe.isIdle() || pipe.awaitsReady());
+  }
+
+  private boolean isInGapOf(Recording recording) {
+    return inGap != null && inGap.recording == recording;
+  }
+
+  private void enterGap(SessionRecorder recorder, Loss why) {
+    inGap = new InGap(recorder.recording, why);
+    dropRecorder();
+  }
+
+  /** Ends the session's gap, between two transactions, if it may. */
+  private boolean rejoins(Recording recording) {
+    if (!served || worker.commons.veto().inForce() != null || !recording.takeGreeting()) {
+      return false;
+    }
+    inGap = null;
+    known.doubtLocks();
+    return true;
+  }
+
+  private boolean isCleared() {
+    if (clearance == null) {
+      clearance = worker.clearance.get();
+      clearance.whenCompleteAsync(
+          (_, error) -> {
+            if (error == null) {
+              advance();
+            } else {
+              refuse("57P03", Failure.describe(error));
+            }
+          },
+          worker.env);
+    }
+    return Futures.succeeded(clearance);
+  }
+
+  /** A session joins a recording only between transactions. */
+  private @Nullable Recording recordingDue() {
+    Recording recording = worker.recording();
+    if (recording == null) {
+      Recording rehearsal = surveyed ? worker.rehearsal() : null;
+      return pipe.isIdle() || (recorder != null && recorder.recording == rehearsal)
+          ? rehearsal
+          : null;
+    }
+    if (isBusy()) {
+      return recorder == null ? null : recorder.recording;
+    }
+    return worker.isHolding() ? null : recording;
+  }
+
+  /** Early transactions are mostly dropped, so none may rest on what an earlier one has set. */
+  private boolean isGreetingStale(SessionRecorder recorder) {
+    return recorder.early && !isBusy() && (!recorder.recording.early || known.isOutdated());
+  }
+
+  /** What a long transaction has kept waiting may be from before the capture. */
+  private boolean hearsOfTheCapture(Recording recording) {
+    return login != null && !recording.early && (recorder == null || !recorder.early);
+  }
+
+  private boolean admitsRecorded(SessionRecorder recorder, MessageScreen screening, Frame next) {
+    if (!screening.isDone(next)) {
+      return false;
+    }
+    Loss obstacle = screening.obstacle();
+    if (obstacle == null && meetsAnImplicitBlock(recorder, next.type(), screening.query())) {
+      obstacle =
+          Loss.unrecordable(
+              "a client sent a simple query or a fast-path call with no Sync behind a pipeline");
+    }
+    if (obstacle == null || pipe.isCopyingIn()) {
+      return (!recorder.isRestating() && recorder.batch.admits(next))
+          || (recorder.isReadyFor(next.type()) && knowsSequel(recorder, next));
+    }
+    // As for a Query, all before it must have been answered.
+    boolean ready = recorder.isReadyFor('Q') && gapScreen.admits(next, recorder.recording);
+    if (ready) {
+      recorder.sessionLog.gap(obstacle);
+      enterGap(recorder, obstacle);
+    }
+    return ready;
+  }
+
+  /**
+   * No probe may begin a {@link Pipeline} that the client would not begin at once. So a Bind waits
+   * for the client's next message, without which the server would not answer it either.
+   */
+  private boolean knowsSequel(SessionRecorder recorder, Frame next) {
+    if (next.type() != 'B' || !recorder.probeWouldBeginPipeline() || pipe.isCopyingIn()) {
+      return true;
+    }
+    UnsentMessages.Sequel sequel = waiting.afterBind();
+    recorder.bindsForLater = sequel == UnsentMessages.Sequel.OTHER;
+    return sequel != UnsentMessages.Sequel.UNKNOWN;
+  }
+
+  /** Whether the recorder would end the client's block. */
+  private boolean meetsAnImplicitBlock(
+      SessionRecorder recorder, char type, @Nullable SimpleQuery query) {
+    if ((type != 'Q' && type != 'F')
+        || !reported.isAtLeast(18)
+        || !recorder.isReadyFor(type)
+        || pipe.isSkipping()
+        || recorder.sessionLog.inBlock) {
+      return false;
+    }
+    return query == null
+        ? type == 'F' && !pipe.isSettled()
+        : recorder.pipeline.hasBegun() && query.mayLeaveABlockOpen();
+  }
+
+  private void send(Frame frame) {
+    if (!handshake.isOver()) {
+      handshake.fromClient(frame);
+      return;
+    }
+    if (login == null) {
+      Recording recording = worker.recording();
+      if (runsUnrecordedSql && recording != null && Replication.isSql(frame)) {
+        recording.gap(
+            Loss.unrecordable(
+                "a client ran SQL on a replication connection, which cannot be recorded"));
+      }
+      server.forward(frame);
+      return;
+    }
+    served = true;
+    gapScreen.taken();
+    memory.checkInterval.used();
+    if (pipe.isIdle()) {
+      busySince = worker.env.nanoTime();
+    }
+    if (frame.type() != 'X') {
+      prolongGap();
+    }
+    StateChanges changes = worker.stateChanges();
+    if (recorder == null || changes != null) {
+      known.passing(frame, frame.missingBytes() > 0 ? null : changes);
+    } else {
+      known.outdate();
+    }
+    if (recorder != null && screening != null) {
+      recorder.take(frame, screening.query());
+      recorder.bindsForLater = false;
+      screening.taken();
+      return;
+    }
+    memory.closeLeftovers(frame, pipe, () -> Pipe.muted(this::showIfError));
+    if (frame.missingBytes() == 0 && cancel.strikes(frame)) {
+      cancel.fail(toClient);
+      if (frame.type() == 'Q') {
+        pipe.send(Frontend.Signal.SYNC, toClient);
+        return;
+      }
+    }
+    pipe.send(frame, memory.listener(frame, toClient));
+  }
+
+  /** A salvage lacks all of a transaction that is not recorded whole. */
+  private void prolongGap() {
+    if (recorder != null) {
+      prolongGap(recorder.recording, recorder.sessionLog.loss());
+    } else if (inGap != null) {
+      prolongGap(inGap.recording, inGap.why);
+    }
+  }
+
+  private void prolongGap(Recording recording, @Nullable Loss why) {
+    if (why != null) {
+      recording.prolong(why, recording.clock.at(busySince));
+    }
+  }
+
+  /**
+   * What the client has sent still runs, and then the server sees the end of its input, as it would
+   * without the gateway. A server that checks for its client sees that end early.
+   */
+  private void endInput(ClientState reached) {
+    ClientState before = clientState;
+    clientState = before == ClientState.GONE ? before : reached;
+    if (before != ClientState.SENDING) {
+      return;
+    }
+    if (!waiting.isCutShort()) {
+      // In a COPY, PostgreSQL 13 takes the first for an error and goes on.
+      waiting.add(TERMINATE);
+      waiting.add(TERMINATE);
+    }
+    advance();
+    if (recorder != null && memory.checkInterval.value().isPositive()) {
+      worker.env.schedule(memory.checkInterval.value(), server::shutdownOutput);
+    }
+  }
+
+  private void dropRecorder() {
+    if (sessionOpening != null) {
+      sessionOpening.abandon();
+      sessionOpening = null;
+    }
+    if (screening != null) {
+      screening.close();
+      screening = null;
+    }
+    if (recorder != null) {
+      recorder.leave(over.isDone());
+      recorder = null;
+    }
+  }
+
+  private void showIfError(Frame reply) {
+    if (reply.type() == 'E') {
+      toClient.reply(reply);
+    }
+  }
+
+  /** A fault of the gateway's own costs this session, and no other. */
+  private void breakOff(Throwable bug) {
+    LOG.error("ending {}", this, bug);
+    if (recorder != null) {
+      recorder.sessionLog.gap("the gateway failed on a client's request: see its log");
+    }
+    client.wire().send(Backend.Report.fatal("XX000", "the gateway failed on this request"));
+    waiting.clear();
+    over.complete(Done.DONE);
+    server.close();
+  }
+
+  private void guarded(Runnable work) {
+    try {
+      work.run();
+    } catch (Failure malformed) {
+      throw malformed;
+    } catch (RuntimeException | StackOverflowError bug) {
+      breakOff(bug);
+    }
+  }
+
+  private boolean readsPast(Frame frame) {
+    long bytes = 2L * frame.length();
+    boolean reads =
+        recorder != null
+            && recorder.recording.isEnding()
+            && readPast < 2L * MAX_UNREAD_BYTES
+            && worker.commons.budget().take(bytes);
+    readPast += reads ? bytes : 0;
+    return reads;
+  }
+
+  private void caughtUp() {
+    worker.commons.budget().giveBack(readPast);
+    readPast = 0;
+  }
+
+  private void refuse(String sqlState, String why) {
+    client.wire().send(Backend.Report.fatal(sqlState, why));
+    waiting.clear();
+    server.close();
+  }
+
+  private final class FromClient implements Wire.Handler {
+    @Override
+    public void message(Frame frame) {
+      guarded(
+          () -> {
+            if (waiting.mayBeBypassedBy(frame) && admits(frame)) {
+              send(frame);
+            } else {
+              waiting.add(frame);
+            }
+          });
+      advance();
+    }
+
+    @Override
+    public void violated(String why) {
+      client.wire().send(Backend.Report.fatal("08P01", why));
+    }
+
+    @Override
+    public void drained() {
+      caughtUp();
+      server.resume();
+    }
+
+    @Override
+    public boolean wantsRest() {
+      return true;
+    }
+
+    @Override
+    public void inputEnded() {
+      endInput(ClientState.DONE);
+    }
+
+    @Override
+    public void closed() {
+      caughtUp();
+      endInput(ClientState.GONE);
+      server.resume();
+    }
+  }
+
+  private final class FromServer implements Wire.Handler {
+    private final LargeReplies replies =
+        new LargeReplies(pipe, client.wire(), this::reply, this::cut);
+
+    @Override
+    public void message(Frame frame) {
+      guarded(() -> replies.take(frame));
+      if (clientState == ClientState.GONE) {
+        unreadBytes += frame.length();
+        if (unreadBytes > MAX_UNREAD_BYTES) {
+          server.close();
+        }
+      } else if (!client.wire().writable() && !readsPast(frame)) {
+        server.pause();
+      }
+    }
+
+    private void cut() {
+      if (recorder != null) {
+        recorder.sessionLog.gap("an error or notice of over 16 MiB was cut");
+      }
+    }
+
+    private void reply(Frame frame) {
+      reported.observe(frame);
+      if (handshake.isOver()) {
+        if (frame.type() == 'E' && Backend.parse(frame) instanceof Backend.Report error) {
+          if (!idleQueries.isAsking()) {
+            cancel.observe(error);
+          }
+          if (error.isFatal()) {
+            if (recorder != null) {
+              recorder.sessionLog.terminated();
+            }
+            // It may answer a request whose replies the client does not get.
+            client.wire().forward(frame);
+            client.wire().close();
+          }
+        }
+        if (recorder != null) {
+          recorder.pipeline.observe(frame);
+        }
+        pipe.received(frame);
+        if (frame.type() == 'Z' && pipe.status() == 'I' && isBusy()) {
+          // The next transaction was sent ahead.
+          busySince = worker.env.nanoTime();
+        }
+      } else {
+        handshake.fromServer(frame);
+      }
+      if (frame.type() != 'D') {
+        advance();
+      }
+    }
+
+    @Override
+    public boolean wantsRest() {
+      return true;
+    }
+
+    @Override
+    public void violated(String why) {
+      client.wire().send(Backend.Report.fatal("08P01", "from the server: " + why));
+    }
+
+    @Override
+    public void drained() {
+      advance();
+    }
+
+    @Override
+    public void closed() {
+      over.complete(Done.DONE);
+      dropRecorder();
+      waiting.clear();
+      client.wire().close();
+      worker.ended(ProxySession.this);
+      client.ended().run();
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package reprise.postgres.gateway.proxy;
+
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reprise.gateway.FrontDoor;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.pgwire.Backend;
+import reprise.pgwire.Startup;
+import reprise.postgres.connection.Dialer;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.gateway.probe.ProbeVeto;
+import reprise.postgres.gateway.record.RawWriter;
+import reprise.postgres.gateway.record.Recording;
+import reprise.postgres.gateway.redact.PasswordExposures;
+import reprise.postgres.gateway.statement.Deallocation;
+import reprise.postgres.gateway.statement.StateChanges;
+import reprise.postgres.gateway.wire.Cancels;
+import reprise.postgres.gateway.wire.MemoryBudget;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.SessionState;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/** One of a gateway's event loops, with its share of the sessions. Call it on that loop only. */
+public final class Worker {
+  /** How long statements are watched for a start that may never come. */
+  private static final Duration SURVEY_LIFE = Duration.ofMinutes(10);
+
+  /** What all of a gateway's workers have in common, capture or not. */
+  public record Commons(
+      Deallocation deallocation,
+      ProbeVeto veto,
+      PasswordExposures exposures,
+      MemoryBudget budget) {}
+
+  final Env env;
+  final Commons commons;
+
+  /** Asked at a session's first request, which waits for it. A failure ends the session. */
+  Supplier<CompletableFuture<Done>> clearance = Futures::done;
+
+  private final ServerUrl url;
+  private final Dialer dialer;
+  private final Set<ProxySession> sessions = new LinkedHashSet<>();
+  private @Nullable Recording recording;
+  private @Nullable SessionStatePoller poller;
+  private boolean holding;
+  private long heldSince;
+
+  Worker(Env env, ServerUrl url, Commons commons) {
+    this.env = env;
+    this.commons = commons;
+    this.url = url;
+    dialer = new Dialer(env, url);
+  }
+
+  /**
+   * Connects a paused client to the server.
+   *
+   * @param gone completes if the client leaves first
+   * @param recorded whether it asked for the URL's database
+   */
+  void admit(
+      FrontDoor.Client client, CompletableFuture<Done> gone, String database, boolean recorded) {
+    var parameters = new LinkedHashMap<>(client.parameters());
+    parameters.put("database", database);
+    dialer
+        .dial()
+        .whenComplete(
+            (server, error) -> {
+              if (error != null) {
+                turnAway(client, error);
+              } else if (gone.isDone()) {
+                server.close();
+                client.ended().run();
+              } else {
+                var session =
+                    new ProxySession(this, client, server, recorded ? login(parameters) : null);
+                session.runsUnrecordedSql = recorded && Replication.isLogical(parameters);
+                sessions.add(session);
+                session.start(new Startup.Hello(client.hello().version(), parameters));
+              }
+            });
+  }
+
+  /** Call it on the loop that the client's wire is on. */
+  static void turnAway(FrontDoor.Client client, Throwable error) {
+    String why = "the gateway cannot reach PostgreSQL: " + Failure.describe(error);
+    client.wire().send(Backend.Report.fatal("08006", why));
+    client.wire().close();
+    client.ended().run();
+  }
+
+  @Nullable Recording recording() {
+    return recording;
+  }
+
+  boolean isHolding() {
+    return holding;
+  }
+
+  void ended(ProxySession session) {
+    sessions.remove(session);
+  }
+
+  /** Passes a cancel on if its session is one of these, and returns whether it is. */
+  CompletableFuture<Boolean> cancel(Startup.Cancel request) {
+    return sessions.stream()
+        .filter(session -> session.isMeantBy(request))
+        .findAny()
+        .map(session -> session.cancel(toServer(request)).thenApply(_ -> true))
+        .orElse(CompletableFuture.completedFuture(false));
+  }
+
+  /** Completes once the server has signalled the session. */
+  CompletableFuture<Done> toServer(Startup.Cancel request) {
+    return Cancels.toServer(dialer, request);
+  }
+
+  /** Holds new transactions back. */
+  void hold() {
+    holding = true;
+    heldSince = env.nanoTime();
+    if (poller != null) {
+      poller.stop();
+    }
+  }
+
+  /** The oldest open transaction of each kind. */
+  List<GatewayControl.Open> oldest(boolean holdingUpOnly) {
+    var oldest = new EnumMap<GatewayControl.Kind, ProxySession>(GatewayControl.Kind.class);
+    for (ProxySession session : sessions) {
+      if (holdingUpOnly ? session.holdsUpAStart() : session.isBusy()) {
+        oldest.merge(
+            session.kind(),
+            session,
+            (one, other) -> one.age().compareTo(other.age()) > 0 ? one : other);
+      }
+    }
+    return oldest.values().stream()
+        .map(
+            session ->
+                new GatewayControl.Open(
+                    session.toString(), session.age().toMillis(), session.kind()))
+        .toList();
+  }
+
+  void release() {
+    holding = false;
+    advanceAll();
+  }
+
+  void survey(Recording.Shared shared, RawWriter.Feed feed) {
+    endSurvey();
+    var rehearsal = new Recording(env, shared, feed, commons.veto(), commons.exposures());
+    rehearsal.open(Set.of());
+    rehearsal.discard();
+    var mine = new SessionStatePoller(env, shared.survey(), rehearsal, sessions);
+    poller = mine;
+    env.schedule(
+        SURVEY_LIFE,
+        () -> {
+          if (poller == mine) {
+            endSurvey();
+          }
+        });
+    mine.proceed();
+  }
+
+  /** The one that a start has asked for, until that start records. */
+  GatewayControl.@Nullable Survey survey() {
+    return poller == null ? null : poller.survey;
+  }
+
+  @Nullable StateChanges stateChanges() {
+    return poller == null ? null : poller.changes;
+  }
+
+  @Nullable Recording rehearsal() {
+    return poller == null ? null : poller.rehearsal();
+  }
+
+  long unsurveyed() {
+    return poller == null ? 0 : poller.left();
+  }
+
+  /** The survey goes on, since it tells when a session must be greeted afresh. */
+  void record(Recording.Shared shared, RawWriter.Feed feed) {
+    recording = new Recording(env, shared, feed, commons.veto(), commons.exposures());
+  }
+
+  /** The capture's first snapshot has been taken. */
+  void open(Set<Integer> advisoryLockers) {
+    endSurvey();
+    Objects.requireNonNull(recording).open(advisoryLockers);
+    sessions.forEach(session -> session.captureOpened(heldSince));
+  }
+
+  void joinedLate() {
+    sessions.forEach(session -> session.joinedLate(Objects.requireNonNull(recording)));
+  }
+
+  /** Completes once its last records have been handed over. */
+  CompletableFuture<Done> stopRecording() {
+    CompletableFuture<Done> ended = recording == null ? Futures.done() : recording.end();
+    recording = null;
+    List.copyOf(sessions).forEach(ProxySession::readOn);
+    advanceAll();
+    return ended;
+  }
+
+  private void endSurvey() {
+    if (poller != null) {
+      poller.stop();
+      poller = null;
+    }
+  }
+
+  private void advanceAll() {
+    List.copyOf(sessions).forEach(ProxySession::advance);
+  }
+
+  private @Nullable SessionState login(Map<String, String> parameters) {
+    if (Replication.isAskedFor(parameters)) {
+      return null;
+    }
+    var startup = new TreeMap<>(parameters);
+    String user = Objects.requireNonNullElse(startup.remove("user"), "");
+    startup.keySet().removeIf(name -> name.matches("database|replication|_pq_\\..*"));
+    return new SessionState(
+        user.equals(url.user()) ? "" : user, startup, Map.of(), List.of(), false);
+  }
+}

@@ -1,0 +1,100 @@
+package reprise.postgres.gateway.record;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reprise.pgwire.Frame;
+import reprise.postgres.gateway.probe.IdleQueries;
+import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.gateway.statement.StateChanges;
+import reprise.postgres.raw.Hazards;
+import reprise.postgres.raw.Hints;
+
+/**
+ * The part of a session's state that only the server knows. Asking is costly, so the answer is kept
+ * for as long as no statement can have changed it.
+ */
+public final class KnownState {
+  public static final Probes.Held AT_LOGIN =
+      new Probes.Held(Map.of(), Map.of(), List.of(), Map.of(), Map.of(), List.of(), false);
+
+  private final Probes probes;
+  private final SessionMemory memory;
+  private Probes.@Nullable Held held = AT_LOGIN;
+
+  /** Whether the latest answer still holds, or will when it comes. */
+  private boolean current = true;
+
+  private boolean locksInDoubt;
+  private boolean askedOfLocks;
+
+  public KnownState(Probes probes, SessionMemory memory) {
+    this.probes = probes;
+    this.memory = memory;
+  }
+
+  /** Whether the state is known without asking, and ready to be recorded. */
+  Probes.@Nullable Held held() {
+    return current ? held : null;
+  }
+
+  public boolean isOutdated() {
+    return !current;
+  }
+
+  /** Has the next question cover advisory locks, which holds up every session for a moment. */
+  public void doubtLocks() {
+    locksInDoubt = true;
+    outdate();
+  }
+
+  /** Call it in one of the {@link IdleQueries}. */
+  public void ask(Hints hints, Hazards hazards, Consumer<Frame> failed) {
+    var names = new ArrayList<>(List.of("session_authorization", "role"));
+    names.addAll(memory.customSettings);
+    // A question that failed has not looked at the locks.
+    askedOfLocks = locksInDoubt || (held == null && askedOfLocks);
+    locksInDoubt = false;
+    held = null;
+    current = true;
+    // The probes that count draws call set_config too.
+    boolean mayReset = hazards.sequences().countable();
+    if (mayReset) {
+      probes.withoutJit(failed);
+    }
+    probes.state(names, hints.settings(), mayReset, askedOfLocks, failed, this::take);
+  }
+
+  /** The names mean just these statements only now, in the order of the server's replies. */
+  private void take(Probes.Held answer) {
+    memory.noteTypes(answer.parameterTypes());
+    held = answer.withoutTypes();
+  }
+
+  /**
+   * Takes a client's message. With nothing to go by, any statement may change the state, which
+   * includes the probes' statements.
+   */
+  public void passing(Frame frame, @Nullable StateChanges changes) {
+    if ("QBF".indexOf(frame.type()) >= 0 && (changes == null || !leavesAlone(frame, changes))) {
+      outdate();
+      probes.forget();
+    } else if (frame.type() == 'P' && changes == null) {
+      outdate();
+    }
+  }
+
+  /**
+   * For a recorded message, whose session recorder follows what becomes of the probes' statements.
+   */
+  public void outdate() {
+    current = false;
+  }
+
+  private boolean leavesAlone(Frame frame, StateChanges changes) {
+    String text = memory.textRunBy(frame);
+    return text != null && !changes.mayComeFrom(text);
+  }
+}

@@ -1,0 +1,79 @@
+package reprise.postgres.gateway.record;
+
+import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.Failure;
+import reprise.pgwire.Fields;
+import reprise.pgwire.Frame;
+import reprise.postgres.gateway.statement.ParsedStatement;
+import reprise.postgres.gateway.statement.StatementShapes;
+import reprise.postgres.sql.text.Sql;
+import reprise.postgres.sql.text.Verb;
+
+/**
+ * Lets the writes of a client's pipeline follow each other with no round trip between them. Such a
+ * write leaves its transaction as the probes expect it, or fails, and then the server skips the
+ * rest with their probes.
+ */
+public final class PipelinedWrites {
+  /** The rest waits at the gateway, where a cancel is sure to reach it. */
+  private static final int MAX_STATEMENTS = 64;
+
+  private final SessionRecorder recorder;
+  private int statements;
+
+  PipelinedWrites(SessionRecorder recorder) {
+    this.recorder = recorder;
+  }
+
+  /** Call it ahead of each Execute. */
+  void executing() {
+    statements = recorder.running == null ? 1 : statements + 1;
+  }
+
+  /** Whether a client's message may go although a statement's replies are due. */
+  public boolean admits(Frame next) {
+    ProbedExecution running = recorder.running;
+    return running != null
+        && statements < MAX_STATEMENTS
+        && !recorder.pipe.awaitsReady()
+        && !recorder.sessionLog.transaction.isAborted()
+        && isWrite(running.shape)
+        && isWrite(shapeOf(next));
+  }
+
+  /** That of the statement which an extended message is about, if it is still to run. */
+  public StatementShapes.@Nullable Shape shapeOf(Frame message) {
+    try {
+      return shapeOf(message.type(), message.body());
+    } catch (Failure malformed) {
+      return null;
+    }
+  }
+
+  private static boolean isWrite(StatementShapes.@Nullable Shape shape) {
+    return shape != null && shape.tokens().isAny(0, Verb.CHANGES) && !shape.mayDeallocate();
+  }
+
+  private StatementShapes.@Nullable Shape shapeOf(char type, ByteReader in) {
+    return switch (type) {
+      case 'P' -> {
+        Fields.string(in);
+        yield recorder.recording.shapes.of(Sql.read(in).text());
+      }
+      case 'B' -> {
+        Fields.string(in);
+        ParsedStatement statement = recorder.statement(Fields.string(in));
+        yield statement == null ? null : recorder.recording.shapes.of(statement);
+      }
+      case 'D' -> in.int8() == 'P' ? unrunPortal(in) : null;
+      case 'E' -> unrunPortal(in);
+      default -> null;
+    };
+  }
+
+  private StatementShapes.@Nullable Shape unrunPortal(ByteReader name) {
+    ProbedExecution portal = recorder.sessionLog.transaction.portal(Fields.string(name));
+    return portal == null || portal.hasRun() ? null : portal.shape;
+  }
+}

@@ -1,0 +1,713 @@
+package reprise.postgres.gateway.record;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
+import reprise.pgwire.Fields;
+import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
+import reprise.postgres.connection.Pipe;
+import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.gateway.probe.SnapshotProbe;
+import reprise.postgres.gateway.statement.ParsedStatement;
+import reprise.postgres.gateway.statement.PlainQuery;
+import reprise.postgres.gateway.statement.StatementShapes;
+import reprise.postgres.gateway.wire.OutgoingMessage;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.result.ResultDigest;
+import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
+
+/** Runs one recorded statement between its probes, from its Bind to its last reply. */
+public final class ProbedExecution {
+  private static final String MAY_NOT_COMMIT = "2D000";
+
+  final StatementShapes.Shape shape;
+  final TimeLimit limit;
+  private final SessionRecorder recorder;
+  private final SessionLog sessionLog;
+  private final Pipe pipe;
+  private final ParsedStatement prepared;
+  private final Transcript transcript;
+  private final ProbeRules rules;
+  private Exchange exchange;
+  private long startedNanos;
+  private @Nullable SequenceProbes draws;
+  private @Nullable SnapshotPin pin;
+
+  private @Nullable ProbedExecution displaced;
+
+  /**
+   * A simple query's, which come only with its rows, after its notices and never with its error.
+   */
+  private @Nullable Frame heldColumns;
+
+  /** Whether it began with the Parse of its statement. */
+  private boolean parsed;
+
+  private boolean bound;
+  private boolean described;
+  private boolean executed;
+  private boolean spoilt;
+  private boolean boundUnprobed;
+  private long boundAfter;
+
+  /** How many steps must succeed before it has: its tag, a Close, and a probe behind it. */
+  private int stepsLeft;
+
+  /** Whether it shares its round trip with others of a {@link PipelinedWrites}. */
+  private boolean batched;
+
+  ProbedExecution(SessionRecorder recorder, ParsedStatement prepared) {
+    this.recorder = recorder;
+    this.prepared = prepared;
+    sessionLog = recorder.sessionLog;
+    pipe = recorder.pipe;
+    shape = recorder.recording.shapes.of(prepared);
+    rules = new ProbeRules(shape, sessionLog, recorder.reported);
+    batched = recorder.running != null;
+    transcript = new Transcript(prepared, shape);
+    limit = new TimeLimit(recorder, () -> isUnderWay() || (pin != null && recorder.binding == pin));
+    exchange = sessionLog.newExchange(Exchange.Type.STATEMENT);
+    startedNanos = recorder.recording.env.nanoTime();
+  }
+
+  Verb verb() {
+    return shape.verb();
+  }
+
+  Tokens tokens() {
+    return shape.tokens();
+  }
+
+  /** What its portal's name stands for now. A Bind that failed has left an earlier one there. */
+  @Nullable ProbedExecution portal() {
+    return !spoilt ? this : displaced == null ? null : displaced.portal();
+  }
+
+  /** If so, its record is closed, and a later request's error is not its own. */
+  boolean hasRun() {
+    return executed;
+  }
+
+  /** Whether it has been sent to run, and has not ended. */
+  private boolean isUnderWay() {
+    return stepsLeft > 0;
+  }
+
+  /** Whether it is a part of a Query, or a fast-path call. */
+  boolean isRestated() {
+    return prepared.template != null || prepared.fastPath != null;
+  }
+
+  /** Whether the server infers types for its parameters that can outlast a migration. */
+  boolean keepsInferredTypes() {
+    return prepared.named
+        && (shape.isOnRows() || tokens().is(0, "call"))
+        && prepared.lacksTypes(tokens());
+  }
+
+  boolean isOf(ParsedStatement statement) {
+    return prepared == statement;
+  }
+
+  /** Whether a simple query can go as it is: it needs no probe, or is bound to fail by itself. */
+  boolean needsNoProbe() {
+    boolean unboundParameter =
+        prepared.template != null
+            && !prepared.template.statement().inline()
+            && shape.wantsArguments();
+    // A Parse may have given any command that name, and such an EXECUTE is a gap.
+    boolean unknown = tokens().is(0, "execute") && recorder.namesWhatMessagesMade(tokens());
+    return !rules.isProbed() || unboundParameter || unknown;
+  }
+
+  /**
+   * Under REPEATABLE READ, Parse alone takes the transaction's snapshot. Outside a block the probe
+   * waits, since the server would count it as a pipeline's first statement.
+   */
+  void parse(OutgoingMessage piece, SessionMemory.Parsing parsing) {
+    parsed = true;
+    prepared.parsedAt = pipe.readiesAsked();
+    if (tokens().is(0, "prepare")) {
+      recorder.notePrepare(prepared.sql.text());
+    }
+
+    if (rules.isProbed() && shape.isOnRows() && sessionLog.transaction.needsFirstProbe()) {
+      if (recorder.probeWouldBeginPipeline()) {
+        sessionLog.transaction.parsing(exchange.start);
+      } else {
+        probe(piece, _ -> {});
+      }
+    }
+    pipe.send(piece.frame(), parsing.then(relay(piece, _ -> parsed(piece))));
+  }
+
+  private void parsed(OutgoingMessage piece) {
+    prepared.warnings = sessionLog.takeWarnings();
+    if (piece.audience() == OutgoingMessage.Audience.CLIENT) {
+      sessionLog.unrun.add(prepared);
+    }
+  }
+
+  void bind(OutgoingMessage piece, Frontend.Bind bind, @Nullable ProbedExecution earlier) {
+    displaced = earlier;
+    exchange.arguments = bind.arguments();
+    transcript.bound(bind);
+    boundAfter = recorder.statementsSent;
+
+    limit.sending();
+    boundUnprobed = recorder.bindsForLater;
+    if (boundUnprobed) {
+      if (rules.isProbed() && !rules.mustComeFirst() && bindTakesASnapshot()) {
+        sessionLog.transaction.parsing(exchange.start);
+      }
+      pipe.send(piece.frame(), relay(piece, _ -> {}));
+      return;
+    }
+    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
+      pin = new SnapshotPin(recorder, this, exchange, piece, bind.portal(), prepared);
+      pin.start(piece);
+      return;
+    }
+    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && bindTakesASnapshot()) {
+      probeBefore(piece);
+    }
+    pipe.send(piece.frame(), relay(piece, _ -> {}));
+    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && shape.locksAsItReads()) {
+      probe(piece, it -> exchange.bound = it.readCommitted() ? it.snapshot() : null);
+      limit.listen();
+    }
+  }
+
+  /** Whether its Bind makes a plan that the server keeps for the next one. */
+  boolean plansOnce() {
+    return parsed && exchange.arguments.isEmpty();
+  }
+
+  /**
+   * Whether a part of a Query goes as a Query between its probes. The server sends a rule's rows to
+   * nothing else, and a rule may be made at any time.
+   */
+  boolean isProbedAsAQuery() {
+    return (shape.mayMeetRules() || prepared.fastPath != null)
+        && !needsNoProbe()
+        && (sessionLog.inBlock || recorder.mayOpenBlock());
+  }
+
+  void describe(OutgoingMessage piece) {
+    described = true;
+    if (pin != null) {
+      pin.describing(piece);
+    }
+    pipe.send(
+        piece.frame(),
+        listener(
+            piece,
+            frame -> {
+              if (pin != null && pin.missed()) {
+                pin.drop(piece, frame);
+                return;
+              }
+              prepared.describe(frame, recorder.recording.descriptions);
+              if (shape.storesRows() && piece.audience() == OutgoingMessage.Audience.SIMPLE) {
+                heldColumns = frame.copy();
+              } else {
+                recorder.show(piece, frame);
+              }
+            }));
+  }
+
+  void execute(OutgoingMessage piece, String portal) {
+    boolean ahead = pin != null && pin.executing(piece);
+
+    limit.sending();
+    recorder.batch.executing();
+    if (recorder.running != null) {
+      batched = true;
+      recorder.running.batched = true;
+    }
+    recorder.binding = null;
+    recorder.running = this;
+    if (executed) {
+      long number = exchange.number;
+      exchange = sessionLog.newExchange(Exchange.Type.MORE_ROWS);
+      exchange.number = number;
+      limit.restart();
+      startedNanos = recorder.recording.env.nanoTime();
+    } else {
+      exchange.set(Exchange.Flag.BOUND_EARLY, boundAfter != recorder.statementsSent++);
+      if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot()) {
+        probeAheadOfExecute(piece);
+      }
+      if (prepared.result == null
+          && !described
+          && verb().isProbed()
+          && !sessionLog.transaction.isAborted()) {
+        describe(
+            new OutgoingMessage(
+                new Frontend.Describe(true, portal), OutgoingMessage.Audience.PROXY));
+      }
+    }
+    executed = true;
+    probeIfFirstToTakeASnapshot(piece);
+    forgetPositions();
+    probeDraws(piece);
+    if (rules.isProbed() && rules.mustComeFirst()) {
+      recorder.probes.markTransaction(failed(piece));
+    }
+    if (verb() == Verb.SCHEMA) {
+      recorder.recording.plainNames.distrust(tokens());
+    }
+    boolean probed =
+        rules.isProbed()
+            ? !ahead
+            : (sessionLog.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
+    if (pin != null && pin.wantsTiming()) {
+      probe(piece, pin::began);
+      limit.listen();
+    }
+    boolean closes = piece.isOfAQuery() && verb() != Verb.COPY;
+    stepsLeft = 1 + (closes ? 1 : 0) + (probed ? 1 : 0);
+    pipe.send(piece.frame(), results(piece, probed));
+    if (shape.mayDeallocate()) {
+      recorder.probes.forget();
+    }
+    if (verb() == Verb.COPY) {
+      pipe.flush();
+      return;
+    }
+    limit.listen();
+    if (closes) {
+      // A finished portal keeps its snapshot, and a Query leaves none behind. The Close ends the
+      // executor, which may fail.
+      pipe.send(new Frontend.Close(true, portal), listener(piece, _ -> stepDone(piece)));
+    }
+    if (probed && !closes && shape.mayCommit() && !sessionLog.inBlock) {
+      recorder.undecided = harmless -> probeAfterIf(harmless, piece);
+    } else if (probed) {
+      probeAfter(piece);
+    }
+  }
+
+  /** Behind a call that has committed, a probe would take the next transaction's first snapshot. */
+  private void probeAfterIf(boolean harmless, OutgoingMessage piece) {
+    if (harmless && isUnderWay()) {
+      probeAfter(piece);
+    } else if (isUnderWay()) {
+      requireSameTransaction(false);
+      stepDone(piece);
+    }
+  }
+
+  /** Call it at both ends of the statement, since others draw meanwhile. */
+  private void forgetPositions() {
+    if (shape.maySetBack()) {
+      recorder.recording.positions.setBack();
+    }
+  }
+
+  private void probeDraws(OutgoingMessage piece) {
+    List<Long> sequences =
+        rules.isProbed() && !rules.mustComeFirst()
+            ? recorder.temporaryDraws.around(shape, recorder.recording.shapes)
+            : List.of();
+    draws = sequences.isEmpty() ? null : new SequenceProbes(recorder, sequences);
+    if (draws != null) {
+      draws.probeBefore(shape.listed(), failed(piece), limit::note);
+      limit.listen();
+    }
+  }
+
+  /** Sends a simple query as it is. */
+  void query(OutgoingMessage piece) {
+    if (prepared.fastPath != null) {
+      exchange.arguments = prepared.fastPath.bind().arguments();
+      transcript.bound(prepared.fastPath.bind());
+    }
+    recorder.statementsSent++;
+    recorder.running = this;
+    if (isProbedAsAQuery()) {
+      queryBetweenProbes(piece);
+      return;
+    }
+    stepsLeft = 1;
+    if (sessionLog.inBlock) {
+      probeIfFirstToTakeASnapshot(piece);
+    }
+    pipe.send(piece.frame(), results(piece, false));
+  }
+
+  private void queryBetweenProbes(OutgoingMessage piece) {
+    stepsLeft = 2;
+    sessionLog.transaction.portals.remove("");
+    var block = new WriteBlock(recorder);
+    block.begin(failed(piece));
+    if (!shape.sequences().isEmpty()) {
+      lockTables(piece);
+    }
+    if (!sessionLog.transaction.hasOneSnapshot()) {
+      probeBefore(piece);
+    }
+    forgetPositions();
+    probeDraws(piece);
+    pipe.send(piece.frame(), results(piece, true));
+    if (shape.mayDeallocate()) {
+      recorder.probes.forget();
+    }
+    probeAfter(piece);
+    block.end();
+  }
+
+  /**
+   * A Parse takes the locks that {@link SequenceProbes} needs. The Query will repeat its notices.
+   */
+  private void lockTables(OutgoingMessage piece) {
+    sessionLog.transaction.parsing(exchange.start);
+    recorder.holdNotices();
+    pipe.send(prepared.sql.parse("", List.of()), listener(piece, _ -> recorder.dropNotices()));
+  }
+
+  /** Takes what the client sends during COPY FROM. */
+  void copy(Frame frame) {
+    if (frame.type() == 'f' || frame.type() == 'X') {
+      exchange.set(Exchange.Flag.ABANDONED, true);
+    } else if (frame.type() == 'd') {
+      transcript.copied(frame);
+    }
+  }
+
+  /** Its record, if no answer comes in time. It goes on for its client. */
+  Exchange unanswered() {
+    var record = new Exchange(Exchange.Type.STATEMENT, exchange.session);
+    record.start = exchange.start;
+    record.arguments = exchange.arguments;
+    record.end = recorder.recording.now();
+    record.set(Exchange.Flag.ABANDONED, true);
+    Outcome outcome = OutcomeBuilder.failed("08006", "", micros());
+    transcript.complete(
+        record, outcome, recorder.secrets.follow(shape, transcript.values(record), outcome));
+    return record;
+  }
+
+  /** The server went away before it had answered. */
+  void lose() {
+    exchange.type = Exchange.Type.STATEMENT;
+    exchange.set(Exchange.Flag.ABANDONED, true);
+    finish(OutcomeBuilder.failed("08006", "the connection was lost", micros()));
+  }
+
+  /**
+   * Passes a request's replies to the client, and lets {@code seen} look at those without error.
+   */
+  Pipe.Listener relay(OutgoingMessage piece, Consumer<Frame> seen) {
+    return listener(
+        piece,
+        frame -> {
+          seen.accept(frame);
+          recorder.show(piece, frame);
+        });
+  }
+
+  private Pipe.Listener listener(OutgoingMessage piece, Consumer<Frame> replies) {
+    return new Pipe.Listener() {
+      @Override
+      public void reply(Frame frame) {
+        if (frame.type() != 'E') {
+          if (frame.type() == '2') {
+            bound = true;
+            displaced = null;
+          }
+          replies.accept(frame);
+
+        } else {
+          fail(piece, frame);
+        }
+      }
+
+      @Override
+      public boolean passesRest(Frame part) {
+        transcript.addRest(part);
+        return pin == null || !pin.missed();
+      }
+
+      @Override
+      public void skipped() {
+        spoilt |= !bound;
+        end();
+        executed &= exchange.number != 0;
+      }
+
+      @Override
+      public boolean mutesNotices() {
+        return piece.mutesNotices();
+      }
+    };
+  }
+
+  private void probeIfFirstToTakeASnapshot(OutgoingMessage piece) {
+    if (rules.fixesSnapshotUnprobed()) {
+      probe(piece, _ -> {});
+    }
+  }
+
+  private boolean bindTakesASnapshot() {
+    return shape.mayBeAnalysed() || !exchange.arguments.isEmpty();
+  }
+
+  /** Behind an unprobed Bind, only a write is sure to take its snapshot later than this probe. */
+  private void probeAheadOfExecute(OutgoingMessage piece) {
+    if (!bindTakesASnapshot() || (boundUnprobed && tokens().isAny(0, Verb.CHANGES))) {
+      probeBefore(piece);
+    } else if (boundUnprobed && !rules.mustComeFirst()) {
+      probe(piece, _ -> {});
+    }
+  }
+
+  void probeBefore(OutgoingMessage piece) {
+    if (rules.mustComeFirst()) {
+      return;
+    }
+    long start = recorder.recording.now();
+    probe(
+        piece,
+        reading -> {
+          if (reading.readCommitted()) {
+            exchange.start = start;
+            exchange.before = reading.snapshot();
+          }
+        });
+    limit.listen();
+  }
+
+  private void probeAfter(OutgoingMessage piece) {
+    List<Exchange.Draw> drawn = draws == null ? List.of() : draws.probeAfter(failed(piece));
+    if (rules.mustComeFirst()) {
+      recorder.probes.isMarkedTransaction(failed(piece), this::requireSameTransaction);
+    }
+    probe(
+        piece,
+        SnapshotProbe.TIMEOUT
+            | SnapshotProbe.LOG
+            | (shape.mayReturnWrittenRows() ? SnapshotProbe.STYLE : 0),
+        null,
+        reading -> {
+          if (pin != null) {
+            pin.ended(reading);
+          }
+          exchange.draws = drawn;
+          if (draws != null) {
+            draws.describeBounds(exchange);
+          }
+          endsAt(reading);
+          stepDone(piece);
+        });
+  }
+
+  /** Takes a probe from after the statement had all its locks and snapshots. */
+  void endsAt(Probes.Reading reading) {
+    exchange.after = reading.readCommitted() ? reading.snapshot() : null;
+    exchange.end = reading.snapshot().clock();
+    exchange.set(Exchange.Flag.ROUNDS_FLOATS, reading.style().roundsFloats());
+    exchange.set(Exchange.Flag.ABBREVIATES_ZONES, reading.style().abbreviatesZones());
+  }
+
+  private void probe(OutgoingMessage piece, Consumer<Probes.Reading> found) {
+    probe(piece, 0, null, found);
+  }
+
+  /** As {@link Probes#snapshot}. It adds the parts whose last answers may be out of date. */
+  void probe(
+      OutgoingMessage piece,
+      int parts,
+      @Nullable PlainQuery query,
+      Consumer<Probes.Reading> found) {
+    boolean mayBeFirst = sessionLog.transaction.needsFirstProbe() || !shape.isOnRows();
+    if (recorder.recording.hazards.pooled() && sessionLog.transaction.needsFirstProbe()) {
+      recorder.probes.process(failed(piece), recorder::noteProcess);
+    }
+    long start = sessionLog.transaction.probing(recorder.recording.now());
+    recorder.probes.snapshot(
+        recorder.recording,
+        parts
+            | (mayBeFirst ? SnapshotProbe.TRANSACTION : 0)
+            | (mayBeFirst || recorder.mayTimeOut() ? SnapshotProbe.TIMEOUT : 0),
+        query,
+        failed(piece),
+        reading -> {
+          requireSameTransaction(sessionLog.transaction.note(reading, start));
+          limit.note(reading.timing());
+          found.accept(reading);
+        });
+  }
+
+  private void requireSameTransaction(boolean same) {
+    if (!same && (tokens().is(0, "call") || tokens().is(0, "do"))) {
+      exchange.set(Exchange.Flag.COMMITS_INSIDE, true);
+    } else if (!same) {
+      recorder.sessionLog.gap("a procedure committed inside its call, or hid whether it did");
+    }
+  }
+
+  private Pipe.Listener results(OutgoingMessage piece, boolean probed) {
+    if (!sessionLog.transaction.isAborted() && recorder.namesWhatMessagesMade(tokens())) {
+      recorder.sessionLog.gap(
+          "a client's SQL named a statement or portal that it had made with Parse or Bind");
+    }
+    return listener(
+        piece,
+        frame -> {
+          if (pin != null && pin.missed()) {
+            if (frame.type() == 'D') {
+              pin.drop(piece, frame);
+            } else {
+              stepDone(piece);
+            }
+            return;
+          }
+          if (heldColumns != null) {
+            recorder.show(piece, heldColumns);
+            heldColumns = null;
+          }
+          switch (frame.type()) {
+            case 'Z' -> {
+              // Behind a probe, a Sync is still to be answered.
+              if (!probed) {
+                recorder.ready(piece, frame);
+              }
+            }
+            case 'C', 'I', 's' -> completed(piece, frame, probed);
+            case 'V' -> {
+              transcript.add(frame);
+              recorder.show(piece, frame);
+              stepDone(piece);
+            }
+            case 'T' -> {
+              if (tokens().isAny(0, Verb.CHANGES) && !tokens().has("returning")) {
+                recorder.sessionLog.gap(SessionRecorder.RULE_ANSWERED);
+              }
+              prepared.describe(frame, recorder.recording.descriptions);
+              transcript.noteFormats();
+              recorder.show(piece, frame);
+            }
+            default -> {
+              if (frame.type() == 'G') {
+                transcript.copying(sessionLog.newCopy());
+              }
+              transcript.add(frame);
+              recorder.show(piece, frame);
+            }
+          }
+        });
+  }
+
+  /** The tag waits for the last probe, so that the client never gets both it and an error. */
+  private void completed(OutgoingMessage piece, Frame frame, boolean probed) {
+    transcript.add(frame);
+    exchange.set(Exchange.Flag.SUSPENDED, frame.type() == 's');
+    if (frame.type() == 'C') {
+      recorder.tagged(shape, Fields.string(frame.body()), exchange);
+    }
+    if (piece.shows(frame)) {
+      recorder.holdTag(frame);
+    }
+    limit.stop();
+    if (probed && verb() == Verb.COPY) {
+      probeAfter(piece);
+      pipe.flush();
+    }
+    stepDone(piece);
+  }
+
+  private void stepDone(OutgoingMessage piece) {
+    if (--stepsLeft > 0) {
+      return;
+    }
+    if (pin != null && pin.missed()) {
+      end();
+      pin.repeat(false);
+      return;
+    }
+    if (pin != null) {
+      pin.succeeded();
+    }
+    if (!piece.last()) {
+      recorder.showTag();
+    }
+    finish(transcript.success(micros()));
+  }
+
+  private void end() {
+    stepsLeft = 0;
+    limit.stop();
+    recorder.release(this);
+  }
+
+  /** The server skips nothing behind a failed Query, so the probe there fails too. */
+  private Consumer<Frame> failed(OutgoingMessage piece) {
+    return error -> {
+      if (!(spoilt && isRestated())) {
+        fail(piece, error);
+      }
+    };
+  }
+
+  void fail(OutgoingMessage piece, Frame reply) {
+    spoilt = true;
+    if (pin != null && !bound && pin.isOutdatedBy(reply)) {
+      end();
+      pin.repeat(true);
+      return;
+    }
+    if (pin != null) {
+      pin.showDropped();
+    }
+    Frame error = limit.explain(reply);
+    recorder.showError(piece.placed(error));
+    if (exchange.type == Exchange.Type.MORE_ROWS) {
+      exchange.type = Exchange.Type.STATEMENT;
+      exchange.set(Exchange.Flag.ABANDONED, true);
+    }
+    Outcome outcome = ResultDigest.failure(error, micros());
+    if (bound && executed && shape.mayCommit() && !sessionLog.inBlock) {
+      // The server skips the probe that would tell.
+      requireSameTransaction(outcome.sqlState().equals(MAY_NOT_COMMIT));
+    }
+    if (shape.runsWhenAborted() && outcome.sqlState().equals(Probes.ABORTED)) {
+      // Its portal is from before the failure. Bound afresh, as in a replay, it would run.
+      end();
+      recorder.placeholder().finish(outcome);
+    } else {
+      finish(outcome);
+    }
+  }
+
+  private void finish(Outcome outcome) {
+    forgetPositions();
+    var arguments = transcript.values(exchange);
+    transcript.complete(
+        exchange,
+        recorder.secrets.censor(shape, arguments, outcome),
+        recorder.secrets.follow(shape, arguments, outcome));
+    if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY)) {
+      exchange.start = batchedStart();
+    }
+    end();
+    sessionLog.finished(exchange);
+  }
+
+  /** A batch's replies come together, so only the server's clock tells its statements apart. */
+  private long micros() {
+    if (!batched) {
+      return (recorder.recording.env.nanoTime() - startedNanos) / 1000;
+    }
+    return Math.max(
+        0, (exchange.end == 0 ? recorder.recording.now() : exchange.end) - batchedStart());
+  }
+
+  private long batchedStart() {
+    return Math.max(exchange.start, sessionLog.lastEnd());
+  }
+}

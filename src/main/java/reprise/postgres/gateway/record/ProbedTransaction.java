@@ -1,0 +1,100 @@
+package reprise.postgres.gateway.record;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
+
+/** A session's current transaction: its portals, and what the probes have shown of it. */
+final class ProbedTransaction {
+  final Map<String, ProbedExecution> portals = new HashMap<>();
+
+  /** The portals of statements from PREPARE, which are not recorded. */
+  final Set<String> otherPortals = new HashSet<>(0);
+
+  private Probes.@Nullable Reading latest;
+  private @Nullable Snapshot unrecorded;
+  private long unrecordedStart;
+  private long parsedAt = Long.MAX_VALUE;
+  private long described;
+  private boolean probed;
+  private boolean aborted;
+
+  @Nullable ProbedExecution portal(String name) {
+    ProbedExecution latest = portals.get(name);
+    return latest == null ? null : latest.portal();
+  }
+
+  boolean needsFirstProbe() {
+    return !probed;
+  }
+
+  boolean hasWritten() {
+    return latest != null && latest.xid() != 0;
+  }
+
+  boolean hasOneSnapshot() {
+    return latest != null && !latest.readCommitted();
+  }
+
+  /** Whether the server rejects all but a rollback, probes included. */
+  boolean isAborted() {
+    return aborted;
+  }
+
+  void setAborted(boolean now) {
+    aborted = now;
+    probed = latest != null;
+  }
+
+  /** Notes that a Parse, which may take the one snapshot, goes with no probe ahead of it. */
+  void parsing(long start) {
+    parsedAt = Math.min(parsedAt, start);
+  }
+
+  /** Whether it may have a snapshot that no probe has seen. */
+  boolean owesProbe() {
+    return !probed && parsedAt != Long.MAX_VALUE;
+  }
+
+  /** Notes that a probe is being sent at the given time, and returns that. */
+  long probing(long start) {
+    probed = true;
+    return start;
+  }
+
+  /** Returns false if the reading is from another transaction than the last. */
+  boolean note(Probes.Reading reading, long start) {
+    boolean same = latest == null || latest.now() == reading.now();
+    if (latest == null && !reading.readCommitted()) {
+      unrecorded = reading.snapshot();
+      unrecordedStart = Math.min(start, parsedAt);
+    }
+    latest = reading;
+    return same;
+  }
+
+  /** Adds what is known to a finished statement. The first one carries the one snapshot. */
+  void describe(Exchange exchange) {
+    if (latest != null) {
+      exchange.xid = latest.xid();
+      exchange.now = latest.now();
+      if (latest.logged() > described) {
+        exchange.loggedFrom = described;
+        exchange.loggedTo = latest.logged();
+        described = latest.logged();
+      }
+      exchange.set(Exchange.Flag.ONE_SNAPSHOT, !latest.readCommitted());
+      exchange.set(Exchange.Flag.SERIALIZABLE, latest.isolation().equals("serializable"));
+    }
+    if (unrecorded != null) {
+      exchange.before = unrecorded;
+      exchange.start = unrecordedStart;
+      unrecorded = null;
+    }
+  }
+}

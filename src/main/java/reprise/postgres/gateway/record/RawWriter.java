@@ -1,0 +1,208 @@
+package reprise.postgres.gateway.record;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import reprise.capture.StreamWriter;
+import reprise.capture.Uncertainty.Cause;
+import reprise.model.ByteWriter;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.postgres.gateway.probe.Loss;
+import reprise.postgres.gateway.probe.ServerClock;
+import reprise.postgres.raw.CopyData;
+import reprise.postgres.raw.Drift;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.Suspect;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+import reprise.vault.Vault;
+
+/** A gateway's raw stream in one capture. It lives on the main loop, and the workers feed it. */
+public final class RawWriter {
+  private static final Duration UNTIL_STORED = Duration.ofDays(3650);
+  private static final Duration POLL = Duration.ofMillis(5);
+  private static final long PIECE_BUFFER_BYTES = 128 << 20;
+
+  /** An idle stream shows this often that it is whole so far, which bounds the gap of a kill. */
+  private static final long HEARTBEAT_MICROS = 500_000;
+
+  public final String folder;
+  public final ServerClock clock;
+  public final long began;
+  private final Vault vault;
+  private final Env env;
+  private final StreamWriter stream;
+  private final List<Feed> feeds = new ArrayList<>();
+
+  /** The memory of the COPY pieces that are not durable yet. Every worker adds to it. */
+  private final AtomicLong pieceBytes = new AtomicLong();
+
+  /** A bit for the low 32 bits of each recorded transaction's ID. */
+  private final Int2LongOpenHashMap xids = new Int2LongOpenHashMap();
+
+  private long records;
+  private final AtomicInteger drops = new AtomicInteger();
+
+  /** The horizon when the latest record was appended. */
+  private long beatAt;
+
+  private boolean closed;
+
+  public RawWriter(Env env, Vault vault, GatewayControl.Start start, String name) {
+    this.env = env;
+    this.vault = vault;
+    folder = start.folder();
+    began = start.clock();
+    beatAt = began;
+    clock = new ServerClock(began, env.nanoTime());
+    stream = new StreamWriter(env, vault, GatewayControl.rawFolder(folder), name);
+  }
+
+  public Feed newFeed() {
+    var feed = new Feed();
+    feeds.add(feed);
+    return feed;
+  }
+
+  /** Whether it has recorded the commit, or began after it. */
+  public boolean accountsFor(Suspect suspect) {
+    return suspect.micros() < began || (xids.get(suspect.xid() >>> 6) & 1L << suspect.xid()) != 0;
+  }
+
+  /** Says that requests may have been served from then until this stream began. */
+  public void beganLate(Instant since) {
+    if (!closed) {
+      stream.markGap(since, Loss.BEFORE_JOINING.code(), Loss.BEFORE_JOINING.cause());
+    }
+  }
+
+  /** Takes no more records. What was written is deleted with its capture. */
+  public void discard() {
+    closed = true;
+  }
+
+  /** Call it once every worker has handed over its last records. */
+  public CompletableFuture<Done> seal() {
+    closed = true;
+    return Futures.repeat(() -> Futures.sleep(env, POLL).thenApply(_ -> pieceBytes.get() > 0))
+        .thenCompose(_ -> stream.seal());
+  }
+
+  /** {@code since} is by the server's clock, and a stream dates its gaps by the gateway's. */
+  private void markGap(Loss loss, long since) {
+    long wall = env.wallMicros();
+    long age = Math.max(0, clock.at(env.nanoTime()) - since);
+    stream.markGap(
+        Instant.EPOCH.plus(wall - age - Drift.bothWays(age), ChronoUnit.MICROS),
+        loss.code(),
+        loss.cause());
+  }
+
+  /** Every transaction that began before this has been appended. */
+  private long horizon() {
+    return feeds.stream().mapToLong(feed -> feed.horizon).min().orElseThrow();
+  }
+
+  /** Every session loses its open transaction, and the records that still wait in its worker. */
+  private void noteDrop(String cause) {
+    drops.incrementAndGet();
+    markGap(new Loss(Cause.OVERFLOW, cause), horizon());
+  }
+
+  private void storePiece(String key, ByteWriter piece, long raw) {
+    Futures.detach(
+        env,
+        env.offload(() -> CopyData.pack(piece))
+            .thenAccept(
+                blob -> {
+                  pieceBytes.addAndGet(blob.length - raw);
+                  Futures.retry(env, UNTIL_STORED, () -> vault.put(folder, key, blob))
+                      .whenComplete(
+                          (_, error) -> {
+                            if (error != null) {
+                              stream.markGap(
+                                  Cause.DATA_LOST,
+                                  "a COPY or a clock jump could not be stored: "
+                                      + Failure.describe(error));
+                            }
+                            pieceBytes.addAndGet(-blob.length);
+                          });
+                }));
+  }
+
+  /** One worker's way into the stream. Its methods may be called from any loop. */
+  public final class Feed {
+    private long horizon = began;
+
+    /**
+     * Completes on the main loop. Every transaction of the worker that began before {@code reached}
+     * is in this batch or an earlier one.
+     */
+    CompletableFuture<Done> append(List<Exchange> batch, long reached) {
+      var taken = new CompletableFuture<Done>();
+      whileOpen(
+          () -> {
+            long common = horizon();
+            boolean kept = true;
+            boolean idle = batch.isEmpty() && common - beatAt > HEARTBEAT_MICROS;
+            for (Exchange exchange : idle ? List.of(Exchange.heartbeat(common)) : batch) {
+              exchange.horizon = common;
+              beatAt = common;
+              xids.mergeLong((int) exchange.xid >>> 6, 1L << exchange.xid, (a, b) -> a | b);
+              kept &= stream.append(exchange.toRequest(++records));
+            }
+            if (!kept) {
+              noteDrop(StreamWriter.OVERFLOW);
+            }
+            horizon = reached;
+            taken.complete(Done.DONE);
+          });
+      return taken;
+    }
+
+    /** Never waits: returns false if the recorders are too far behind. */
+    boolean store(String key, ByteWriter piece) {
+      long raw = piece.array().length;
+      if (pieceBytes.get() >= PIECE_BUFFER_BYTES) {
+        return false;
+      }
+      pieceBytes.addAndGet(raw);
+      env.execute(() -> storePiece(key, piece, raw));
+      return true;
+    }
+
+    /** Skips a place in the stream, which shows a reader where something is lost. */
+    void dropped(String cause) {
+      whileOpen(
+          () -> {
+            records++;
+            noteDrop(cause);
+          });
+    }
+
+    int drops() {
+      return drops.get();
+    }
+
+    void gap(Loss loss, long since) {
+      whileOpen(() -> markGap(loss, since));
+    }
+
+    private void whileOpen(Runnable work) {
+      env.execute(
+          () -> {
+            if (!closed) {
+              work.run();
+            }
+          });
+    }
+  }
+}

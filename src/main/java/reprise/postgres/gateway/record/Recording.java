@@ -1,0 +1,266 @@
+package reprise.postgres.gateway.record;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.Uncertainty.Cause;
+import reprise.gateway.Seat;
+import reprise.model.ByteWriter;
+import reprise.model.Done;
+import reprise.postgres.gateway.probe.CommitRate;
+import reprise.postgres.gateway.probe.Loss;
+import reprise.postgres.gateway.probe.PileUp;
+import reprise.postgres.gateway.probe.Pooler;
+import reprise.postgres.gateway.probe.ProbeVeto;
+import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.gateway.probe.SequencePositions;
+import reprise.postgres.gateway.probe.ServerClock;
+import reprise.postgres.gateway.redact.PasswordExposures;
+import reprise.postgres.gateway.statement.PlainNames;
+import reprise.postgres.gateway.statement.ResultDescription;
+import reprise.postgres.gateway.statement.StatementShapes;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.Hazards;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.raw.ReceivedNotifications;
+import reprise.postgres.raw.Snapshot;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/**
+ * One worker's part in one capture: what its sessions' recorders share, and their latest records.
+ */
+public final class Recording implements Probes.Observer {
+  private static final Duration HAND_OVER = Duration.ofMillis(20);
+  private static final Duration LAST_REPLIES = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(5);
+
+  /** Ten seconds' worth. */
+  private static final int MAX_BATCHES_UNTAKEN = 500;
+
+  /** After a gap, this many sessions may be greeted at once, and one more at each hand-over. */
+  private static final int GREETINGS_AT_ONCE = 32;
+
+  /** What all of a gateway's workers have in common. */
+  public record Shared(
+      GatewayControl.Survey survey,
+      ServerClock clock,
+      Seat seat,
+      PlainNames plainNames,
+      SequencePositions positions,
+      Pooler pooler,
+      PileUp pileUp) {
+    public Shared(GatewayControl.Survey survey, ServerClock clock, Seat seat) {
+      this(
+          survey,
+          clock,
+          seat,
+          new PlainNames(survey.hazards().columns().keySet()),
+          new SequencePositions(survey.hazards().sequences().positions()),
+          new Pooler(),
+          new PileUp());
+    }
+  }
+
+  public final Env env;
+  public final ServerClock clock;
+  public final Seat seat;
+  public final Hints hints;
+  public final StatementShapes shapes;
+  public final ReceivedNotifications heard;
+  final PlainNames plainNames;
+  final SequencePositions positions;
+  final Pooler pooler;
+  public final Hazards hazards;
+  public final PasswordExposures exposures;
+  final ResultDescription.Reader descriptions = new ResultDescription.Reader();
+  final CommitRate commits = new CommitRate();
+  Set<Integer> advisoryLockers = Set.of();
+
+  /** The hashes of the recorded statements that were prepared before the capture. */
+  final LongOpenHashSet earlierStatements = new LongOpenHashSet();
+
+  /** Whether the capture's first snapshot is still to come. */
+  public boolean early = true;
+
+  /** What {@link Hazards#PLANNED} gave last, or 0 if it cannot be asked. */
+  long planned;
+
+  private final RawWriter.Feed feed;
+  private final ProbeVeto veto;
+  private final PileUp pileUp;
+  private final Set<SessionLog> diaries = new LinkedHashSet<>();
+  private final ArrayDeque<CompletableFuture<Done>> untaken = new ArrayDeque<>();
+  private List<Exchange> batch = new ArrayList<>();
+  private final Map<Loss, Long> lasting = new LinkedHashMap<>();
+  private int greetings = GREETINGS_AT_ONCE;
+  private boolean ending;
+  private boolean closed;
+
+  public Recording(
+      Env env, Shared shared, RawWriter.Feed feed, ProbeVeto veto, PasswordExposures exposures) {
+    this.env = env;
+    this.exposures = exposures;
+    this.veto = veto;
+    pileUp = shared.pileUp;
+    this.feed = feed;
+    clock = shared.clock;
+    seat = shared.seat;
+    heard = new ReceivedNotifications(Long.toHexString(env.random().nextLong()), this::store);
+    hints = shared.survey.hints();
+    shapes = new StatementShapes(shared.survey);
+    plainNames = shared.plainNames;
+    positions = shared.positions;
+    pooler = shared.pooler;
+    hazards = shared.survey.hazards();
+    planned = hazards.planned();
+    keepHandingOver();
+  }
+
+  public void open(Set<Integer> lockers) {
+    early = false;
+    advisoryLockers = lockers;
+  }
+
+  /** No later than the server's clock reads now. */
+  public long now() {
+    return clock.at(env.nanoTime());
+  }
+
+  @Override
+  public long earliestServerTime() {
+    return clock.earliest(env.nanoTime());
+  }
+
+  @Override
+  public void observe(Snapshot snapshot, long floor) {
+    commits.observe(snapshot);
+    if (pileUp.isDeepenedBy(snapshot) && veto.inForce() == null) {
+      gap(PileUp.LOSS);
+      Futures.detach(env, veto.announcePileUp());
+    }
+    long reading = snapshot.clock();
+    long answered = env.nanoTime();
+    clock.jumpTo(reading, answered).ifPresent(jump -> store(jump.key(), new ByteWriter()));
+    if (!clock.observe(reading, floor, answered)) {
+      gap(new Loss(Cause.DISORDER, GatewayControl.SET_BACK));
+    }
+  }
+
+  void join(SessionLog sessionLog) {
+    diaries.add(sessionLog);
+  }
+
+  void leave(SessionLog sessionLog) {
+    diaries.remove(sessionLog);
+  }
+
+  /** The record must not change afterwards. */
+  void append(Exchange exchange) {
+    if (!closed) {
+      batch.add(exchange);
+    }
+  }
+
+  /** Stores a blob, such as a piece of a COPY's data, which must not change afterwards. */
+  void store(String key, ByteWriter piece) {
+    if (!closed && !feed.store(key, piece)) {
+      // The loss concerns only the sessions whose greetings come before it.
+      handOver();
+      feed.dropped("a COPY's data was dropped because two recorders did not confirm it in time");
+    }
+  }
+
+  public void gap(Loss loss) {
+    gapSince(loss, now());
+  }
+
+  /** {@code since} is by the server's clock. */
+  void gapSince(Loss loss, long since) {
+    if (!closed) {
+      feed.gap(loss, since);
+    }
+  }
+
+  /** As {@link #gapSince}, and cheap enough for every request. */
+  public void prolong(Loss loss, long since) {
+    lasting.merge(loss, since, Math::min);
+  }
+
+  /** How often its stream has dropped records. */
+  int drops() {
+    return feed.drops();
+  }
+
+  /** Whether one more session may be asked for its state after a gap, which costs the server. */
+  public boolean takeGreeting() {
+    boolean left = greetings > 0;
+    greetings -= left ? 1 : 0;
+    return left;
+  }
+
+  /** Keeps nothing from now on. */
+  public void discard() {
+    closed = true;
+  }
+
+  /** Whether it is waiting for its last replies. */
+  public boolean isEnding() {
+    return ending && !closed;
+  }
+
+  /** Waits a little for the replies that are due. Completes once the stream has all records. */
+  public CompletableFuture<Done> end() {
+    ending = true;
+    long deadline = env.nanoTime() + LAST_REPLIES.toNanos();
+    return Futures.repeat(
+            () ->
+                Futures.sleep(env, POLL)
+                    .thenApply(_ -> !diaries.isEmpty() && env.nanoTime() - deadline < 0))
+        .thenCompose(
+            _ -> {
+              diaries.forEach(SessionLog::cutOff);
+              heard.flush();
+              lasting.forEach(this::gapSince);
+              closed = true;
+              return feed.append(batch, horizon());
+            });
+  }
+
+  /** An idle worker does so too, since the stream's horizon waits for every worker's. */
+  private void keepHandingOver() {
+    if (!closed) {
+      handOver();
+      env.schedule(HAND_OVER, this::keepHandingOver);
+    }
+  }
+
+  private long horizon() {
+    long horizon = now();
+    for (SessionLog sessionLog : diaries) {
+      horizon = Math.min(horizon, sessionLog.busySince());
+    }
+    return horizon;
+  }
+
+  private void handOver() {
+    greetings = Math.min(greetings + 1, GREETINGS_AT_ONCE);
+    lasting.forEach(this::gapSince);
+    lasting.clear();
+    untaken.removeIf(CompletableFuture::isDone);
+    if (untaken.size() < MAX_BATCHES_UNTAKEN) {
+      untaken.add(feed.append(batch, horizon()));
+    } else if (!batch.isEmpty()) {
+      feed.dropped("requests were dropped because the gateway's main loop stood still");
+    }
+    batch = new ArrayList<>(batch.size());
+  }
+}

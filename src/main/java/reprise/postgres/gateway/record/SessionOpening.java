@@ -1,0 +1,110 @@
+package reprise.postgres.gateway.record;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import reprise.postgres.gateway.probe.IdleQueries;
+import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.gateway.statement.ParsedStatement;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.sql.text.Tokens;
+import reprise.sqltext.Lexer;
+
+/** A session's first record in a capture, which tells how the session stands. */
+public final class SessionOpening {
+  /** A cancel or a timeout may fail the question. */
+  private static final int MAX_TRIES = 5;
+
+  private final SessionRecorder recorder;
+  private final KnownState known;
+  private final SessionState login;
+  private final int process;
+  private final Exchange hello;
+  private int tries;
+
+  public SessionOpening(
+      SessionRecorder recorder, KnownState known, SessionState login, int process) {
+    this.recorder = recorder;
+    this.known = known;
+    this.login = login;
+    this.process = process;
+    hello = recorder.sessionLog.newExchange(Exchange.Type.HELLO);
+  }
+
+  /** Records the state if it is known, or else asks for it. Returns whether it is done. */
+  public boolean proceed(IdleQueries idleQueries) {
+    Probes.Held held = known.held();
+    if (held == null && tries++ < MAX_TRIES) {
+      idleQueries.ask(
+          failed -> known.ask(recorder.recording.hints, recorder.recording.hazards, failed));
+      return false;
+    }
+    if (held == null) {
+      recorder.sessionLog.gap(
+          "the settings of a session that was open at the start could not be read");
+    }
+    record(Objects.requireNonNullElse(held, KnownState.AT_LOGIN));
+    return true;
+  }
+
+  /** The session has ended first, so its state does not matter. */
+  public void abandon() {
+    record(KnownState.AT_LOGIN);
+  }
+
+  private void record(Probes.Held held) {
+    List<String> prepares = prepares(held.prepared(), recorder.secrets);
+    prepares.forEach(recorder::notePrepare);
+    var startup = new LinkedHashMap<>(held.defaults());
+    startup.keySet().removeIf(login.askedFor()::containsKey);
+    startup.putAll(login.startup());
+    var unsure = new ArrayList<>(held.unset());
+    if (recorder.memory.computesSettings && !held.settings().isEmpty()) {
+      unsure.add(SessionState.ANY_SETTING);
+    }
+    var state =
+        new SessionState(
+            login.user(),
+            startup,
+            held.settings(),
+            prepares,
+            held.hidden() || recorder.recording.advisoryLockers.contains(process),
+            unsure,
+            recorder.memory.zones.changed(),
+            held.cursors());
+    hello.arguments = List.of(SessionState.CODEC.encode(state));
+    recorder.sessionLog.append(hello);
+    recorder.memory.namedStatements().forEach(ParsedStatement::meetCapture);
+    if (!recorder.early) {
+      recorder.sessionLog.unrun.addEarlier(recorder.memory.namedStatements(), state);
+    }
+  }
+
+  /**
+   * The server keeps the whole query that held a PREPARE, with its other statements and the
+   * PREPAREs that have been deallocated since.
+   */
+  static List<String> prepares(Map<String, List<String>> queries, SessionSecrets secrets) {
+    var kept = new ArrayList<String>();
+    queries.forEach(
+        (query, names) -> {
+          var texts = new LinkedHashMap<String, String>();
+          for (String text : Lexer.statements(query)) {
+            // The others may be of any size.
+            if (text.regionMatches(true, 0, "prepare", 0, "prepare".length())) {
+              texts.put(Tokens.of(text).name(1), text);
+            }
+          }
+          // A name that the server spells otherwise could be any of them.
+          if (texts.keySet().containsAll(names)) {
+            texts.keySet().retainAll(Set.copyOf(names));
+          }
+          texts.values().forEach(text -> kept.add(secrets.earlier(text)));
+        });
+    return kept;
+  }
+}

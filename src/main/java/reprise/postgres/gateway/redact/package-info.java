@@ -1,0 +1,5 @@
+/** Keeps passwords out of a capture. */
+@NullMarked
+package reprise.postgres.gateway.redact;
+
+import org.jspecify.annotations.NullMarked;

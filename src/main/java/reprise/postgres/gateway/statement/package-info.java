@@ -1,0 +1,5 @@
+/** What a gateway reads from a statement's text and description. */
+@NullMarked
+package reprise.postgres.gateway.statement;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,47 @@
+package reprise.postgres.order.doubt;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.List;
+import java.util.Objects;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.sql.text.SetCommand;
+import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
+import reprise.postgres.sql.text.ZoneChanges;
+
+/** Finds the statements that may use a time which their session read under another time zone. */
+final class CachedTimes {
+  private CachedTimes() {}
+
+  /** Takes a session's next statement. Returns whether it is such a one. */
+  static boolean follow(Action action) {
+    CapturedSession client = action.transaction.client;
+    ZoneChanges zones = client.zones;
+    Effects effects = action.footprint.effects;
+    if (action.verb == Verb.SESSION || effects.changesSession()) {
+      Tokens sql = effects.command();
+      String text = action.call.statement.text();
+      List<String> arguments =
+          action.call.arguments.stream()
+              .filter(Objects::nonNull)
+              .map(it -> new String(it, ISO_8859_1))
+              .toList();
+      boolean inCode = effects.routines().stream().anyMatch(it -> ZoneChanges.mayBeIn(it.body()));
+      if (inCode
+          || ZoneChanges.mayBeIn(text)
+          || arguments.stream().anyMatch("timezone"::equalsIgnoreCase)
+          || (SetCommand.isResetAll(sql)
+              && (zones.hasSet() || client.state.settings().containsKey("TimeZone")))) {
+        zones.set(text + arguments, inCode);
+      }
+    }
+    if (!action.footprint.cachesZonedTime()) {
+      return false;
+    }
+    zones.noteCode();
+    return zones.changed();
+  }
+}

@@ -1,0 +1,400 @@
+package reprise.postgres.order.doubt;
+
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import reprise.capture.CaptureSource;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.AdvisoryKeys;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.footprint.SessionResidue;
+import reprise.postgres.analysis.nondeterminism.StoredTimes;
+import reprise.postgres.directions.Directions;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.PendingStep;
+import reprise.postgres.order.model.TouchSet;
+import reprise.postgres.order.output.AdvisoryHolds;
+import reprise.postgres.order.session.EarlyTransactions;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.result.SteadyColumns;
+import reprise.postgres.sql.text.Verb;
+import reprise.postgres.state.describe.Needs;
+
+/**
+ * Decides, in order, which requests may not be repeatable. A write that may come out differently
+ * taints what it changes, and whatever later depends on that is in doubt too.
+ */
+public final class Doubts {
+  /** After these a write may lock other rows or fail, which upsets its whole transaction. */
+  private static final Set<Doubt> UPSETTING =
+      EnumSet.complementOf(EnumSet.of(Doubt.VOLATILE, Doubt.GENERATED, Doubt.SERVER_STATE));
+
+  /** The doubts that may be about some of a result's columns only. */
+  private static final Set<Doubt> OF_COLUMNS =
+      EnumSet.of(
+          Doubt.VOLATILE, Doubt.SERVER_STATE, Doubt.ARBITRARY, Doubt.MATERIALIZED, Doubt.INHERITED);
+
+  private static final class Tally {
+    final String example;
+    final Set<String> tables = new TreeSet<>();
+    long requests;
+
+    Tally(String example) {
+      this.example = example;
+    }
+  }
+
+  public final CauseTaints causeTaints;
+  public final Lockers lockers;
+  public final NondeterministicChannels channels = new NondeterministicChannels();
+  public final NondeterminismTracker nondeterminism;
+  public final TaintHistory taints;
+  public final AdvisoryDoubts advisoryLocks = new AdvisoryDoubts();
+  private final AdvisoryKeys advisoryKeys = new AdvisoryKeys();
+  private final LockTimeouts lockTimeouts;
+  private final EarlierSettings earlierSettings;
+  private final StoredTimes storedTimes;
+
+  private final UnreplayedCommands unreplayed;
+  private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
+
+  private final LostObjects lostObjects = new LostObjects();
+
+  /** {@code place} gives that of the next step. */
+  public Doubts(
+      Schema schema,
+      CauseTaints causeTaints,
+      LongSupplier place,
+      UnseenLockers unseen,
+      LockTimeouts lockTimeouts,
+      StoredTimes storedTimes) {
+    this.storedTimes = storedTimes;
+    this.lockTimeouts = lockTimeouts;
+    lockers = new Lockers(unseen);
+    earlierSettings = new EarlierSettings(schema.catalog());
+    taints = new TaintHistory(schema, place);
+    nondeterminism = new NondeterminismTracker(schema);
+    unreplayed = new UnreplayedCommands(schema);
+    this.causeTaints = causeTaints;
+  }
+
+  /** Why a session's next statement may not give production's result, leaving races aside. */
+  public Set<Doubt> of(Action action) {
+    Footprint footprint = action.footprint;
+    Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
+    doubts.addAll(footprint.doubts);
+    if (doubts.contains(Doubt.SKIPS_LOCKED) && lockers.isAlone(action)) {
+      doubts.remove(Doubt.SKIPS_LOCKED);
+    }
+    if (lockTimeouts.follow(action)
+        || (action.call.is(Exchange.Flag.NEAR_GAP) && AdvisoryHolds.mayBeTurnedAway(action))) {
+      doubts.add(Doubt.SKIPS_LOCKED);
+    }
+    if (advisoryKeys.follow(footprint.effects, action.failed())) {
+      doubts.add(Doubt.SERVER_STATE);
+    }
+    if (action.verb == Verb.UNREPLAYED) {
+      doubts.add(Doubt.UNREPLAYED);
+    }
+    if (unreplayed.mayMeetTheirObjects(action)) {
+      doubts.add(Doubt.AFTER_UNREPLAYED);
+    }
+    if (footprint.values.isUnknownInCode()) {
+      doubts.add(Doubt.GENERATED);
+    }
+    if (footprint.isCutShort()
+        || (action.spread && (action.floats() || !footprint.needs.isEmpty()))) {
+      doubts.add(Doubt.CURSOR);
+    }
+    if (action.transaction.client.state.hidden()
+        || action.transaction.client.earlierCursors.follow(action)
+        || (action.transaction.client.lacksTemporaryTables
+            && causeTaints.bounds.mayUseTemporaryTable(action))) {
+      doubts.add(Doubt.HIDDEN_STATE);
+    }
+    if (earlierSettings.follow(action)) {
+      doubts.add(Doubt.EARLIER_SETTING);
+    }
+    action.mayHaveStaleTime = CachedTimes.follow(action);
+    if (action.mayHaveStaleTime) {
+      doubts.add(Doubt.EARLIER_ZONE);
+    }
+    if (storedTimes.follow(footprint)) {
+      doubts.add(Doubt.STORED_TIME);
+    }
+    if (EarlyTransactions.putsInDoubt(action)) {
+      doubts.add(Doubt.BEFORE_BASE);
+    }
+    if (action.verb == Verb.QUERY && action.call.is(Exchange.Flag.BOUND_EARLY)) {
+      // Even under one snapshot, it misses its transaction's writes since its Bind.
+      doubts.add(Doubt.CURSOR);
+    }
+    if (inheritsFromSession(action) || taints.reach(footprint.uses)) {
+      doubts.add(Doubt.INHERITED);
+    }
+    boolean repeated = doubts.isEmpty() || Collections.disjoint(doubts, UPSETTING);
+    if (!action.transaction.client.currentValues.follow(footprint, repeated)) {
+      doubts.add(Doubt.CURRENT_VALUE);
+    }
+    return doubts;
+  }
+
+  private boolean inheritsFromSession(Action action) {
+    Effects effects = action.footprint.effects;
+    return action.transaction.doubtful
+        || (action.transaction.client.settingsInDoubt && effects.readsSettings())
+        || (action.transaction.client.locksInDoubt
+            && new SessionResidue(action.footprint).asksForLocks())
+        || advisoryLocks.reach(action);
+  }
+
+  /** Has the other columns of a read compared, if its doubts can reach only some, or none. */
+  public void confine(PendingStep step, Action action, Set<Doubt> doubts) {
+    if (doubts.isEmpty()
+        || !lostObjects.reaching(doubts).isEmpty()
+        || inheritsFromSession(action)) {
+      return;
+    }
+    nondeterminism.describe(step.directions, action, doubts);
+    List<Integer> doubted = List.of();
+    if (OF_COLUMNS.containsAll(doubts)) {
+      doubted = action.footprint.doubtedColumns(taints::reach, Set.of());
+      if (doubts.contains(Doubt.MATERIALIZED)) {
+        nondeterminism.describeColumns(
+            step.directions,
+            action,
+            action.footprint.doubtedColumns(taints::reach, Set.of(Doubt.MATERIALIZED)));
+      }
+    } else if (doubts.equals(Set.of(Doubt.CURSOR))
+        && action.transaction.cursors.isSureFetch(action)) {
+      doubted = SteadyColumns.ALL_STEADY;
+    }
+    if (!doubted.isEmpty()) {
+      step.directions.confined.doubtedColumns = doubted;
+      step.directions.confined.steadyRows =
+          SteadyColumns.hashes(doubted, action.call.outcome.sample());
+      step.directions.confined.columnSums = action.call.columnSums;
+      step.directions.confined.summedColumns = action.footprint.summedColumns(taints::reach);
+    }
+    if (!step.directions.confined.summedColumns.isEmpty()) {
+      step.directions.confined.firstRows = action.call.outcome.sample();
+      step.directions.flags.add(Directions.Flag.REPEATABLE);
+    }
+  }
+
+  /** Says what a step's doubts excuse, and counts it under the first. */
+  public void judge(PendingStep step, Set<Doubt> doubts, Statement statement) {
+    if (!doubts.isEmpty()) {
+      tally(doubts.iterator().next(), statement).requests++;
+      step.check = Request.Check.UNDECIDABLE;
+      step.directions.nondeterminism = Directions.NondeterminismReach.ANYWHERE;
+      Stream.concat(doubts.stream(), lostObjects.reaching(doubts).stream())
+          .forEach(doubt -> step.directions.excuses.addAll(doubt.causes()));
+    }
+  }
+
+  /**
+   * Says what a step has to do with races, unless it is in doubt anyway.
+   *
+   * @param own what it has to do with one by itself
+   */
+  public void relateToRaces(PendingStep step, Action action, Directions.Race own) {
+    boolean raced = own != Directions.Race.NONE;
+    if (raced) {
+      step.directions.ownRace =
+          RaceRules.endsWithItsTransaction(action)
+              ? Needs.Causes.CONTAINED
+              : causeTaints.raceOf(action.call.statement);
+    }
+    long races = causeTaints.follow(action, raced ? step.directions.ownRace : 0);
+    if (races == 0) {
+      return;
+    }
+    step.directions.races = races;
+    if (!step.directions.confined.doubtedColumns.isEmpty()) {
+      step.directions.race = Directions.Race.AFTER;
+    } else if (step.check != Request.Check.UNDECIDABLE && step.kind != Request.Kind.AUXILIARY) {
+      step.directions.race = raced ? own : Directions.Race.AFTER;
+      Doubt cause = action.metDoubledKey ? Doubt.DOUBLED_KEY : Doubt.RACED_WRITE;
+      tally(raced ? cause : Doubt.AFTER_RACE, action.call.statement).requests++;
+      nondeterminism.describe(step.directions, action, Set.of());
+    }
+    NondeterminismTracker.followRace(step.directions, causeTaints.followsPlans(races));
+  }
+
+  /** For a commit whose deferred code or keys may have met other rows than they do in a replay. */
+  public void noteRaceAtCommit(
+      CapturedTransaction transaction, PendingStep commit, Directions.Race race) {
+    commit.directions.race = race;
+    commit.directions.ownRace = causeTaints.raceOf(commit.statement);
+    causeTaints.include(transaction, commit.directions.ownRace);
+    commit.directions.races = transaction.races();
+  }
+
+  /** Follows what neither undoing nor mending puts right: advisory locks and notifications. */
+  public void followBeyondRows(Action action, Set<Doubt> doubts) {
+    if (!doubts.isEmpty()) {
+      advisoryLocks.follow(action);
+    }
+    channels.note(action, !doubts.isEmpty());
+  }
+
+  /** Follows the consequences of a statement that replay runs for real. */
+  public void spread(Action action, Set<Doubt> doubts) {
+    Footprint footprint = action.footprint;
+    Statement statement = action.call.statement;
+    boolean nondeterministic =
+        !doubts.isEmpty()
+            && (inheritsFromSession(action) || nondeterminism.reaches(action, doubts));
+    if (doubts.isEmpty() && footprint.takesAnyRows()) {
+      tally(Doubt.ARBITRARY, statement).requests++;
+    } else if (doubts.isEmpty() && action.hidesTies()) {
+      tally(Doubt.ROW_ORDER, statement).requests++;
+    } else if (doubts.isEmpty() && footprint.mayMeetBadRow()) {
+      tally(Doubt.BAD_ROW, statement).requests++;
+    } else if (doubts.isEmpty() && action.verb == Verb.MAINTENANCE) {
+      tally(Doubt.MAINTAINS, statement).requests++;
+    }
+    action.transaction.client.settingsInDoubt |=
+        !doubts.isEmpty() && footprint.effects.changesSession();
+    if (!doubts.isEmpty() && !action.failed()) {
+      lostObjects.follow(action, doubts);
+      if (unreplayed.upsetsAll(action)) {
+        action.transaction.doubtful = true;
+        taintAll(doubts.iterator().next(), action);
+      }
+    }
+    if (!action.transaction.committed && !action.verb.commitsUnseen()) {
+      boolean writes = !doubts.isEmpty() && !footprint.releases.isEmpty();
+      action.transaction.doubtful |= writes || !footprint.values.unknown.isEmpty();
+      return;
+    }
+    for (Footprint.Cells cells : footprint.values.unknown) {
+      taint(cells.rows(), cells.columns(), Doubt.GENERATED, action, true);
+      tally(Doubt.GENERATED, statement).requests++;
+    }
+    if (doubts.isEmpty()) {
+      taints.follow(action);
+    }
+    if (doubts.isEmpty() || action.failed()) {
+      return;
+    }
+    Doubt cause = doubts.iterator().next();
+    if (doubts.contains(Doubt.SCHEMA_CHANGE)) {
+      taintAll(cause, action);
+    }
+    boolean upsets = upsets(action, doubts);
+    for (Footprint.Cells cells : upsets ? footprint.changes : footprint.reachedByValues()) {
+      taint(cells.rows(), cells.columns(), cause, action, nondeterministic);
+    }
+    if (upsets && !footprint.releases.isEmpty()) {
+      action.transaction.doubtful = true;
+      for (Touch locked : TouchSet.union(List.of(action.transaction.held(), action.mayLock()))) {
+        taint(locked, Table.ALL, cause, action, nondeterministic);
+      }
+    }
+  }
+
+  /** Ends what a transaction's end settles. {@code later} waits for those that are open now. */
+  public void closed(CapturedTransaction transaction, Executor later) {
+    Action call = transaction.committingCall;
+    if (call != null) {
+      transaction.client.settingsInDoubt |= call.footprint.effects.changesSession();
+      transaction.client.locksInDoubt |= new SessionResidue(call.footprint).keepsLock();
+      transaction.client.currentValues.follow(call.footprint, false);
+      channels.note(call, true);
+      if (causeTaints.bounds.mayMakeTemporaryTable(call)) {
+        transaction.client.lacksTemporaryTables = true;
+      }
+    }
+    taints.closed(transaction, later);
+    advisoryLocks.closed(transaction, later);
+  }
+
+  /** A bypass commit's rows cannot be applied if those that it needs, or their keys, may differ. */
+  public void followBypass(Action write) {
+    storedTimes.follow(write.footprint);
+    if (taints.reach(write.footprint.uses)) {
+      write.footprint.changes.forEach(
+          it -> taint(it.rows(), Table.ALL, Doubt.INHERITED, write, true));
+    }
+    // No probe tells which commits its refresh saw.
+    write.footprint.changes.stream()
+        .filter(it -> write.transaction.redefines && causeTaints.bounds.isView(it.rows()))
+        .forEach(it -> taints.add(it.rows(), Table.ALL, Doubt.MATERIALIZED, write.transaction));
+    causeTaints.follow(write, 0);
+  }
+
+  /** Whether a statement with these doubts may lock other rows, or fail. */
+  public static boolean upsets(Action action, Set<Doubt> doubts) {
+    return action.footprint.mayBeRejected() || !Collections.disjoint(doubts, UPSETTING);
+  }
+
+  boolean isTainted(List<Footprint.Cells> cells) {
+    return taints.reach(cells);
+  }
+
+  public void count(Doubt doubt, Statement statement) {
+    tally(doubt, statement).requests++;
+  }
+
+  /** For a command that is not replayed, and that has committed a part of its work. */
+  public void noteHalfDone(Action action) {
+    lostObjects.noteHalfDone();
+    taintAll(Doubt.UNREPLAYED, action);
+  }
+
+  public List<CaptureSource.Caveat> caveats() {
+    return tallies.entrySet().stream()
+        .map(
+            entry ->
+                new CaptureSource.Caveat(
+                    entry.getKey().reason,
+                    entry.getValue().example,
+                    entry.getValue().requests,
+                    List.copyOf(entry.getValue().tables)))
+        .toList();
+  }
+
+  private void taintAll(Doubt cause, Action action) {
+    taintJust(
+        Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE), Table.ALL, cause, action, true);
+  }
+
+  private void taint(
+      Touch rows, long columns, Doubt cause, Action action, boolean nondeterministic) {
+    causeTaints
+        .bounds
+        .narrow(List.of(rows), action.transaction)
+        .forEach(it -> taintJust(it, columns, cause, action, nondeterministic));
+  }
+
+  private void taintJust(
+      Touch rows, long columns, Doubt cause, Action action, boolean nondeterministic) {
+    if (nondeterministic) {
+      nondeterminism.taint(rows, columns);
+    }
+    List<String> tables = taints.add(rows, columns, cause, action.transaction);
+    if (!tables.isEmpty()) {
+      tally(cause, action.call.statement).tables.addAll(tables);
+    }
+  }
+
+  private Tally tally(Doubt doubt, Statement statement) {
+    return tallies.computeIfAbsent(doubt, _ -> new Tally(statement.text()));
+  }
+}

@@ -1,0 +1,48 @@
+package reprise.postgres.order.doubt;
+
+import java.util.HashMap;
+import java.util.Map;
+import reprise.model.Touch;
+import reprise.postgres.order.model.Action;
+
+/** Which tables have had their rows locked by one session only, which then had none to skip. */
+public final class Lockers {
+  private static final Long SEVERAL = Long.MIN_VALUE;
+
+  private final Map<String, Long> byTable = new HashMap<>();
+  private final UnseenLockers unseen;
+
+  Lockers(UnseenLockers unseen) {
+    this.unseen = unseen;
+  }
+
+  /** Takes a statement as it begins. */
+  public void note(Action action) {
+    for (Touch lock : action.footprint.releases) {
+      long own = action.transaction.client.id;
+      Long known = byTable.get(lock.table());
+      if (known == null || (known != own && !known.equals(SEVERAL))) {
+        byTable.put(lock.table(), known == null ? own : SEVERAL);
+      }
+    }
+  }
+
+  /** Whether a transaction that no gateway recorded may have held a lock that it needs. */
+  public boolean mayMeetUnseen(Action action) {
+    return !action.footprint.needs.isEmpty() && unseen.mayOverlap(action);
+  }
+
+  /**
+   * An advisory lock may be held by a session that no gateway has seen take it. So may a table's
+   * lock, which code can test by catching an error.
+   */
+  boolean isAlone(Action action) {
+    Long own = action.transaction.client.id;
+    return !action.footprint.effects.usesAdvisoryLocks()
+        && !action.footprint.effects.maySubcommit()
+        && own.equals(byTable.getOrDefault(Touch.EVERY_TABLE, own))
+        && action.footprint.needs.stream()
+            .allMatch(it -> own.equals(byTable.getOrDefault(it.table(), own)))
+        && !unseen.mayOverlap(action);
+  }
+}

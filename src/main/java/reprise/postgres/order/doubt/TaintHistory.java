@@ -1,0 +1,102 @@
+package reprise.postgres.order.doubt;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import reprise.capture.Uncertainty;
+import reprise.model.Touch;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.footprint.Footprint.Cells;
+import reprise.postgres.analysis.footprint.Overwrite;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedTransaction;
+
+/**
+ * The taints of writes that are in doubt, from where they begin to where their cells are known
+ * again: a write in no doubt has replaced them, and no snapshot that shows the old values is left.
+ */
+public final class TaintHistory {
+  /** From a table's first taint to the end of its last, as places. */
+  private record Period(Doubt cause, List<String> names, long first, long last) {
+    Period until(long place) {
+      return new Period(cause, names, first, place);
+    }
+  }
+
+  private final Taints taints;
+  private final LongSupplier place;
+  private final Map<String, Period> periods = new TreeMap<>();
+
+  /** {@code place} gives that of the next step. */
+  TaintHistory(Schema schema, LongSupplier place) {
+    taints = new Taints(schema);
+    this.place = place;
+  }
+
+  boolean reach(List<Cells> uses) {
+    return taints.reach(uses);
+  }
+
+  /** Returns the table's names in digests if it had no taint, and otherwise none. */
+  List<String> add(Touch rows, long columns, Doubt cause, CapturedTransaction by) {
+    List<String> names = taints.add(rows, columns, by.number);
+    if (!names.isEmpty()) {
+      periods.merge(
+          rows.table(),
+          new Period(cause, names, place.getAsLong(), Uncertainty.END),
+          (old, _) -> old.until(Uncertainty.END));
+    }
+    return names;
+  }
+
+  /** Takes a statement that is in no doubt. */
+  void follow(Action action) {
+    CapturedTransaction transaction = action.transaction;
+    if (!action.failed()
+        && !action.footprint.changes.isEmpty()
+        && taints.reach(action.footprint.changes)) {
+      if (transaction.restores.isEmpty()) {
+        transaction.restores = new ArrayList<>();
+      }
+      transaction.restores.addAll(Overwrite.cellsOf(action.footprint));
+    }
+  }
+
+  /** {@code later} waits for the transactions that are open now. */
+  void closed(CapturedTransaction transaction, Executor later) {
+    List<Cells> known = transaction.restores;
+    long before = transaction.oldestBeside;
+    if (!known.isEmpty()
+        && transaction.committed
+        && !transaction.rollsBackTo
+        && !transaction.doubtful
+        && transaction.races() == 0) {
+      later.execute(() -> known.forEach(cells -> end(cells, before)));
+    }
+  }
+
+  private void end(Cells cells, long before) {
+    if (taints.remove(cells, before)) {
+      periods.computeIfPresent(cells.rows().table(), (_, it) -> it.until(place.getAsLong()));
+    }
+  }
+
+  public List<Uncertainty> history(LongUnaryOperator idOfPlace) {
+    return periods.values().stream()
+        .map(
+            it -> {
+              long last = it.last == Uncertainty.END ? it.last : idOfPlace.applyAsLong(it.last);
+              return new Uncertainty(
+                  Uncertainty.Cause.UNREPEATABLE_WRITE,
+                  "a request " + it.cause.reason,
+                  List.of(new Uncertainty.Range(idOfPlace.applyAsLong(it.first), last)),
+                  it.names);
+            })
+        .toList();
+  }
+}

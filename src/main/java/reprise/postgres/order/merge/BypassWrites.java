@@ -1,0 +1,153 @@
+package reprise.postgres.order.merge;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.footprint.RowObjects;
+import reprise.postgres.changes.logical.Edit;
+import reprise.postgres.changes.logical.RowChange;
+import reprise.postgres.changes.logical.RowIndex;
+import reprise.postgres.changes.logical.RowKeys;
+import reprise.postgres.changes.logical.RowObstacle;
+import reprise.postgres.changes.logical.RowUse;
+import reprise.postgres.changes.logical.Upkeep;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.RecordedXids;
+import reprise.postgres.order.model.Timeline;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.sql.text.AccessMode;
+import reprise.postgres.sql.text.Verb;
+
+/**
+ * Turns the commits that bypassed the gateways into transactions of one more session, which applies
+ * their rows. Each takes all its locks where it committed.
+ */
+public final class BypassWrites {
+  /** {@code steps} holds the {@link Edit}s of each. */
+  public record Applied(CapturedTransaction transaction, List<byte[]> steps) {}
+
+  /** No gateway's session has its ID. */
+  final CapturedSession client =
+      new CapturedSession(0, new SessionState("", Map.of(), Map.of(), List.of(), false));
+
+  final UpkeepSchedule upkeep;
+  private final RowIndex index;
+  private final RowKeys keys;
+  private final RowObjects objects;
+  private final RecordedXids recordedXids;
+  private final TreeSet<String> tables = new TreeSet<>();
+  private long transactions;
+  private String first = "";
+
+  BypassWrites(Schema schema, RowIndex index, UpkeepSchedule upkeep, RecordedXids recordedXids) {
+    this.index = index;
+    this.upkeep = upkeep;
+    this.recordedXids = recordedXids;
+    keys = index.keys.with(upkeep.attached());
+    objects = new RowObjects(schema, keys);
+  }
+
+  /** Takes an ID that has ended, and is no recorded commit's. Empty if nothing is to be applied. */
+  Optional<Applied> take(long xid, Timeline timeline) {
+    List<Upkeep> found = upkeep.take(xid, timeline);
+    if (!index.has(xid) && found.isEmpty()) {
+      return Optional.empty();
+    }
+    RowIndex.Commit commit =
+        index.has(xid)
+            ? index.find(xid).orElse(null)
+            : new RowIndex.Commit(xid, upkeep.timeOf(xid, timeline), List.of());
+    if (commit == null) {
+      recordedXids.unapplied.put(
+          xid, "transaction " + xid + " made row changes of over 128 MiB, or in an unknown form,");
+      return Optional.empty();
+    }
+    var commands = new LinkedHashMap<String, Upkeep>();
+    found.forEach(it -> commands.put(it.table(), it));
+    var changes = new ArrayList<RowChange>(commit.changes().size());
+    for (RowChange change : commit.changes()) {
+      if (keys.views().contains(change.table())) {
+        commands.put(change.table(), Upkeep.refresh(change.table(), true));
+      } else {
+        changes.add(change);
+        upkeep.justAttached(change.table()).ifPresent(it -> commands.putIfAbsent(it.table(), it));
+      }
+    }
+    Optional<RowObstacle> obstacle = objects.obstacleToApplying(changes);
+    if (obstacle.isPresent()) {
+      recordedXids.unapplied.put(xid, commit.describe() + " " + obstacle.get().describe() + ",");
+      return Optional.empty();
+    }
+    var replaced = new TreeSet<>(commands.keySet());
+    changes.forEach(it -> replaced.addAll(it.truncated()));
+    changes.stream().filter(it -> it.truncated().isEmpty()).forEach(it -> tables.add(it.table()));
+    tables.addAll(replaced);
+    recordedXids.noteUpkeep(xid, replaced);
+    commands.values().forEach(it -> recordedXids.noteUpkeep(xid, Set.of(it.owner())));
+    first = transactions++ == 0 ? commit.describe() : first;
+    var call = new Exchange(Exchange.Type.STATEMENT, client.id);
+    call.start = commit.micros();
+    CapturedTransaction transaction =
+        transaction(commit, call, objects.footprint(changes, replaced, call));
+    transaction.redefines = !commands.isEmpty();
+    return Optional.of(new Applied(transaction, steps(changes, commands)));
+  }
+
+  /**
+   * A partition comes just before its first row, since rows may first have to leave the default
+   * one.
+   */
+  private List<byte[]> steps(List<RowChange> changes, Map<String, Upkeep> commands) {
+    var steps = new ArrayList<byte[]>();
+    int from = 0;
+    for (int i = 0; i < changes.size() && !commands.isEmpty(); i++) {
+      Upkeep command = commands.get(changes.get(i).table());
+      if (command != null && command.kind() == Upkeep.Kind.ATTACH) {
+        steps.addAll(Edit.inSteps(changes.subList(from, i), keys));
+        steps.add(command.encode());
+        commands.remove(command.table());
+        from = i;
+      }
+    }
+    steps.addAll(Edit.inSteps(changes.subList(from, changes.size()), keys));
+    commands.values().stream()
+        .sorted(Comparator.comparing(Upkeep::kind))
+        .forEach(it -> steps.add(it.encode()));
+    return steps;
+  }
+
+  RowUse use(List<String> mended) {
+    return new RowUse(
+        transactions,
+        List.copyOf(tables),
+        first,
+        !mended.isEmpty(),
+        mended,
+        recordedXids.drops(),
+        recordedXids.committingCalls());
+  }
+
+  private CapturedTransaction transaction(
+      RowIndex.Commit commit, Exchange call, Footprint footprint) {
+    var transaction = new CapturedTransaction(client);
+    transaction.xid = commit.xid();
+    transaction.closing = commit.micros();
+    transaction.committed = true;
+    transaction.block = true;
+    transaction.accessMode = AccessMode.READ_WRITE;
+    transaction.bypassed = true;
+    transaction.actions.add(new Action(transaction, call, footprint, Verb.DATA, false));
+    transaction.complete();
+    return transaction;
+  }
+}

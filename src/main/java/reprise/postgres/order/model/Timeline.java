@@ -1,0 +1,245 @@
+package reprise.postgres.order.model;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import reprise.model.Failure;
+import reprise.postgres.raw.Snapshot;
+
+/**
+ * Fires all sessions' events in one order that production could have had.
+ *
+ * <p>Snapshots and commits form a chain: snapshots by how many transactions they saw end, and each
+ * commit just before the first snapshot that sees it. Other events go between them by the server's
+ * clock. An event that frees locks has a time before it truly happened, and one that took locks a
+ * time after, so a waiter always follows what it waited for.
+ */
+public final class Timeline {
+  /** One session's events, which keep their order. */
+  public static final class Line {
+    private final ArrayDeque<Event> events = new ArrayDeque<>();
+    private long latest;
+  }
+
+  private enum Kind {
+    TIMED,
+    CHAINED,
+    /** Chained, and may have waited for locks after its time. */
+    WAITING_COMMIT
+  }
+
+  /**
+   * @param finished if its time is an upper bound, the most transactions that had ended by then
+   */
+  private record Event(Line line, long time, long serial, Kind kind, long finished, Runnable fire)
+      implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return time != other.time
+          ? Long.compare(time, other.time)
+          : Long.compare(serial, other.serial);
+    }
+  }
+
+  /** {@code time} is its event's, which the queue then need not load. */
+  private record Sighting(long finished, long time, Snapshot snapshot, Event event)
+      implements Comparable<Sighting> {
+    @Override
+    public int compareTo(Sighting other) {
+      return finished != other.finished
+          ? Long.compare(finished, other.finished)
+          : time != other.time ? Long.compare(time, other.time) : event.compareTo(other.event);
+    }
+  }
+
+  private final Consumer<Snapshot> observer;
+  private final LongConsumer unrecorded;
+  private final Executor firing;
+  private final PriorityQueue<Event> timed = new PriorityQueue<>();
+  private final PriorityQueue<Sighting> snapshots = new PriorityQueue<>();
+  private final Long2ObjectMap<Event> commits = new Long2ObjectOpenHashMap<>();
+  private final Snapshot unbounded;
+  private final long end;
+  private Snapshot current;
+  private Snapshot next;
+  private long serial;
+
+  /**
+   * Nothing fires after the last snapshot, whose clock must be from before it was taken. {@code
+   * firing} runs the events and the observer, in order. {@code unrecorded} gets each ID that ends
+   * with no commit here, and may still add one.
+   */
+  public Timeline(
+      Snapshot first,
+      Snapshot last,
+      Consumer<Snapshot> observer,
+      LongConsumer unrecorded,
+      Executor firing) {
+    this.unrecorded = unrecorded;
+    this.firing = firing;
+    this.observer = observer;
+    current = first;
+    next = first;
+    end = last.clock();
+    unbounded = new Snapshot(last.xmax(), last.running(), Long.MAX_VALUE - 1);
+    atSnapshot(new Line(), unbounded, last.clock(), () -> {});
+  }
+
+  /** For an event that came no earlier than {@code time}. */
+  public void at(Line line, long time, Runnable fire) {
+    by(line, time, 0, fire);
+  }
+
+  /**
+   * For one that had come by {@code time}, when at most {@code finished} transactions had ended.
+   */
+  public void by(Line line, long time, long finished, Runnable fire) {
+    Event event = add(line, time, Kind.TIMED, finished, fire);
+    if (line.events.size() == 1) {
+      timed.add(event);
+    }
+  }
+
+  public void atSnapshot(Line line, Snapshot snapshot, long time, Runnable fire) {
+    Event event = add(line, time, Kind.CHAINED, 0, fire);
+    snapshots.add(new Sighting(snapshot.finished(), event.time, snapshot, event));
+  }
+
+  /** A snapshot that nothing runs under still tells which commits came first. */
+  public void observe(Snapshot snapshot, Runnable fire) {
+    atSnapshot(new Line(), snapshot, 0, fire);
+  }
+
+  public void atCommit(Line line, long xid, long time, boolean mayWait, Runnable fire) {
+    if (current.sees(xid)) {
+      throw disorder();
+    }
+    commits.put(xid, add(line, time, mayWait ? Kind.WAITING_COMMIT : Kind.CHAINED, 0, fire));
+  }
+
+  /** The latest snapshot that has fired. */
+  public Snapshot current() {
+    return current;
+  }
+
+  /** The time of the one whose commits are being found, by which those had all their locks. */
+  public long nextClock() {
+    return Math.min(next.clock(), end);
+  }
+
+  /** Those that the next one lists as running, and that have no commit here. */
+  public LongStream stillUnrecorded() {
+    return Arrays.stream(next.running()).filter(xid -> !commits.containsKey(xid));
+  }
+
+  /** Fires what is settled, given that every transaction begun before the horizon was added. */
+  public void advance(long horizon) {
+    while (!current.equals(unbounded) && snapshots.element().snapshot.clock() < horizon) {
+      Sighting next = snapshots.remove();
+      if (next.snapshot.finished() < current.finished()) {
+        throw disorder();
+      }
+      if (next.snapshot.finished() > current.finished()) {
+        List<Event> seen = commitsSeenBy(next.snapshot);
+        boolean mayHaveWaited = false;
+        for (Event commit : seen) {
+          fireChained(commit);
+          mayHaveWaited |= commit.kind == Kind.WAITING_COMMIT;
+        }
+        if (mayHaveWaited) {
+          fireAllThatMayPrecede(next.snapshot);
+        }
+      }
+      current = next.snapshot;
+      fireTimedBefore(next.event);
+      Snapshot seen = current;
+      firing.execute(() -> observer.accept(seen));
+      fireChained(next.event);
+    }
+  }
+
+  /** Fires the rest. A snapshot from before the last one's time cannot have seen more than that. */
+  public void finish() {
+    advance(Long.MAX_VALUE);
+    if (snapshots.stream().anyMatch(it -> it.snapshot.clock() < end)) {
+      throw disorder();
+    }
+  }
+
+  private List<Event> commitsSeenBy(Snapshot snapshot) {
+    next = snapshot;
+    var seen = new ArrayList<Event>();
+    snapshot.forEachEndedSince(
+        current,
+        xid -> {
+          if (!commits.containsKey(xid) && snapshot.sees(xid)) {
+            unrecorded.accept(xid);
+          }
+          if (commits.containsKey(xid) && snapshot.sees(xid)) {
+            seen.add(commits.remove(xid));
+          }
+        });
+    seen.sort(null);
+    return seen;
+  }
+
+  private Event add(Line line, long time, Kind kind, long finished, Runnable fire) {
+    line.latest = Math.max(line.latest, time);
+    var event = new Event(line, line.latest, ++serial, kind, finished, fire);
+    line.events.addLast(event);
+    return event;
+  }
+
+  private void fireTimedBefore(Event event) {
+    while (!timed.isEmpty() && timed.element().compareTo(event) < 0) {
+      fire(timed.remove());
+    }
+  }
+
+  /**
+   * A commit that may wait takes its place at the first snapshot that sees it. That snapshot's
+   * event has its statement's start for a time, which may lie before the rollback that let the
+   * commit go.
+   */
+  private void fireAllThatMayPrecede(Snapshot snapshot) {
+    var later = new ArrayList<Event>();
+    while (!timed.isEmpty() && timed.element().time < Math.min(snapshot.clock(), end)) {
+      Event next = timed.remove();
+      if (next.finished < snapshot.finished()) {
+        fire(next);
+      } else {
+        later.add(next);
+      }
+    }
+    timed.addAll(later);
+  }
+
+  private void fireChained(Event event) {
+    fireTimedBefore(event);
+    if (event.line.events.getFirst().serial != event.serial) {
+      throw disorder();
+    }
+    fire(event);
+  }
+
+  private void fire(Event event) {
+    event.line.events.removeFirst();
+    Event next = event.line.events.peekFirst();
+    if (next != null && next.kind == Kind.TIMED) {
+      timed.add(next);
+    }
+    firing.execute(event.fire);
+  }
+
+  private static Failure disorder() {
+    return Failure.refused("the server's snapshots and its clock contradict each other");
+  }
+}

@@ -1,0 +1,86 @@
+package reprise.postgres.order.model;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import reprise.model.Touch;
+
+/** A set of touches of bounded size: past a limit, a table's rows count as the whole table. */
+public final class TouchSet {
+  private static final int MAX_PER_TABLE = 1000;
+  private static final int MAX_SCANNED = 32;
+
+  private final Map<String, Set<Touch>> byTable = new LinkedHashMap<>(4);
+
+  public static List<Touch> union(List<List<Touch>> lists) {
+    var all = new ArrayList<Touch>(4);
+    for (int i = 0; i < lists.size(); i++) {
+      List<Touch> some = lists.get(i);
+      if (all.size() + some.size() > MAX_SCANNED) {
+        var set = new TouchSet();
+        lists.forEach(set::addAll);
+        return set.toList();
+      }
+      for (int j = 0; j < some.size(); j++) {
+        insert(some.get(j), all);
+      }
+    }
+    return all;
+  }
+
+  /** Does for a short list what {@link #addAll} does for a set, with no hashing. */
+  private static void insert(Touch touch, List<Touch> all) {
+    int place = all.size();
+    for (int i = 0; i < all.size(); i++) {
+      Touch other = all.get(i);
+      if (other.table().equals(touch.table())) {
+        if (other.equals(touch)
+            || (!touch.isWholeTable() && other.isWholeTable() && other.equals(widened(touch)))) {
+          return;
+        }
+        place = i + 1;
+      }
+    }
+    all.add(place, touch);
+  }
+
+  public static boolean conflict(List<Touch> first, List<Touch> second) {
+    for (Touch one : first) {
+      for (Touch other : second) {
+        if (one.conflictsWith(other)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  public void addAll(List<Touch> touches) {
+    for (Touch touch : touches) {
+      Set<Touch> table = byTable.computeIfAbsent(touch.table(), _ -> new LinkedHashSet<>(4));
+      if (!table.contains(widened(touch)) || touch.isWholeTable()) {
+        table.add(table.size() < MAX_PER_TABLE || touch.isWholeTable() ? touch : widened(touch));
+      }
+    }
+  }
+
+  public boolean conflictsWith(Touch touch) {
+    return byTable.entrySet().stream()
+        .filter(table -> Touch.wholeTable(Touch.Mode.WRITE, table.getKey()).conflictsWith(touch))
+        .anyMatch(table -> table.getValue().stream().anyMatch(touch::conflictsWith));
+  }
+
+  public List<Touch> toList() {
+    var all = new ArrayList<Touch>();
+    byTable.values().forEach(all::addAll);
+    return all;
+  }
+
+  private static Touch widened(Touch touch) {
+    Touch.Mode mode = touch.mode() == Touch.Mode.READ ? Touch.Mode.READ : Touch.Mode.AMEND;
+    return Touch.wholeTable(mode, touch.table());
+  }
+}

@@ -1,0 +1,58 @@
+package reprise.postgres.order.session;
+
+import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.sql.text.AccessMode;
+import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
+
+/** Follows one transaction's access mode, so that a replay can begin it as its client did. */
+final class AccessModes {
+  private final CapturedTransaction transaction;
+  private final AccessMode inherited;
+  private AccessMode current;
+
+  /** Whether a statement has run under the mode that the transaction begins with. */
+  private boolean inUse;
+
+  AccessModes(CapturedTransaction transaction) {
+    this.transaction = transaction;
+    inherited = transaction.client.chainedMode;
+    transaction.client.chainedMode = AccessMode.DEFAULT;
+    begin(inherited);
+  }
+
+  /**
+   * Takes a statement that succeeded. Returns whether it makes the transaction read-only from here
+   * on, which only a statement at this place can do.
+   */
+  boolean turnsReadOnly(Verb verb, Tokens sql, boolean inSavepoint) {
+    if (verb != Verb.BEGIN) {
+      inUse |= verb != Verb.SESSION && verb != Verb.LOCK;
+      if (AccessMode.allowsWrites(sql)) {
+        begin(AccessMode.READ_WRITE);
+      }
+      return false;
+    }
+    AccessMode stated = AccessMode.statedBy(sql).orElse(null);
+    if (stated == AccessMode.READ_ONLY && inUse) {
+      current = inSavepoint ? current : stated;
+      return true;
+    }
+    if (stated != null) {
+      begin(stated);
+    }
+    return false;
+  }
+
+  /** The server forgets what a transaction set if that has failed outside any savepoint. */
+  void end(Tokens sql, boolean failed) {
+    if (sql.has("and", "chain")) {
+      transaction.client.chainedMode = failed ? inherited : current;
+    }
+  }
+
+  private void begin(AccessMode mode) {
+    transaction.accessMode = mode;
+    current = mode;
+  }
+}

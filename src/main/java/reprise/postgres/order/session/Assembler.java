@@ -1,0 +1,313 @@
+package reprise.postgres.order.session;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.footprint.SearchPath;
+import reprise.postgres.analysis.generated.StoredCalls;
+import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.analysis.generated.WritingTransaction;
+import reprise.postgres.directions.Directions;
+import reprise.postgres.directions.UnnamedPortals;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.PendingStep;
+import reprise.postgres.order.model.TouchSet;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.result.NoticeDigest;
+import reprise.postgres.result.Warnings;
+import reprise.postgres.sql.text.SetCommand;
+import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
+
+/** Gathers a session's raw records into a whole transaction, and works out what each touched. */
+final class Assembler {
+  private static final Statement READ_ONLY = Statement.plain("SET TRANSACTION READ ONLY");
+
+  /** A broken link, a shutdown or termination, and the timeouts of sessions and transactions. */
+  private static final Pattern ENDS_SESSION = Pattern.compile("08.*|57P0.|25P0[34]");
+
+  private final CapturedSession client;
+  private final CapturedTransaction transaction;
+  private final WritingTransaction writer;
+  private final AccessModes modes;
+  private final ArrayDeque<String> savepoints = new ArrayDeque<>();
+  private final TouchSet deferred = new TouchSet();
+
+  /** The rows that its cursors lock, which they do only as they are fetched. */
+  private final TouchSet ofCursors = new TouchSet();
+
+  private boolean aborted;
+
+  private Assembler(CapturedTransaction transaction, WritingTransaction writer) {
+    this.transaction = transaction;
+    this.writer = writer;
+    client = transaction.client;
+    modes = new AccessModes(transaction);
+  }
+
+  /**
+   * Takes the client's pending records. If the last does not end them, they were rolled back. Null
+   * if they leave nothing to replay.
+   *
+   * @param ended whether the session ended after them
+   */
+  static @Nullable CapturedTransaction assemble(
+      Schema schema, SurvivingRows survivors, CapturedSession client, boolean ended) {
+    if (client.pending.isEmpty()) {
+      return null;
+    }
+    var transaction = new CapturedTransaction(client);
+    List<Exchange> records = client.pending;
+    Exchange last = records.getLast();
+    transaction.committed = last.is(Exchange.Flag.COMMITS);
+
+    transaction.closing = transaction.committed ? last.closing : last.start;
+    if (last.is(Exchange.Flag.PREPARES)) {
+      transaction.prepares = survivors.twoPhase.of(last);
+      transaction.committed = transaction.prepares != null && transaction.prepares.commits();
+    }
+    transaction.commitNotices = last.commitNotices;
+    transaction.commitWarnings = last.commitWarnings;
+    var statements = new ArrayList<Effects>(records.size());
+    var ofTexts = new ArrayList<Effects>(records.size());
+    var schemas = new ArrayList<Schema>(records.size());
+    for (Exchange record : records) {
+      transaction.xid = Math.max(transaction.xid, record.xid);
+      transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
+      schemas.add(client.routines.follow(schema, record));
+      ofTexts.add(schemas.getLast().effects(record.statement.text()));
+      statements.add(ofTexts.getLast().in(record));
+    }
+    // A command such as VACUUM may follow empty statements, and cannot run in a block.
+    transaction.block =
+        statements.getLast().verb().commitsUnseen()
+            ? statements.stream().limit(records.size() - 1L).anyMatch(it -> it.command().size() > 0)
+            : records.size() > 1;
+    if (statements.getLast().verb() == Verb.TWO_PHASE && !last.is(Exchange.Flag.PREPARES)) {
+      transaction.resolves = survivors.twoPhase.of(last);
+    }
+    if (last.is(Exchange.Flag.COMMITS_INSIDE)) {
+      transaction.xid = 0;
+    }
+    client.routines.endTransaction(schema, transaction.committed);
+    if (ended && ENDS_SESSION.matcher(last.outcome.sqlState()).matches()) {
+      backdateLoss(transaction, records, statements.getLast().verb());
+    }
+    var writer =
+        new WritingTransaction(survivors, transaction.xid, transaction.committed, statements);
+    // The prelude drops transactions, and any SET with them.
+    SearchPath path =
+        EarlyTransactions.hasSession(client.id) ? new SearchPath("") : client.searchPath;
+    writer.attribute(records, path, client.returnedRows);
+    transaction.nests = writer.nests();
+    var assembler = new Assembler(transaction, writer);
+    Set<Exchange> fetchedLater = takeMoreRows(records);
+    for (int i = 0; i < records.size(); i++) {
+      Exchange record = records.get(i);
+      if (record.type == Exchange.Type.STATEMENT) {
+        assembler.add(schemas.get(i), ofTexts.get(i), record, fetchedLater.contains(record));
+      }
+    }
+    path.endTransaction(transaction.committed);
+    client.origins.endTransaction();
+    transaction.mayHoldAdvisoryLocks = client.advisoryLocks;
+    client.lastEnd = Math.max(last.end, transaction.closing);
+    records.clear();
+    transaction.deferred = assembler.deferred.toList();
+    transaction.complete();
+    return transaction.actions.isEmpty()
+            && transaction.end == null
+            && transaction.committingCall == null
+        ? null
+        : transaction;
+  }
+
+  /**
+   * A gateway may hear of a session's end long after the server has freed its locks. So the failure
+   * goes where the session last answered.
+   */
+  private static void backdateLoss(
+      CapturedTransaction transaction, List<Exchange> records, Verb verb) {
+    Exchange last = records.getLast();
+    transaction.lostAt = last.end;
+    if (verb.commitsUnseen() || last.is(Exchange.Flag.UNREPLAYED)) {
+      return;
+    }
+    if (last.before == null && records.size() > 1) {
+      last.start = records.get(records.size() - 2).end;
+    } else if (last.before == null && transaction.client.advisoryLocks) {
+      last.start = transaction.client.lastEnd;
+    }
+    last.end = last.start;
+    transaction.closing = last.start;
+  }
+
+  /** Gives each statement the outcome of all its fetches. Returns those that had several. */
+  private static Set<Exchange> takeMoreRows(List<Exchange> records) {
+    var suspended = new HashMap<Long, Exchange>(0);
+    var fetchedLater = new HashSet<Exchange>(0);
+    for (Exchange record : records) {
+      Exchange first = record.type == Exchange.Type.MORE_ROWS ? suspended.get(record.number) : null;
+      if (first != null && first.is(Exchange.Flag.SUSPENDED)) {
+        append(first, record);
+        fetchedLater.add(first);
+      } else if (record.type == Exchange.Type.STATEMENT && record.is(Exchange.Flag.SUSPENDED)) {
+        suspended.put(record.number, record);
+      }
+    }
+    return fetchedLater;
+  }
+
+  private static void append(Exchange first, Exchange later) {
+    Outcome all = later.outcome;
+    long micros = first.outcome.micros() + all.micros();
+    first.outcome = new Outcome(all.sqlState(), all.rowCount(), all.digest(), all.sample(), micros);
+    first.rowOrder = later.rowOrder;
+    first.chosenRows = later.chosenRows;
+    first.columnSums = later.columnSums;
+    first.keyCells = later.keyCells;
+    first.portals = later.portals;
+    first.orderHash = later.orderHash;
+    first.notices = NoticeDigest.both(first.notices, later.notices);
+    first.warnings = Warnings.both(first.warnings, later.warnings);
+    first.set(Exchange.Flag.SUSPENDED, later.is(Exchange.Flag.SUSPENDED));
+  }
+
+  private void add(Schema schema, Effects ofText, Exchange call, boolean fetchedLater) {
+    Effects effects = ofText;
+    if (call.is(Exchange.Flag.UNREPLAYED)) {
+      effects = schema.effects("");
+    } else if (call.is(Exchange.Flag.FOREIGN_TEXT)) {
+      effects = schema.effects(call.statement.text(), true);
+    }
+    Verb verb = call.is(Exchange.Flag.UNREPLAYED) ? Verb.UNREPLAYED : effects.verb();
+    boolean failed = call.outcome.failed();
+    if (verb == Verb.TWO_PHASE && effects.command().is(0, "prepare")) {
+      verb = Verb.COMMIT;
+    } else if (verb == Verb.TWO_PHASE && !failed) {
+      transaction.end = call;
+      transaction.block = false;
+      return;
+    }
+    if (verb.endsTransaction() && (!failed || call.is(Exchange.Flag.ROLLS_BACK))) {
+      transaction.end = call;
+      if (!failed) {
+        modes.end(effects.command(), aborted && savepoints.isEmpty());
+      }
+      transaction.block = true;
+      transaction.commitFailed = failed && verb == Verb.COMMIT;
+      return;
+    }
+    Exchange subject = call;
+    Tokens sql = effects.command();
+    if (sql.is(0, "execute")) {
+      effects = schema.effects(client.prepared.expand(call.statement.text()));
+      subject = withoutArguments(call);
+    }
+    client.origins.follow(call, sql, effects);
+    if (!failed && !keep(call, verb, sql)) {
+      return;
+    }
+    if (call.is(Exchange.Flag.BOUND_EARLY) && !transaction.oneSnapshot) {
+      call.before = null;
+      call.set(Exchange.Flag.PINNED, false);
+    }
+    if (transaction.doubtful && transaction.oneSnapshot) {
+      call.before = null;
+    }
+    var footprint = StoredCalls.footprint(schema, effects.in(call), subject, writer);
+    if (SetCommand.isOfConstraints(sql) && sql.has("immediate")) {
+      deferred.toList().forEach(footprint::need);
+    }
+    deferred.addAll(footprint.deferred);
+    if (Cursors.isFetch(sql)) {
+      ofCursors.toList().forEach(footprint::need);
+    } else if (sql.is(0, "declare") || UnnamedPortals.areIn(call.statement)) {
+      ofCursors.addAll(footprint.needs);
+    }
+    boolean spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);
+    var action = new Action(transaction, call, footprint, verb, spread);
+    if (call.is(Exchange.Flag.COMMITS_INSIDE)) {
+      transaction.committingCall = action;
+      return;
+    }
+    action.tooLate = aborted && failed;
+    action.savepoint = Objects.requireNonNullElse(savepoints.peek(), Directions.GUARD);
+    transaction.doomed |= failed && savepoints.isEmpty() && !action.isForced();
+    transaction.block |=
+        !action.footprint.releases.isEmpty() && !verb.commitsUnseen() && verb != Verb.SESSION;
+    transaction.block |= failed && verb.isProbed();
+    // A cursor needs a block, which a pipeline may have given it with no other record.
+    transaction.block |= sql.is(0, "declare");
+    transaction.actions.add(action);
+    if (action.kind() != Request.Kind.AUXILIARY) {
+      transaction.lastRequest = action;
+    }
+    if (effects.takesAdvisoryLocks()) {
+      client.advisoryLocks = true;
+      client.lockCalls.note(action);
+    }
+    aborted = failed;
+  }
+
+  /** Notes what a successful command did to the session. Returns whether replay needs it. */
+  private boolean keep(Exchange call, Verb verb, Tokens sql) {
+    String name = sql.lastName();
+    if (modes.turnsReadOnly(verb, sql, !savepoints.isEmpty())) {
+      call.statement = READ_ONLY;
+      return true;
+    }
+    switch (verb) {
+      case SAVEPOINT -> savepoints.push(name);
+      case RELEASE, ROLLBACK_TO -> {
+        while (!savepoints.isEmpty() && !savepoints.pop().equals(name)) {
+          // Savepoints that were set after the named one go with it.
+        }
+        if (verb == Verb.ROLLBACK_TO) {
+          savepoints.push(name);
+        }
+      }
+      case BEGIN -> {
+        transaction.doubtful |= sql.has("transaction", "snapshot");
+        if (call.before == null) {
+          return false;
+        }
+        call.statement = PendingStep.NO_STATEMENT;
+      }
+      default -> {}
+    }
+    if (sql.is(0, "prepare")) {
+      client.prepared.note(call.statement.text());
+    }
+    if (sql.is(0, "deallocate") && !name.equals("all") && !client.prepared.forget(name)) {
+      // Its statement came from a Parse message, so only a snapshot that it took is replayed.
+      call.statement = PendingStep.NO_STATEMENT;
+      return call.before != null;
+    }
+    return true;
+  }
+
+  /** The arguments of EXECUTE may be any expressions, so its keys stay unknown. */
+  private static Exchange withoutArguments(Exchange call) {
+    var bare = new Exchange(call.type, call.session);
+    bare.outcome = call.outcome;
+    bare.draws = call.draws;
+    bare.loggedFrom = call.loggedFrom;
+    bare.loggedTo = call.loggedTo;
+    bare.set(Exchange.Flag.BLANKED, call.is(Exchange.Flag.BLANKED));
+    return bare;
+  }
+}

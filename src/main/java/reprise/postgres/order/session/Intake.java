@@ -1,0 +1,161 @@
+package reprise.postgres.order.session;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.raw.Snapshot;
+
+/**
+ * Turns one gateway's records into whole transactions. That needs nothing of other sessions, so the
+ * sessions are shared out among threads, which changes neither the result nor its order.
+ */
+public final class Intake {
+  private static final int SHARES = 256;
+
+  /** A record from outside a session's transactions, or one that ends a transaction. */
+  public static final class Arrival {
+    public final CapturedSession client;
+    public final Exchange.Type type;
+    public final long time;
+
+    /** For a session's end, the earliest that it can have come. */
+    public final long earliest;
+
+    public final @Nullable CapturedTransaction transaction;
+
+    /** The statements of that. */
+    public final Action[] actions;
+
+    /** The record, if it is of a statement that was only prepared. */
+    public final @Nullable Exchange prepared;
+
+    /** Whether the session connects at the capture's start, ahead of this. */
+    public final boolean joins;
+
+    /** Whether its session has taken an advisory lock by now. */
+    public boolean mayHoldAdvisoryLocks() {
+      return client.advisoryLocks;
+    }
+
+    private Arrival(
+        CapturedSession client,
+        Exchange record,
+        @Nullable CapturedTransaction transaction,
+        boolean joins) {
+      this.client = client;
+      this.transaction = transaction;
+      actions = transaction == null ? new Action[0] : transaction.actions.toArray(Action[]::new);
+      this.joins = joins;
+      type = record.type;
+      time = record.start;
+      earliest = record.isCutOff() ? time : record.closing;
+      prepared = type == Exchange.Type.PREPARED ? record : null;
+    }
+  }
+
+  private final Schema schema;
+  private final SurvivingRows survivors;
+  private final EarlyTransactions earlyTransactions;
+  private final List<Long2ObjectMap<CapturedSession>> shares =
+      Stream.<Long2ObjectMap<CapturedSession>>generate(Long2ObjectOpenHashMap::new)
+          .limit(SHARES)
+          .toList();
+
+  /** {@code first} is the capture's first snapshot. */
+  public Intake(Schema schema, SurvivingRows survivors, Snapshot first) {
+    earlyTransactions = new EarlyTransactions(schema, first);
+    this.schema = schema;
+    this.survivors = survivors;
+  }
+
+  /** Takes the stream's next records. One call must end before the next begins. */
+  public List<Arrival> take(List<Exchange> records) {
+    // Each share's records form a chain, from its first to -1.
+    var firsts = new int[SHARES];
+    var nexts = new int[records.size()];
+    Arrays.fill(firsts, -1);
+    for (int i = nexts.length - 1; i >= 0; i--) {
+      int share = Math.floorMod(HashCommon.mix(records.get(i).session), SHARES);
+      nexts[i] = firsts[share];
+      firsts[share] = i;
+    }
+    @Nullable Arrival[] arrivals = new Arrival[records.size()];
+    IntStream.range(0, SHARES)
+        .parallel()
+        .forEach(
+            share -> {
+              for (int i = firsts[share]; i >= 0; i = nexts[i]) {
+                arrivals[i] = take(records.get(i), shares.get(share));
+              }
+            });
+    return Arrays.stream(arrivals).filter(Objects::nonNull).toList();
+  }
+
+  /** Ends the sessions that the stream leaves open. */
+  public List<Arrival> finish() {
+    return take(
+        shares.stream()
+            .flatMapToLong(clients -> clients.keySet().longStream())
+            .sorted()
+            .mapToObj(Exchange::cutOff)
+            .toList());
+  }
+
+  private @Nullable Arrival take(Exchange record, Long2ObjectMap<CapturedSession> clients) {
+    if (record.type == Exchange.Type.HELLO) {
+      byte[] state = Objects.requireNonNull(record.arguments.getFirst());
+      var client = new CapturedSession(record.session, SessionState.CODEC.decode(state));
+      clients.put(client.id, client);
+      client.arrived = !EarlyTransactions.hasSession(client.id);
+      return client.arrived ? new Arrival(client, record, null, false) : null;
+    }
+    CapturedSession client = clients.get(record.session);
+    if (client == null) {
+      // The session was lost before it had answered at all. What it committed is a bypass commit.
+      if (record.type == Exchange.Type.GOODBYE || record.outcome.failed()) {
+        return null;
+      }
+      throw Failure.refused("the state of a session that was open at the start is not recorded");
+    }
+    client.meter.follow(record);
+    if (record.type == Exchange.Type.PREPARED) {
+      boolean due = client.arrived && client.pending.isEmpty();
+      return due ? new Arrival(client, record, null, false) : null;
+    }
+    if (record.type == Exchange.Type.GOODBYE) {
+      clients.remove(client.id);
+    } else {
+      client.pending.add(record);
+      if (record.isAmidTransaction()) {
+        return null;
+      }
+    }
+    if (EarlyTransactions.hasSession(client.id)
+        && !earlyTransactions.keeps(client)
+        && !client.arrived) {
+      return null;
+    }
+    boolean joins = !client.arrived;
+    client.arrived = true;
+    boolean ended = record.type == Exchange.Type.GOODBYE && !record.isCutOff();
+    CapturedTransaction transaction = Assembler.assemble(schema, survivors, client, ended);
+    if (transaction != null) {
+      transaction.actions.forEach(it -> client.meter.noteRoles(it.footprint.effects, it.call));
+    }
+    return new Arrival(client, record, transaction, joins);
+  }
+}

@@ -1,0 +1,156 @@
+package reprise.postgres.order.stamp;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.postgres.analysis.actual.Deviations;
+import reprise.postgres.analysis.footprint.Claim;
+import reprise.postgres.directions.Directions;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.PendingStep;
+import reprise.postgres.order.output.StepOutput;
+
+/**
+ * Fills a statement's places. A write is tried in each, and stays in the first where it does what
+ * it did in production. A locking query is bound in each, and runs where it ended: under each of
+ * those snapshots, and with the newest versions of the rows that it locks.
+ */
+public record PlacedSteps(Placement placement) {
+  /** Whether the statement has more steps than its last. */
+  public boolean hasEarlierSteps() {
+    return !placement.fitsAtStart() && earlier().stream().anyMatch(it -> tries(it) || binds(it));
+  }
+
+  /** Whether a lock keeps a write behind a commit that it did not see. */
+  boolean runsPastItsSnapshot() {
+    return placement.sealed
+        && !placement.fitsAtStart()
+        && !endsAtLastSpot()
+        && !placement.action.bindsItsSnapshot
+        && placement.action.claims.isEmpty();
+  }
+
+  /** Call this where the statement ends. */
+  StepOutput.Place lastPlace(StepOutput output) {
+    return placement.fitsAtStart()
+        ? placement.start
+        : endsAtLastSpot()
+            ? placement.spots.getLast().place
+            : output.reserve(placement.action.transaction.client);
+  }
+
+  /** Fills all but the last place, and completes the step for that. */
+  void fillEarlier(PendingStep last) {
+    Action action = placement.action;
+    if (placement.fitsAtStart()) {
+      placement.spots.forEach(spot -> spot.place.fill(null));
+      return;
+    }
+    PendingStep lock = lockingStep();
+    var touches = new ArrayList<Touch>(0);
+    for (Claim claim : action.claims) {
+      touches.addAll(claim.obstacles);
+      touches.add(Queues.locks(Touch.Mode.READ, claim));
+      if (!claim.whole || (lock == null && !claim.rows.isEmpty())) {
+        touches.add(Queues.locks(Touch.Mode.AMEND, claim));
+      }
+    }
+    if (placement.raced && action.claims.isEmpty()) {
+      // In a wrong place it locks other rows for a moment.
+      touches.addAll(action.locks());
+      touches.addAll(action.footprint.reads);
+      touches.addAll(Deviations.taken(action.footprint));
+    }
+    last.touch(touches);
+    if (hasEarlierSteps()) {
+      action.transaction.block = true;
+      last.directions.flags.add(Directions.Flag.SEEKS_PLACE);
+    }
+    if (placement.claimable != placement.start) {
+      placement.start.fill(null);
+    }
+    placement.claimable.fill(lock);
+    for (Placement.Spot spot : earlier()) {
+      spot.place.fill(tries(spot) || binds(spot) ? step(spot, last).touch(touches) : null);
+    }
+    if (givesUpLocks()) {
+      last.directions.flags.add(Directions.Flag.GIVES_UP_LOCKS);
+    }
+    if (placement.sealed && action.bindsItsSnapshot) {
+      last.directions.flags.add(Directions.Flag.RUNS_AS_BOUND);
+    }
+  }
+
+  /** Leaves all of its places empty, but for that of its start. */
+  void abandon() {
+    placement.dropSpots();
+    if (placement.claimable != placement.start) {
+      placement.claimable.fill(null);
+    }
+  }
+
+  private boolean givesUpLocks() {
+    return placement.action.bindsItsSnapshot && placement.action.mayHoldMore;
+  }
+
+  private boolean endsAtLastSpot() {
+    return placement.sealed
+        && !placement.action.bindsItsSnapshot
+        && !placement.spots.isEmpty()
+        && !placement.spots.getLast().locked;
+  }
+
+  private List<Placement.Spot> earlier() {
+    return placement.spots.subList(0, placement.spots.size() - (endsAtLastSpot() ? 1 : 0));
+  }
+
+  private boolean tries(Placement.Spot spot) {
+    return !spot.locked && placement.needsTries;
+  }
+
+  private boolean binds(Placement.Spot spot) {
+    return spot.ofSnapshot && placement.action.bindsItsSnapshot;
+  }
+
+  private PendingStep step(Placement.Spot spot, PendingStep last) {
+    Directions directions = Directions.decode(last.directions.encode());
+    directions.action = tries(spot) ? Directions.Action.LAST_TRY : Directions.Action.NOTHING;
+    directions.flags.remove(Directions.Flag.UNDONE);
+    directions.flags.add(Directions.Flag.PROVISIONAL);
+    directions.flags.add(Directions.Flag.CHOOSES_ROWS);
+    if (binds(spot)) {
+      directions.flags.add(Directions.Flag.BINDS);
+    }
+    var step = new PendingStep(last.client, last.transaction, last.time, directions);
+    step.action = placement.action;
+    return step.touch(placement.action.footprint.actual.reads);
+  }
+
+  /**
+   * If it may fit nowhere, its rows are locked all the same, so that no later statement is upset.
+   */
+  private @Nullable PendingStep lockingStep() {
+    Action action = placement.action;
+    if (action.claims.size() != 1
+        || action.claims.getFirst().rows.isEmpty()
+        || !(placement.locksAhead || action.inDoubt || givesUpLocks())) {
+      return null;
+    }
+    Claim claim = action.claims.getFirst();
+    var directions = new Directions(Directions.Action.RUN);
+    directions.flags.add(Directions.Flag.PREPARED);
+    directions.flags.add(Directions.Flag.UNDONE);
+    var step =
+        new PendingStep(
+            action.transaction.client, action.transaction, action.call.start, directions);
+    step.statement = Statement.plain(claim.lockQuery());
+    var arguments = new ArrayList<byte @Nullable []>();
+    claim.lockArguments().forEach(it -> arguments.add(it.getBytes(US_ASCII)));
+    step.arguments = arguments;
+    return step.touch(claim.rows).touch(List.of(Queues.locks(Touch.Mode.AMEND, claim)));
+  }
+}

@@ -1,0 +1,172 @@
+package reprise.postgres.order.stamp;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.output.StepOutput;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
+
+/**
+ * The places in the order that the probes allow a write or a locking query, under READ COMMITTED.
+ * Each lies just before another transaction's end, which the statement may not have seen.
+ */
+public final class Placement {
+  /** Counts the places that turn out to be of no use too. */
+  private static final int MAX_TRIES = 16;
+
+  private static final int MAX_BINDS = 64;
+
+  /** One such place. */
+  static final class Spot {
+    final StepOutput.Place place;
+
+    /** Whether the last spot for one of the snapshots that it may have had is this one. */
+    final boolean ofSnapshot;
+
+    /** Whether a lock that it took was freed only later. */
+    boolean locked;
+
+    private Spot(StepOutput.Place place, boolean ofSnapshot) {
+      this.place = place;
+      this.ofSnapshot = ofSnapshot;
+    }
+  }
+
+  public final Action action;
+  final StepOutput.Place start;
+  final List<Spot> spots = new ArrayList<>(0);
+
+  /** Whether the order has passed a commit that changed what it read, and that it cannot see. */
+  boolean sealed;
+
+  /** Whether it may or may not have seen such a commit. */
+  boolean raced;
+
+  /** Whether such a commit came before it ended, so that it may have waited for that. */
+  boolean overtaken;
+
+  /** Whether it may have seen what no single place shows. */
+  public boolean mayFitNowhere;
+
+  /** Whether it has a spot that only a run there can stand for, and no Bind. */
+  boolean needsTries;
+
+  /** Whether such a run may find other locks than the statement did under that snapshot. */
+  boolean locksChanged;
+
+  /** From where the rows that it claims were free. */
+  StepOutput.Place claimable;
+
+  /** Whether another statement that skips locked rows of its table ran while it did. */
+  public boolean hasRivals;
+
+  /** Whether such a statement has a place ahead of its last one, and must find its rows locked. */
+  boolean locksAhead;
+
+  /** Those of them that have ended. */
+  final List<Placement> dependants = new ArrayList<>(0);
+
+  private int awaited;
+  private @Nullable Runnable whenSettled;
+  private long lastRace = -1;
+
+  Placement(Action action, StepOutput.Place start) {
+    this.action = action;
+    this.start = start;
+    claimable = start;
+  }
+
+  /**
+   * Takes a commit that changes what it read with no lock, before that gets its place.
+   *
+   * @param batch the same for commits that no snapshot tells apart
+   * @param frees whether the statement needs one of its locks
+   */
+  void beforeChange(StepOutput output, CapturedTransaction source, long batch, boolean frees) {
+    overtaken |= action.mayHaveAwaited(source);
+    if (sealed) {
+      return;
+    }
+    sealed = source.xid != 0 && !latestSnapshot().sees(source.xid);
+    if (sealed) {
+      spots.add(new Spot(output.reserve(action.transaction.client), true));
+      return;
+    }
+    raced = true;
+    mayFitNowhere |= lastRace == batch || action.footprint.effects.seesOwnWrites();
+    lastRace = batch;
+    if (frees && !action.bindsItsSnapshot) {
+      mayFitNowhere = true;
+    } else {
+      add(output, true);
+    }
+  }
+
+  /** Takes any other end of a transaction whose locks it may have skipped. */
+  void beforeUnlock(StepOutput output) {
+    if (sealed) {
+      mayFitNowhere = true;
+    } else {
+      add(output, false);
+    }
+  }
+
+  /** Notes that a lock that it needs is free only now. */
+  void waited() {
+    for (Spot spot : spots) {
+      spot.locked = true;
+    }
+    locksChanged = true;
+  }
+
+  /** Even a Bind takes table locks, which must not keep a schema change waiting. */
+  void dropSpots() {
+    mayFitNowhere |= !spots.isEmpty();
+    spots.forEach(spot -> spot.place.fill(null));
+    spots.clear();
+  }
+
+  /** Whether all that it did could have happened where it began. */
+  public boolean fitsAtStart() {
+    return !overtaken && !action.waited && action.claims.isEmpty();
+  }
+
+  /** Runs the work once no rival that is still running can put it in doubt. */
+  void onceSettled(Runnable work) {
+    whenSettled = work;
+    awaited++;
+    rivalEnded();
+  }
+
+  void dependOn(Placement rival) {
+    rival.dependants.add(this);
+    awaited++;
+  }
+
+  void rivalEnded() {
+    if (--awaited == 0) {
+      Objects.requireNonNull(whenSettled).run();
+    }
+  }
+
+  private void add(StepOutput output, boolean ofSnapshot) {
+    if (spots.size() < (action.bindsItsSnapshot ? MAX_BINDS : MAX_TRIES)) {
+      spots.add(new Spot(output.reserve(action.transaction.client), ofSnapshot));
+    } else {
+      mayFitNowhere = true;
+    }
+  }
+
+  /** One that skips locked rows meets them as they are by then, so its Bind settles nothing. */
+  private Snapshot latestSnapshot() {
+    Exchange call = action.call;
+    return Objects.requireNonNull(
+        (action.bindsItsSnapshot && action.claims.isEmpty() && call.bound != null)
+            ? call.bound
+            : call.after);
+  }
+}

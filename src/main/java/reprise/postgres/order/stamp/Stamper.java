@@ -1,0 +1,604 @@
+package reprise.postgres.order.stamp;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.model.Touch;
+import reprise.postgres.analysis.effects.Difference;
+import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.footprint.SessionResidue;
+import reprise.postgres.directions.Directions;
+import reprise.postgres.order.doubt.DeferredCode;
+import reprise.postgres.order.doubt.DoubledKeys;
+import reprise.postgres.order.doubt.Doubts;
+import reprise.postgres.order.doubt.LockTimeouts;
+import reprise.postgres.order.doubt.Mender;
+import reprise.postgres.order.doubt.RaceRules;
+import reprise.postgres.order.doubt.SerializationFailures;
+import reprise.postgres.order.doubt.StalePlans;
+import reprise.postgres.order.doubt.UnreplayedCommands;
+import reprise.postgres.order.merge.BypassWrites;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.PendingStep;
+import reprise.postgres.order.model.RecordedXids;
+import reprise.postgres.order.model.Watchlist;
+import reprise.postgres.order.output.StepOutput;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.result.NoticeDigest;
+import reprise.postgres.sql.text.Verb;
+import reprise.postgres.state.describe.Needs;
+
+/**
+ * Turns events, in their order, into stamped steps that never wait for a lock in a replay.
+ *
+ * <p>A statement sits where it began, unless a lock that it needs was freed while it ran: then it
+ * sits where it ended. If a commit leaves open what it saw, it has several {@link Places}. A
+ * failure frees its transaction's locks where the statement began. A statement with no effect that
+ * others got in the way of is tried after each of them.
+ */
+public final class Stamper {
+  private final StepOutput output;
+  private final Doubts doubts;
+  private final LockTimeouts deadlockTimeouts;
+  private final RecordedXids recordedXids;
+  private final VisibilityHorizons horizons;
+  private final @Nullable Mender mender;
+
+  private final StepStamps stamps = new StepStamps();
+  private final RunningStatements running = new RunningStatements();
+  private final OpenTransactions open = new OpenTransactions();
+  private final Places places;
+  private final RaceRules raceRules;
+  public final Deferrals deferrals = new Deferrals(it -> closeNow(it, null));
+  private final LateCauses lateCauses = new LateCauses();
+  private final DeferredCode deferredCode = new DeferredCode();
+  private final DoubledKeys doubledKeys = new DoubledKeys();
+  private final StalePlans stalePlans = new StalePlans();
+  private final SerializationFailures serializationFailures = new SerializationFailures();
+
+  public final TwoPhaseSteps phases = new TwoPhaseSteps();
+  private long schemaChanges;
+
+  /** {@code mender} is null without row changes. */
+  public Stamper(
+      StepOutput output,
+      Doubts doubts,
+      LockTimeouts deadlockTimeouts,
+      RecordedXids recordedXids,
+      VisibilityHorizons horizons,
+      @Nullable Mender mender) {
+    this.mender = mender;
+    this.output = output;
+    this.doubts = doubts;
+    this.deadlockTimeouts = deadlockTimeouts;
+    this.recordedXids = recordedXids;
+    this.horizons = horizons;
+    places = new Places(output, open, doubts.lockers);
+    raceRules = new RaceRules(doubts, mender);
+  }
+
+  /** Takes the next snapshot in the order, after all commits that it sees. */
+  public void observe(Snapshot snapshot) {
+    deferrals.releaseAll();
+    places.observe(snapshot);
+    lateCauses.observe(snapshot);
+    stalePlans.observe(snapshot);
+    serializationFailures.observe(snapshot);
+    recordedXids.observe(snapshot);
+    horizons.observe(snapshot);
+  }
+
+  public void begin(Action action) {
+    deferrals.releaseOf(action.transaction.client);
+    CapturedTransaction transaction = action.transaction;
+    List<Touch> heldBefore = action.failed() ? transaction.held() : List.of();
+    advance(transaction);
+    horizons.begin(action, output.next());
+    doubts.lockers.note(action);
+    action.schemaChangesBefore = schemaChanges;
+    stalePlans.begin(action);
+    StepOutput.Place start = output.reserve(transaction.client);
+    running.add(action, start);
+    places.begin(action, start);
+    if (action.tooLate) {
+      return;
+    }
+    if (UnreplayedCommands.failedHalfway(action)) {
+      doubts.noteHalfDone(action);
+    }
+    // A failure may stop before a locked row in production, and meet that row first in a replay,
+    // where rows lie in another order.
+    action.waited = action.failed() && !action.needsOneRow() && isLockedByOthers(action);
+    if (freesLocks(action)) {
+      List<Touch> freed = freed(action);
+      release(transaction, freed, action.failed() ? heldBefore : freed, false);
+    }
+  }
+
+  /** Takes a failure at its gateway's time for it, which may be too early. */
+  public void mayHaveEnded(Action failure) {
+    running.mayHaveEnded(failure);
+    failure.endedUnderLock = isLockedByOthers(failure);
+    if (!failure.hasTry(true) || !failure.hasTry(false)) {
+      output.add(attempt(failure, Directions.Action.TRY));
+    }
+  }
+
+  public void end(Action action) {
+    deferrals.releaseBefore(action);
+    StepOutput.Place start = running.remove(action);
+    Footprint footprint = action.footprint;
+    Placement placement = places.end(action);
+    doubledKeys.follow(action);
+    boolean early = action.endedUnderLock && isLockedByOthers(action);
+    if (action.isForced()) {
+      start.fill(forced(action));
+    } else if (placement != null) {
+      place(placement);
+    } else if (early || (action.mayBeTried() && action.wasDisturbed())) {
+      endTries(action, start, early);
+    } else if (!action.tooLate
+        && (action.waited || action.makesWayForFailure() || footprint.effects.isExclusive())) {
+      action.transaction.block |= action.takesSnapshot();
+      PendingStep step = run(action, action.overtaken, null);
+      start.fill(action.takesSnapshot() ? opening(action, idle(action)) : null);
+      StepOutput.Place place = output.reserve(action.transaction.client);
+      onceJudged(action, step, () -> place.fill(step));
+    } else {
+      PendingStep step = opening(action, run(action, action.raced, null));
+      onceJudged(action, step, () -> start.fill(step));
+    }
+  }
+
+  private void place(Placement placement) {
+    Action action = placement.action;
+    var steps = new PlacedSteps(placement);
+    StepOutput.Place place = steps.lastPlace(output);
+    PendingStep last = run(action, placement.raced || steps.runsPastItsSnapshot(), placement);
+    steps.fillEarlier(placement.fitsAtStart() ? opening(action, last) : last);
+    placement.onceSettled(
+        () -> {
+          raceRules.settle(last, placement);
+          place.fill(last);
+        });
+  }
+
+  /** Runs {@code release} once no later commit can put the step in doubt. */
+  private void onceJudged(Action action, PendingStep step, Runnable release) {
+    boolean maintains = action.verb == Verb.MAINTENANCE;
+    if (maintains && action.schemaChangesBefore != schemaChanges) {
+      doubtMaintenance(action, step);
+      release.run();
+    } else if (maintains) {
+      Runnable doubt = () -> doubtMaintenance(action, step);
+      lateCauses.watch(step.client, action.latestEnd, PendingStep.SCHEMA_CELLS, doubt, release);
+    } else if (action.isRepeatedFailure()
+        && !action.surelyEnded
+        && step.check == Request.Check.EXACT) {
+      Runnable doubt = () -> doubts.judge(step, EnumSet.of(Doubt.RACED), action.call.statement);
+      lateCauses.watch(step.client, action.latestEnd, action.footprint.uses, doubt, release);
+    } else {
+      release.run();
+    }
+  }
+
+  /**
+   * It looks its tables up at its start, and skips those that are gone when their turn comes. It
+   * changes no row, so nothing else is in doubt, as long as an error leaves its transaction whole.
+   */
+  private void doubtMaintenance(Action action, PendingStep step) {
+    doubts.judge(step, EnumSet.of(Doubt.MET_SCHEMA_CHANGE), action.call.statement);
+    if (action.transaction.block) {
+      step.directions.flags.add(Directions.Flag.UNDONE);
+    }
+  }
+
+  /** Takes a write for {@link #runAndCommit} where it began. */
+  public void postpone(Action write) {
+    places.queues.postpone(write);
+  }
+
+  /** An autocommit write that holds a lock on all it read can run where it committed. */
+  public void runAndCommit(Action action) {
+    deferrals.releaseBefore(action);
+    advance(action.transaction);
+    horizons.begin(action, output.next());
+    doubts.lockers.note(action);
+    action.schemaChangesBefore = schemaChanges;
+    places.end(action);
+    places.beforeEnd(action.transaction);
+    output.add(
+        run(action, false, null)
+            .touch(action.footprint.actual.reads)
+            .touch(action.transaction.held()));
+    close(action.transaction);
+  }
+
+  public void apply(BypassWrites.Applied bypass) {
+    CapturedTransaction transaction = bypass.transaction();
+    Action write = transaction.actions.getFirst();
+    deferrals.releaseBefore(write);
+    advance(transaction);
+    recordedXids.noteApplied(transaction.xid);
+    doubts.followBypass(write);
+    places.beforeEnd(transaction);
+    for (byte[] edits : bypass.steps()) {
+      var directions = new Directions(Directions.Action.APPLY);
+      directions.edits = edits;
+      output.add(
+          new PendingStep(transaction.client, transaction, transaction.closing, directions)
+              .touch(write.footprint.actual.reads)
+              .touch(write.footprint.effects.isExclusive() ? write.locks() : List.of()));
+    }
+    close(transaction);
+  }
+
+  public void close(CapturedTransaction transaction) {
+    deferrals.releaseOf(transaction.client);
+    CapturedTransaction prepared = phases.resolvedBy(transaction);
+    if (transaction.prepares != null) {
+      transaction.firstPlace = transaction.started == 0 ? output.next() : transaction.firstPlace;
+      output.add(phases.prepare(ending(transaction), transaction, transaction.prepares));
+    } else if (prepared != null) {
+      PendingStep second = phases.resolve(transaction);
+      if (prepared.doubtful) {
+        doubts.judge(second, EnumSet.of(Doubt.LOST_OBJECT), second.statement);
+      }
+      close(prepared, second);
+    } else {
+      close(transaction, null);
+    }
+  }
+
+  private void close(CapturedTransaction transaction, @Nullable PendingStep secondPhase) {
+    doubledKeys.closed(transaction);
+    serializationFailures.closed(transaction);
+    if (transaction.committed) {
+      schemaChanges += transaction.mayDrop ? 1 : 0;
+      lateCauses.committed(transaction);
+      stalePlans.committed(transaction);
+    }
+    if (transaction.committed
+        && transaction.xid != 0
+        && !transaction.deferred.isEmpty()
+        && secondPhase == null) {
+      deferrals.hold(transaction);
+    } else {
+      closeNow(transaction, secondPhase);
+    }
+  }
+
+  private void closeNow(CapturedTransaction transaction, @Nullable PendingStep secondPhase) {
+    open.remove(transaction);
+    places.beforeEnd(transaction);
+    places.queues.closed(transaction);
+    if (!transaction.deferred.isEmpty() || transaction.commitFailed) {
+      horizons.await(transaction.client, output.next(), transaction.latestEnd);
+      doubts.causeTaints.closing(transaction);
+    }
+    List<Touch> held = transaction.held();
+    if (secondPhase != null) {
+      output.add(secondPhase.touch(held));
+    } else if (transaction.block || transaction.endCounts) {
+      PendingStep step = ending(transaction).touch(held).touch(transaction.checked);
+      StepOutput.Place place = output.reserve(transaction.client);
+      if (transaction.failedDeferredCheck() && step.check == Request.Check.EXACT) {
+        lateCauses.watch(
+            step.client,
+            transaction.latestEnd,
+            Watchlist.allColumns(transaction.deferred),
+            () -> doubts.judge(step, EnumSet.of(Doubt.DEFERRED), step.statement),
+            () -> place.fill(step));
+      } else {
+        place.fill(step);
+      }
+    }
+    release(transaction, held, transaction.doomed ? List.of() : held, transaction.committed);
+    deferredCode.closed(transaction);
+    recordedXids.account(transaction);
+    doubts.closed(transaction, open::onceEnded);
+  }
+
+  /** Lets statements that are running know of locks freed by a session's end. */
+  public void freedAtExit(CapturedSession client, List<Touch> locks) {
+    release(new CapturedTransaction(client), locks, locks, false);
+    doubts.advisoryLocks.left(client, open::onceEnded);
+  }
+
+  /** Drops the statements that had not ended when the capture did, and rolls back what is open. */
+  public void finish(long time) {
+    deferrals.releaseAll();
+    lateCauses.releaseBefore(Long.MAX_VALUE);
+    places.queues.finish();
+    running.forEach(
+        (action, start) -> {
+          if (action.placement != null) {
+            new PlacedSteps(action.placement).abandon();
+          }
+          action.transaction.block = true;
+          boolean unanswered = action.verb.isProbed() && action.call.is(Exchange.Flag.ABANDONED);
+          boolean fails = action.failed() && !action.tooLate && !unanswered;
+          start.fill(fails ? forced(action) : opening(action, idle(action)));
+        });
+    open.forEach(recordedXids::accountForOpen);
+    open.forEach(transaction -> abandon(transaction, time));
+  }
+
+  private void abandon(CapturedTransaction transaction, long time) {
+    // The run's end rolls it back, since its session may be gone.
+    if (phases.isPrepared(transaction)) {
+      return;
+    }
+    var step =
+        new PendingStep(
+            transaction.client, transaction, time, new Directions(Directions.Action.ROLL_BACK));
+    step.statement = Statement.ROLLBACK;
+    step.closes = transaction.opened && !transaction.closed;
+    step.kind = step.closes ? Request.Kind.ROLLBACK : Request.Kind.AUXILIARY;
+    output.add(step.touch(transaction.held()));
+  }
+
+  private void advance(CapturedTransaction transaction) {
+    if (transaction.started == 0) {
+      transaction.firstPlace = output.next();
+      doubledKeys.opened(transaction);
+      deferredCode.opened(transaction);
+      serializationFailures.opened(transaction);
+    }
+    open.advance(transaction);
+  }
+
+  private boolean isLockedByOthers(Action action) {
+    return open.isLockedByOthers(action.transaction, action.footprint.needs);
+  }
+
+  private boolean deferredCodeRaced(CapturedTransaction transaction) {
+    return deferredCode.wasOvertaken(transaction)
+        || (deferredCode.isIn(transaction)
+            && open.isLockedByOthers(transaction, transaction.deferred));
+  }
+
+  private static boolean freesLocks(Action action) {
+    return !action.tooLate && (action.failed() || action.verb == Verb.ROLLBACK_TO || action.loose);
+  }
+
+  private static List<Touch> freed(Action action) {
+    boolean all = action.failed() || action.verb == Verb.ROLLBACK_TO;
+    return all ? action.transaction.held() : action.locks();
+  }
+
+  private void release(
+      CapturedTransaction source, List<Touch> locks, List<Touch> inReplay, boolean commits) {
+    for (Action other : running.release(source, locks, inReplay, commits)) {
+      output.add(attempt(other, Directions.Action.TRY));
+    }
+    places.freed(source, locks, commits);
+  }
+
+  private void endTries(Action action, StepOutput.Place start, boolean early) {
+    action.transaction.block = true;
+    PendingStep first = action.lostOneRow() ? idle(action) : attempt(action, Directions.Action.TRY);
+    if (action.failed()) {
+      first.directions.rollBackTo = action.savepoint;
+    }
+    PendingStep last = counted(action, attempt(action, Directions.Action.LAST_TRY));
+    Set<Doubt> reasons = doubtsAbout(action);
+    if (early || action.metDoubledKey || !action.lostOneRow()) {
+      reasons.add(Doubt.RACED);
+    }
+    doubts.judge(last, reasons, action.call.statement);
+    doubts.relateToRaces(last, action, Directions.Race.NONE);
+    doubts.followBeyondRows(action, reasons);
+    if (!mend(last, action, reasons) && !action.leavesRowsAlone()) {
+      StepStamps.mayKeepAnything(action);
+      doubts.spread(action, reasons);
+    }
+    opening(action, first);
+    onceJudged(action, last, () -> start.fill(first));
+    output.add(last);
+  }
+
+  private PendingStep attempt(Action action, Directions.Action how) {
+    return StepStamps.mayMeetAnything(action.step(how), action).touch(action.footprint.releases);
+  }
+
+  private PendingStep idle(Action action) {
+    return new PendingStep(
+        action.transaction.client,
+        action.transaction,
+        action.call.start,
+        new Directions(Directions.Action.NOTHING));
+  }
+
+  private PendingStep forced(Action action) {
+    CapturedSession client = action.transaction.client;
+    client.currentValues.follow(action.footprint, false);
+    client.locksInDoubt |=
+        !action.tooLate && new SessionResidue(action.footprint).mayChangeLocksHalfway();
+    PendingStep step = counted(action, action.step(Directions.Action.FAIL));
+    step.check = Request.Check.INTERRUPTED;
+    return opening(action, step);
+  }
+
+  /** The step that runs a statement once. One that is in doubt and had no effect is undone. */
+  private PendingStep run(Action action, boolean raced, @Nullable Placement placement) {
+    Footprint footprint = action.footprint;
+    Set<Doubt> reasons = doubtsAbout(action);
+    Directions.Race race = raceRules.classify(action, raced, placement, reasons);
+    deferredCode.ran(action, !reasons.isEmpty() || !footprint.doubtsAboutMessages().isEmpty());
+    boolean runsDeferredCode = footprint.effects.setsConstraints();
+    if (runsDeferredCode && deferredCodeRaced(action.transaction)) {
+      race = Directions.Race.UNSEEN;
+    }
+    boolean undone =
+        !reasons.isEmpty()
+            && ((action.leavesRowsAlone() && action.transaction.block)
+                || (action.contained && action.bindsItsSnapshot));
+    // No probe may follow a LOCK, so the time of its grant is unknown. The graph keeps the order.
+    boolean omitted = action.verb == Verb.LOCK && !action.failed();
+    Directions.Action how =
+        omitted
+            ? Directions.Action.NOTHING
+            : undone ? Directions.Action.LAST_TRY : Directions.Action.RUN;
+    PendingStep step =
+        counted(action, action.step(action.isSkipped() ? Directions.Action.SKIP : how));
+    if (step.kind != Request.Kind.AUXILIARY) {
+      doubts.judge(step, reasons, action.call.statement);
+      doubts.confine(step, action, reasons);
+    }
+    if (step.check == Request.Check.EXACT && footprint.takesAnyRows() && !action.failed()) {
+      step.check = Request.Check.ROW_COUNT;
+    }
+    if (runsDeferredCode && deferredCode.isInDoubt(action.transaction)) {
+      step.directions.excuses.addAll(Difference.OF_MESSAGES);
+    }
+    if (action.recomputed && reasons.isEmpty()) {
+      step.directions.excuses.addAll(Difference.OF_MESSAGES);
+      doubts.count(Doubt.RECOMPUTED, action.call.statement);
+    }
+    doubts.relateToRaces(step, action, race);
+    doubts.followBeyondRows(action, reasons);
+    action.transaction.cursors.follow(
+        action, !reasons.isEmpty() || step.directions.race != Directions.Race.NONE);
+    boolean putRight = mend(step, action, reasons) || undone;
+    if (!putRight) {
+      doubts.spread(action, reasons);
+    }
+    raceRules.direct(step, action, race, placement, reasons);
+    step.bindSecondQueries(action);
+    if (step.directions.action == Directions.Action.RUN
+        && footprint.mayMeetBadRow()
+        && action.mayBeTried()
+        && !action.failed()) {
+      step.directions.flags.add(
+          action.transaction.block ? Directions.Flag.UNDONE : Directions.Flag.LONE_READ);
+    }
+    if (step.directions.action == Directions.Action.RUN
+        && step.check == Request.Check.UNDECIDABLE
+        && action.transaction.block
+        && action.onlyUsesItsSession()) {
+      step.directions.flags.add(Directions.Flag.UNDONE);
+    }
+    if (footprint.mayMeetBadRow() && !action.mayBeTried()) {
+      doubts.causeTaints.include(action.transaction, Needs.Causes.BAD_ROWS);
+    }
+    if (!reasons.isEmpty() && footprint.mayMeetBadRow() && !Doubts.upsets(action, reasons)) {
+      step.directions.flags.add(Directions.Flag.ALONE_IN_DOUBT);
+    }
+    boolean races = race != Directions.Race.NONE || (action.contained && placement == null);
+    stamps.run(
+        step,
+        action,
+        races || StepStamps.mayDeviate(step, action, reasons),
+        putRight || action.contained);
+    return step;
+  }
+
+  private boolean mend(PendingStep step, Action action, Set<Doubt> reasons) {
+    return mender != null && mender.mend(step, action, reasons);
+  }
+
+  private Set<Doubt> doubtsAbout(Action action) {
+    Set<Doubt> reasons = doubts.of(action);
+    // Looking up a name that is a value takes no lock, so its object may be gone by the end.
+    if (reasons.contains(Doubt.SERVER_STATE) && action.schemaChangesBefore != schemaChanges) {
+      reasons.add(Doubt.MET_SCHEMA_CHANGE);
+    }
+    if (action.recomputed && action.footprint.recomputesEffects()) {
+      reasons.add(Doubt.RECOMPUTED);
+    }
+    if (stalePlans.mayHaveRun(action) || serializationFailures.mayHaveMetOne(action)) {
+      reasons.add(Doubt.RACED);
+    }
+    if (deadlockTimeouts.follow(action)
+        && action.footprint.effects.catchesDeadlocks()
+        && (isLockedByOthers(action) || doubts.lockers.mayMeetUnseen(action))) {
+      reasons.add(Doubt.SKIPS_LOCKED);
+    }
+    return reasons;
+  }
+
+  private static PendingStep counted(Action action, PendingStep step) {
+    CapturedTransaction transaction = action.transaction;
+    step.kind = action.kind();
+    step.closes = transaction.lastRequest == action && !transaction.endCounts;
+    return step;
+  }
+
+  /** Adds what belongs where a statement began: the snapshot, and the locks that it freed. */
+  private static PendingStep opening(Action action, PendingStep step) {
+    if (action.takesSnapshot()) {
+      step.touch(action.transaction.footprint);
+      if (step.directions.action != Directions.Action.RUN
+          || action.failed()
+          || !action.verb.isProbed()) {
+        step.directions.flags.add(Directions.Flag.TAKE_SNAPSHOT);
+      }
+    }
+    if (freesLocks(action)) {
+      step.touch(freed(action));
+    }
+    return step;
+  }
+
+  private PendingStep ending(CapturedTransaction transaction) {
+    Exchange end = transaction.end;
+    Outcome outcome = end == null ? Exchange.NOTHING : end.outcome;
+    // A portal's or statement's name that is taken fails the message, and the commit never begins.
+    boolean checks =
+        outcome.failed()
+            && (outcome.sqlState().matches("(?!42P0[35]|42710)(2[0-3]|42|44|P0).*")
+                || NoticeDigest.isByCode(outcome));
+    Directions.Action how =
+        !transaction.block
+            ? Directions.Action.NOTHING
+            : transaction.committed
+                ? Directions.Action.COMMIT
+                : checks ? Directions.Action.CHECK_AND_ROLL_BACK : Directions.Action.ROLL_BACK;
+    var step =
+        new PendingStep(transaction.client, transaction, transaction.closing, new Directions(how));
+    boolean commit = transaction.committed || transaction.commitFailed;
+    step.statement = commit ? Statement.COMMIT : Statement.ROLLBACK;
+    step.outcome = outcome;
+    step.directions.notices = end != null ? end.notices : transaction.commitNotices;
+    if (how == Directions.Action.COMMIT) {
+      step.directions.warnings = end != null ? end.warnings : transaction.commitWarnings;
+    }
+    if (deferredCode.isInDoubt(transaction)) {
+      step.directions.excuses.addAll(Difference.OF_MESSAGES);
+    }
+    if (!transaction.endCounts) {
+      return step;
+    }
+    step.kind = commit ? Request.Kind.COMMIT : Request.Kind.ROLLBACK;
+    step.closes = true;
+    if (outcome.failed() && !checks) {
+      step.check = Request.Check.INTERRUPTED;
+    } else if (transaction.failedDeferredCheck()
+        && (deferredCodeRaced(transaction) || transaction.wroteManyRows())) {
+      doubts.judge(step, EnumSet.of(Doubt.DEFERRED), step.statement);
+    } else if (commit && transaction.doubtful) {
+      doubts.judge(step, EnumSet.of(Doubt.INHERITED), step.statement);
+    } else if (transaction.committed && deferredCodeRaced(transaction)) {
+      doubts.noteRaceAtCommit(transaction, step, Directions.Race.UNSEEN);
+      doubts.count(Doubt.RACED_WRITE, step.statement);
+    } else if (transaction.committed
+        && !transaction.deferred.isEmpty()
+        && open.isLockedByOthers(transaction, transaction.deferred)) {
+      // Nothing shows for sure that its checks did not need those locks.
+      doubts.noteRaceAtCommit(transaction, step, Directions.Race.SHOWN);
+    } else if (transaction.races() != 0) {
+      step.directions.race = Directions.Race.AFTER;
+      step.directions.races = transaction.races();
+    }
+    return step;
+  }
+}

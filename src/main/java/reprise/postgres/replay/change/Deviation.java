@@ -1,0 +1,72 @@
+package reprise.postgres.replay.change;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import reprise.postgres.state.describe.ServerSettings;
+
+/**
+ * A setting or a user that the test server has otherwise than production.
+ *
+ * @param name the setting's or the user's
+ * @param detail for people only
+ */
+public record Deviation(Kind kind, String name, String detail) {
+  private static final Set<String> OF_NAMES = Set.of("search_path", "role");
+  private static final Set<String> OF_ACCESS =
+      Set.of("row_security", "default_transaction_read_only", "session_replication_role");
+  private static final Set<String> OF_TIMES = Set.of("timezone", "datestyle");
+
+  enum Kind {
+    SETTING,
+    /** A user's roles, or an attribute that decides what it may do. */
+    RIGHTS,
+    /** Whether a user may log in. */
+    LOGIN
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
+  public Deviation {}
+
+  /** Runs before version 6 have only the words, so each counts as the widest kind. */
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Deviation ofEarlierRun(String detail) {
+    return new Deviation(Kind.RIGHTS, "", detail);
+  }
+
+  /** {@code how} follows the name in words. */
+  static Deviation ofSetting(String name, String how) {
+    return new Deviation(Kind.SETTING, name, name + how);
+  }
+
+  public static List<String> inWords(List<Deviation> all) {
+    return all.stream().map(Deviation::detail).toList();
+  }
+
+  public boolean isSetting(String setting) {
+    return isOneOf(Set.of(setting));
+  }
+
+  boolean onlyTunes() {
+    return kind == Kind.SETTING && ServerSettings.onlyTunes(name);
+  }
+
+  /** Whether it may decide what a name means, or who may do what. */
+  boolean altersAccess() {
+    return altersMeaning() || isOneOf(OF_ACCESS);
+  }
+
+  public boolean altersSortKeys() {
+    return altersMeaning() || isOneOf(OF_TIMES);
+  }
+
+  /** A view or a policy may read a custom setting. */
+  private boolean altersMeaning() {
+    return kind == Kind.RIGHTS || isOneOf(OF_NAMES) || (kind == Kind.SETTING && name.contains("."));
+  }
+
+  private boolean isOneOf(Set<String> settings) {
+    return kind == Kind.SETTING && settings.contains(name.toLowerCase(Locale.ROOT));
+  }
+}

@@ -1,0 +1,125 @@
+package reprise.postgres.replay.coordinate;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.changes.logical.RowIndex;
+import reprise.postgres.connection.Database;
+import reprise.postgres.replay.database.Contents;
+import reprise.postgres.replay.database.ProductionNames;
+import reprise.postgres.replay.database.RestoredSequences;
+import reprise.postgres.replay.database.TableMapping;
+import reprise.postgres.state.advance.BaseState;
+import reprise.postgres.state.cut.Cuts;
+import reprise.postgres.state.cut.Redefinition;
+import reprise.postgres.state.scan.ContentDigests;
+
+/** One database's way from the base to later positions of its capture. Use it off the loop. */
+final class AdvancingDatabase {
+  private final Cuts cuts;
+  private final BaseState base;
+  private long position;
+
+  /** They follow from the base and the row changes. Null once the schema has changed. */
+  private @Nullable TableDigests summed;
+
+  AdvancingDatabase(Cuts cuts, BaseState base) {
+    this.cuts = cuts;
+    this.base = base;
+    position = base.position();
+    summed = base.first();
+  }
+
+  /** Goes as near as row changes alone take it. */
+  void rollToward(Database database, long goal, RowLoad.Runner runner) {
+    if (goal < position) {
+      throw Failure.refused(
+          "the base is from request %d on, so nothing before that can be replayed on it"
+              .formatted(position));
+    }
+    roll(
+        database,
+        cuts.redefinitions(position, goal).stream()
+            .mapToLong(Redefinition::at)
+            .reduce(goal, Math::min),
+        runner);
+  }
+
+  /** Goes all the way, in a database that has been prepared for a run. */
+  void goTo(Database database, long goal, Consumer<Redefinition> run) {
+    for (Redefinition redefinition : cuts.redefinitions(position, goal)) {
+      roll(database, redefinition.at(), RowLoad.Runner.HERE);
+      run.accept(redefinition);
+      summed = null;
+    }
+    roll(database, goal, RowLoad.Runner.HERE);
+    if (summed == null) {
+      RestoredSequences.followNewColumns(database);
+    }
+  }
+
+  /** From an obstacle to the capture's end, it applies whatever it still can. */
+  void passObstacle(Database database) {
+    RowLoad load = loadUpTo(cuts.end, true);
+    load.rollForward(cuts, database)
+        .skippingWhatFails()
+        .apply(
+            load.commits(cuts),
+            xid -> cuts.rows().find(xid).map(RowIndex.Commit::changes).orElse(List.of()));
+    position = cuts.end;
+    summed = null;
+  }
+
+  /** Production's digests at a later position, unless the schema changes before it. */
+  Optional<TableDigests> forecast(Database database, long later, RowLoad.Runner runner) {
+    return cuts.redefinitions(position, later).isEmpty()
+        ? Optional.of(sum(digests(database), runner.run(loadUpTo(later, false), cuts, database)))
+        : Optional.empty();
+  }
+
+  /** Those of the position that it is at. */
+  TableDigests digests(Database database) {
+    if (summed != null) {
+      return summed;
+    }
+    var names = new TreeMap<>(base.last().tables());
+    names.putAll(base.first().tables());
+    return new Contents(
+            database, new TableDigests(names), layoutAt(database, cuts, position), Set.of())
+        .digests();
+  }
+
+  /**
+   * A capture has no catalog from between its schema changes, so there the database's own counts.
+   */
+  static TableMapping layoutAt(Database database, Cuts cuts, long position) {
+    Catalog own = Catalog.read(database);
+    return new TableMapping(
+        cuts.redefinitions(1, position).isEmpty() ? cuts.beginning.catalog() : own, own);
+  }
+
+  private void roll(Database database, long goal, RowLoad.Runner runner) {
+    if (goal > position) {
+      TableDigests added = runner.run(loadUpTo(goal, true), cuts, database);
+      summed = summed == null ? null : sum(summed, added);
+      position = goal;
+    }
+  }
+
+  private RowLoad loadUpTo(long goal, boolean keep) {
+    return new RowLoad(position, goal, 0, summed != null, keep);
+  }
+
+  private static TableDigests sum(TableDigests before, TableDigests added) {
+    var spelling = new ProductionNames(before.tables().keySet());
+    var spelt = new TreeMap<String, TableDigests.Digest>();
+    added.tables().forEach((name, digest) -> spelt.put(spelling.of(name), digest));
+    return ContentDigests.sum(before, new TableDigests(spelt));
+  }
+}

@@ -1,0 +1,80 @@
+package reprise.postgres.replay.coordinate;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Manifest;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.replay.database.AsRestored;
+import reprise.postgres.replay.database.ProductionServer;
+import reprise.postgres.replay.database.Restored;
+import reprise.postgres.state.advance.Adoption;
+import reprise.postgres.state.advance.BaseState;
+import reprise.postgres.state.advance.Bases;
+import reprise.postgres.state.advance.Templates;
+import reprise.postgres.state.base.Archive;
+import reprise.postgres.state.describe.Beginning;
+import reprise.runtime.Cluster;
+import reprise.runtime.Node;
+import reprise.runtime.Progress;
+import reprise.vault.Vault;
+
+/** A test server's physical clones of production, for captures that have no copy of the rows. */
+public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster) {
+  /**
+   * @param database the clone's name by now
+   * @param firstRequest where its replays begin
+   */
+  public record Adopted(String capture, String database, long commitsApplied, long firstRequest) {}
+
+  /**
+   * @param database the clone's name, or null for production's
+   * @param inPlace whether it becomes the test database itself, rather than a template
+   */
+  public CompletableFuture<Adopted> adopt(
+      Manifest capture,
+      @Nullable String database,
+      boolean inPlace,
+      Set<String> trusted,
+      Progress progress) {
+    return test.onServer(
+        server -> {
+          ProductionServer.requireOther(
+              server,
+              ServerUrl.find(cluster, Node.Side.PRODUCTION).orElse(null),
+              capture.opening().database());
+          var templates = new Templates(cluster);
+          var adoption =
+              Adoption.begin(
+                  loop,
+                  vault,
+                  server,
+                  capture,
+                  stage -> loop.env().execute(() -> progress.update(stage, 0, 0, "")));
+          String name = Objects.requireNonNullElse(database, adoption.usualName());
+          BaseState state = adoption.run(templates, name, trusted, !inPlace);
+          if (inPlace) {
+            name = useUp(server, templates, capture, state);
+          }
+          return new Adopted(capture.name(), name, state.commits(), state.position());
+        });
+  }
+
+  private String useUp(Database server, Templates templates, Manifest capture, BaseState state) {
+    var restored = new Restored(cluster);
+    String name = restored.newName(server, capture.name());
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    List<String> leftOut =
+        new Bases(server, templates, capture, beginning, Archive.of(loop, vault, capture))
+            .useUp(name, state);
+    try (var database = new Database(server.url().withDatabase(name))) {
+      AsRestored.keep(database, leftOut);
+    }
+    restored.markComplete(server, name, capture.name());
+    return name;
+  }
+}

@@ -1,0 +1,519 @@
+package reprise.postgres.replay.coordinate;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Json;
+import reprise.model.TableDigests;
+import reprise.postgres.changes.logical.RowUse;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.replay.database.Contents;
+import reprise.postgres.replay.database.Restored;
+import reprise.postgres.replay.database.TableMapping;
+import reprise.postgres.replay.execute.ReplayAttempt;
+import reprise.postgres.replay.verdict.RunFinisher;
+import reprise.postgres.state.advance.BaseState;
+import reprise.postgres.state.advance.Templates;
+import reprise.postgres.state.cut.Crossing;
+import reprise.postgres.state.cut.Cuts;
+import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.End;
+import reprise.postgres.state.describe.Needs;
+import reprise.postgres.state.scan.ContentDigests;
+import reprise.replay.Cut;
+import reprise.replay.Slicer;
+import reprise.replay.TestDatabase;
+import reprise.replay.TestDatabase.FinalState;
+import reprise.run.RunInfo;
+import reprise.run.Runs;
+import reprise.run.Slice;
+import reprise.runtime.Cluster;
+import reprise.runtime.Node;
+import reprise.runtime.Progress;
+import reprise.vault.Vault;
+
+/**
+ * Brings a test server's databases to cuts. Each slice gets a new database, and works out its own
+ * digests there, so a {@link Cut} has only positions.
+ */
+final class ServerSlicer implements Slicer.Resuming {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerSlicer.class);
+
+  /** The note of a run that has found its capture's cuts to be sound. */
+  private static final String PROVED = "cuts-proved";
+
+  /** By server and run, so that the slices of one command look for it once. */
+  private static final Map<String, AtomicReference<@Nullable CutProof>> PROOFS =
+      new ConcurrentHashMap<>();
+
+  /** A database that has been restored for a cut, and production's digests at later positions. */
+  private record Ready(
+      Cut cut, AdvancingDatabase approach, Map<Long, Optional<TableDigests>> forecasts) {}
+
+  private final TestServer server;
+  private final OffLoop loop;
+  private final Cluster cluster;
+  private final Vault vault;
+  private final Runs runs;
+  private final RowLoad.Runner loader;
+  private volatile @Nullable Cuts opened;
+
+  /** The newest database, if no slice has run on it. */
+  private volatile @Nullable Ready unused;
+
+  /** It spares one restore. A try that then fails may have left it half prepared. */
+  private boolean reused;
+
+  ServerSlicer(TestServer server, OffLoop loop, Cluster cluster, Vault vault) {
+    this.server = server;
+    this.loop = loop;
+    this.cluster = cluster;
+    this.vault = vault;
+    runs = new Runs(loop.env(), vault);
+    loader = RemoteLoader.of(loop, cluster);
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> allowedCuts(Manifest capture, List<Long> positions) {
+    return loop.env().offload(() -> positions.stream().map(open(capture)::allowed).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<Cut>> cuts(
+      Manifest capture, List<Long> positions, Progress progress) {
+    return server
+        .checkReady(capture)
+        .thenCombine(
+            server.onServer(
+                database -> {
+                  Cuts cuts = open(capture);
+                  RowUse.requireAllowed(database);
+                  var all = new LinkedHashMap<Long, Cut>();
+                  all.put(positions.getFirst(), cutAt(positions.getFirst(), positions.getFirst()));
+                  for (int i = 1; i < positions.size(); i++) {
+                    var slice = new Slice(positions.get(i - 1), positions.get(i) - 1);
+                    all.put(
+                        positions.get(i),
+                        cutAt(positions.get(i), Crossing.endOf(slice, cuts.index)));
+                  }
+                  List.copyOf(all.values())
+                      .forEach(
+                          cut -> all.computeIfAbsent(cut.comparedAt(), end -> cutAt(end, end)));
+                  return List.copyOf(all.values());
+                }),
+            (_, all) -> all);
+  }
+
+  @Override
+  public CompletableFuture<Cut> cutBelow(Manifest capture, Slice stretch, long judged) {
+    return loop.env()
+        .offload(
+            () ->
+                Math.max(
+                    stretch.from(), open(capture).below(Math.min(judged, stretch.until() - 1))))
+        .thenApply(cut -> cutAt(cut, cut));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> differingInLost(
+      Manifest capture, String lost, String next, long furthest) {
+    return server.onServer(
+        any -> {
+          ReplayAttempt.Ticket before = ReplayAttempt.Ticket.parse(lost);
+          ReplayAttempt.Ticket after = ReplayAttempt.Ticket.parse(next);
+          Cuts cuts = open(capture);
+          var rows =
+              new LostRows(
+                  cuts,
+                  Objects.requireNonNull(after.slice()).from(),
+                  Math.min(cuts.end, furthest + 1));
+          try (var old = new Database(any.url().withDatabase(before.database()));
+              var fresh = new Database(any.url().withDatabase(after.database()))) {
+            return rows.canBeCompared() && !old.text("SHOW synchronous_commit").equals("off")
+                ? rows.digestsOf(old, before).differences(rows.digestsOf(fresh, after))
+                : List.of();
+          }
+        });
+  }
+
+  /** A crash is none, since no session of the attempt has run anything after one. */
+  @Override
+  public CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt) {
+    return server.atEnd(
+        capture,
+        attempt,
+        (finish, database) -> {
+          database.execute("INSERT INTO reprise.no_crash DEFAULT VALUES");
+          return finish.doubtsSoFar(database);
+        });
+  }
+
+  private static Cut cutAt(long position, long comparedAt) {
+    return new Cut(position, position - 1, TableDigests.NONE, new TreeMap<>(), comparedAt);
+  }
+
+  @Override
+  public CompletableFuture<Integer> mostAtOnce(Manifest capture) {
+    return server
+        .answers()
+        .thenCompose(
+            answers ->
+                answers
+                    ? server.onServer(database -> roomOn(database, capture))
+                    : CompletableFuture.completedFuture(1));
+  }
+
+  /** A slice needs what the capture does, and a few connections for the replay's own work. */
+  private int roomOn(Database database, Manifest capture) {
+    Needs needs = Needs.read(loop, vault, capture.folder());
+    long cores = database.number("SELECT current_setting('max_parallel_workers')");
+    long room =
+        fitting(
+            database,
+            cores,
+            "max_connections",
+            "current_setting('superuser_reserved_connections')::int + count(datid) FROM"
+                + " pg_stat_activity",
+            Math.max(needs.connections(), cores) + 4);
+    room =
+        fitting(
+            database,
+            room,
+            "max_prepared_transactions",
+            "count(*) FROM pg_prepared_xacts",
+            needs.preparedTransactions());
+    long sharing =
+        cluster.testDatabases().stream()
+            .filter(
+                it -> ServerUrl.of(it, Node.Side.TEST).address().equals(database.url().address()))
+            .count();
+    return Math.clamp(room / sharing, 1, Cluster.MOST_SEATS);
+  }
+
+  /** How many of the wanted slices fit under one of the server's limits, beside what is taken. */
+  private static long fitting(Database server, long wanted, String limit, String taken, long each) {
+    long free =
+        server.number("SELECT current_setting('%s')::int - (SELECT %s)".formatted(limit, taken));
+    if (each == 0 || free / each >= wanted) {
+      return wanted;
+    }
+    LOG.warn(
+        "the test server's {} leaves room for {} slices at once: each needs {}",
+        limit,
+        Math.max(1, free / each),
+        each);
+    return free / each;
+  }
+
+  /** Without an adopted clone, the restore says what to do. */
+  @Override
+  public CompletableFuture<Long> firstCut(Manifest capture, boolean restoring) {
+    if (!capture.opening().digests().tables().containsValue(ContentDigests.UNKNOWN)) {
+      return CompletableFuture.completedFuture(1L);
+    }
+    return server.onServer(
+        database ->
+            (restoring
+                    ? new Templates(cluster).adopted(database, capture)
+                    : new Restored(cluster).newest(database))
+                .flatMap(
+                    name -> {
+                      try (var base = new Database(database.url().withDatabase(name))) {
+                        return BaseState.read(base, capture);
+                      }
+                    })
+                .map(BaseState::position)
+                .orElse(1L));
+  }
+
+  @Override
+  public CompletableFuture<Done> vacate() {
+    return server.dropRestores();
+  }
+
+  @Override
+  public TestDatabase startingAt(Cut cut, List<Cut> known) {
+    int next = known.indexOf(cut) + 1;
+    return new ServerAtCut(
+        server, this, cut, next < known.size() ? known.get(next).comparedAt() : Long.MAX_VALUE);
+  }
+
+  /** {@code end} is where the slice that begins there will probably have its rows compared. */
+  CompletableFuture<Done> restore(
+      Supplier<CompletableFuture<Done>> stillWanted,
+      Manifest capture,
+      Cut cut,
+      long end,
+      Progress progress) {
+    Ready last = unused;
+    if (last != null && last.cut.equals(cut) && !reused) {
+      reused = true;
+      return stillWanted.get();
+    }
+    unused = null;
+    reused = false;
+    return server
+        .restoreIf(stillWanted, capture, progress)
+        .thenCompose(_ -> server.markSpent(capture))
+        .thenCompose(
+            _ -> {
+              progress.update(
+                  "applying production's rows up to request " + cut.position(), 0, 0, "");
+              return server.inNewest(
+                  database -> {
+                    var ready =
+                        new Ready(
+                            cut,
+                            new AdvancingDatabase(open(capture), base(database, capture)),
+                            new HashMap<>());
+                    ready.approach.rollToward(database, cut.lastCommit() + 1, loader);
+                    if (open(capture).redefinitions(1, cut.position()).isEmpty()) {
+                      forecast(database, open(capture), ready, end, loader);
+                    }
+                    unused = ready;
+                    return Done.DONE;
+                  });
+            });
+  }
+
+  private static Optional<TableDigests> forecast(
+      Database database, Cuts cuts, Ready ready, long end, RowLoad.Runner runner) {
+    return end == cuts.end || end > cuts.reach()
+        ? Optional.empty()
+        : ready.forecasts.computeIfAbsent(end, _ -> ready.approach.forecast(database, end, runner));
+  }
+
+  /** For a database in which no write can go unnoticed any more. */
+  void requireStart(Database database, Manifest capture, TableMapping layout, Cut start) {
+    if (unused == null
+        && start.position() > 1
+        && base(database, capture).position() == start.position()) {
+      // A clone from inside the window needs no restore for its own cut.
+      unused =
+          new Ready(
+              start,
+              new AdvancingDatabase(open(capture), base(database, capture)),
+              new HashMap<>());
+    }
+    Ready ready = unused;
+    String wrong =
+        "the test database does not hold production's rows before request " + start.position();
+    if (ready == null || ready.cut.lastCommit() + 1 != start.position()) {
+      throw Failure.failed(wrong);
+    }
+    List<String> differing =
+        new Contents(database, ready.approach.digests(database), layout, layout.added())
+            .differingRows();
+    if (!differing.isEmpty()) {
+      throw Failure.failed(wrong + ", in " + TableDigests.some(differing));
+    }
+  }
+
+  /**
+   * Takes a prepared database through the schema changes before its slice. It leaves the gateways
+   * what crosses the cuts, and the finish what to expect.
+   */
+  void begin(Database database, Manifest capture, ReplayAttempt.Ticket ticket, Slice slice) {
+    Ready ready = Objects.requireNonNull(unused);
+    unused = null;
+    Cuts cuts = open(capture);
+    goTo(database, cuts, ready.approach, slice.from(), ticket);
+    Optional<TableDigests> expected =
+        forecast(database, cuts, ready, Crossing.endOf(slice, cuts.index), RowLoad.Runner.HERE);
+    Crossing.of(slice, cuts, RowLoad.keys(cuts, database)).saveIn(database);
+    database.execute(
+        "ALTER TABLE reprise.rows_run REPLICA IDENTITY FULL; UPDATE reprise.rows_run SET began = pg_current_xact_id()::xid; CREATE TABLE reprise.expected AS SELECT %s::text"
+            .formatted(Database.literal(expected.map(Json.MAPPER::writeValueAsString).orElse(""))));
+  }
+
+  private void goTo(
+      Database database,
+      Cuts cuts,
+      AdvancingDatabase approach,
+      long goal,
+      ReplayAttempt.Ticket ticket) {
+    database.text("SELECT set_config('reprise.run', ?, false)", ticket.token());
+    approach.goTo(database, goal, new Redefiner(loop, cluster, vault, cuts, ticket)::run);
+  }
+
+  @Override
+  public CompletableFuture<FinalState> finishSlice(
+      Manifest capture, String run, String attempt, Cut end) {
+    Slice slice = Objects.requireNonNull(ReplayAttempt.Ticket.parse(attempt).slice());
+    return server.atEnd(capture, attempt, (finish, database) -> finish(finish, database, slice));
+  }
+
+  FinalState finish(RunFinisher finish, Database database, Slice slice) {
+    Cuts cuts = open(finish.capture());
+    RunInfo info = loop.call(() -> runs.info(finish.ticket().run()));
+    long end = Crossing.endOf(slice, cuts.index);
+    boolean early = end < cuts.end;
+    if (info.triesASlice()) {
+      finish.notifications().poolWithOtherSlices(runs, info);
+    } else if (info.slice() != null) {
+      finish.notifications().leaveOut();
+    }
+    TableMapping layout = early ? AdvancingDatabase.layoutAt(database, cuts, end) : null;
+    boolean unknown = layout != null && end > cuts.reach();
+    TableDigests expected =
+        layout != null && unknown
+            ? new Contents(database, base(database, cuts.capture).last(), layout, Set.of())
+                .digests()
+            : expectedAt(database, cuts, end, info);
+    FinalState state =
+        finish
+            .finalState(database, expected, layout, cuts.commitsBetween(slice.from(), end))
+            .expecting(expected);
+    // A capture's taints do not name the tables that it made and dropped again.
+    Set<String> lasting = base(database, cuts.capture).last().tables().keySet();
+    state =
+        state.doubting(
+            expected.tables().keySet().stream().filter(it -> !lasting.contains(it)).toList(),
+            List.of());
+    if (unknown) {
+      state =
+          state.leavingUntested(
+              "the stretch's rows were not compared, since it ends behind an obstacle: "
+                  + cuts.index.obstacle().orElseThrow());
+    }
+    long first = Optional.ofNullable(info.slice()).map(Slice::from).orElse(1L);
+    if (slice.from() > first) {
+      state =
+          state.noting(
+              String.format(
+                  Locale.ROOT,
+                  "After a fault of the test side, the run went on from production's rows at"
+                      + " request %d. So the rows that requests %d to %d wrote were never compared"
+                      + " in full.",
+                  slice.from(),
+                  first,
+                  slice.from() - 1));
+    }
+    return (slice.from() > 1 || early)
+            && (finish.hasMismatch() || hasWrongRows(cuts.capture, expected, state))
+        ? proof(database.url(), cuts, info)
+            .weigh(state, slice.from() == 1 || info.triesASlice(), early)
+        : state;
+  }
+
+  private static boolean hasWrongRows(Manifest capture, TableDigests expected, FinalState state) {
+    return expected.differences(state.digests()).stream()
+        .anyMatch(
+            table ->
+                !state.doubtful().contains(table)
+                    && !Objects.requireNonNull(capture.closing())
+                        .taints(table, Uncertainty.END, Uncertainty.END));
+  }
+
+  private TableDigests expectedAt(Database database, Cuts cuts, long end, RunInfo info) {
+    if (end == cuts.end) {
+      return base(database, cuts.capture).last();
+    }
+    String forecast = database.text("TABLE reprise.expected");
+    return forecast.isEmpty()
+        ? inScratchAt(cuts, end, info, (scratch, approach) -> approach.digests(scratch))
+        : Json.MAPPER.readValue(forecast, TableDigests.class);
+  }
+
+  private CutProof proof(ServerUrl url, Cuts cuts, RunInfo info) {
+    AtomicReference<@Nullable CutProof> known =
+        PROOFS.computeIfAbsent(url.address() + " " + info.wholeRun(), _ -> new AtomicReference<>());
+    synchronized (known) {
+      CutProof proof = known.get();
+      if (proof == null) {
+        proof =
+            loop.call(() -> runs.anyHasNote(cuts.capture.folder(), PROVED))
+                ? CutProof.SOUND
+                : prove(cuts, info);
+        known.set(proof);
+      }
+      return proof;
+    }
+  }
+
+  private CutProof prove(Cuts cuts, RunInfo info) {
+    LOG.warn(
+        "the run has differences: checking that the capture's row changes lead to production's last"
+            + " rows");
+    End end = End.read(loop, vault, cuts.capture.folder());
+    CutProof proof =
+        inScratchAt(
+            cuts,
+            cuts.reach(),
+            info,
+            (scratch, approach) ->
+                CutProof.of(scratch, cuts, base(scratch, cuts.capture), approach, end));
+    if (proof.equals(CutProof.SOUND)) {
+      loop.call(() -> runs.note(info.wholeRun(), PROVED));
+    }
+    return proof;
+  }
+
+  /** Works in another database at that position, and drops it again. */
+  private <T> T inScratchAt(
+      Cuts cuts, long position, RunInfo info, BiFunction<Database, AdvancingDatabase, T> work) {
+    TestServer scratch = server.onSeat(cluster.seat() + Cluster.MOST_SEATS + 1);
+    try {
+      loop.call(() -> scratch.restore(cuts.capture, Progress.NONE));
+      return loop.call(
+          () ->
+              scratch.inNewest(
+                  database -> {
+                    var approach = new AdvancingDatabase(cuts, base(database, cuts.capture));
+                    if (cuts.redefinitions(1, position).isEmpty()) {
+                      approach.rollToward(database, position, RowLoad.Runner.HERE);
+                    } else {
+                      goTo(
+                          database,
+                          cuts,
+                          approach,
+                          position,
+                          scratch.prepare(
+                              database,
+                              cuts.capture,
+                              info.run(),
+                              UUID.randomUUID().toString(),
+                              null));
+                    }
+                    return work.apply(database, approach);
+                  }));
+    } finally {
+      loop.call(scratch::dropRestores);
+    }
+  }
+
+  private BaseState base(Database database, Manifest capture) {
+    return BaseState.of(database, capture, Beginning.read(loop, vault, capture.folder()));
+  }
+
+  /** Refused unless the capture can be cut. */
+  Cuts open(Manifest capture) {
+    Cuts known = opened;
+    if (known == null || !known.capture.folder().equals(capture.folder())) {
+      known = new Cuts(loop, vault, capture);
+      opened = known;
+    }
+    return known;
+  }
+}

@@ -1,0 +1,598 @@
+package reprise.postgres.replay.coordinate;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Json;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.changes.logical.RowUse;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.raw.Hints;
+import reprise.postgres.replay.change.ChangedRules;
+import reprise.postgres.replay.change.DefaultSettings;
+import reprise.postgres.replay.change.Deviation;
+import reprise.postgres.replay.change.Overrides;
+import reprise.postgres.replay.change.Untested;
+import reprise.postgres.replay.change.Users;
+import reprise.postgres.replay.compare.Races;
+import reprise.postgres.replay.compare.RowFunctions;
+import reprise.postgres.replay.database.AsRestored;
+import reprise.postgres.replay.database.Contents;
+import reprise.postgres.replay.database.ControlServer;
+import reprise.postgres.replay.database.OldRestores;
+import reprise.postgres.replay.database.ProductionNames;
+import reprise.postgres.replay.database.ProductionServer;
+import reprise.postgres.replay.database.Restored;
+import reprise.postgres.replay.database.RestoredSequences;
+import reprise.postgres.replay.database.TableMapping;
+import reprise.postgres.replay.database.Takeover;
+import reprise.postgres.replay.execute.BorrowedRoles;
+import reprise.postgres.replay.execute.ReplayAttempt;
+import reprise.postgres.replay.execute.SessionSetup;
+import reprise.postgres.replay.execute.WarmUp;
+import reprise.postgres.replay.prepare.ColumnDefaults;
+import reprise.postgres.replay.prepare.Disturbances;
+import reprise.postgres.replay.prepare.ReplacedValues;
+import reprise.postgres.replay.prepare.StandIns;
+import reprise.postgres.replay.profile.Profiler;
+import reprise.postgres.replay.profile.ServerEnvironment;
+import reprise.postgres.replay.verdict.CapturedRepeatability;
+import reprise.postgres.replay.verdict.Notifications;
+import reprise.postgres.replay.verdict.RunFinisher;
+import reprise.postgres.state.advance.BaseState;
+import reprise.postgres.state.advance.Bases;
+import reprise.postgres.state.advance.Templates;
+import reprise.postgres.state.base.Archive;
+import reprise.postgres.state.base.Dump;
+import reprise.postgres.state.base.Remotes;
+import reprise.postgres.state.base.Restore;
+import reprise.postgres.state.base.RestoredCode;
+import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.Needs;
+import reprise.replay.Cut;
+import reprise.replay.NextAttempt;
+import reprise.replay.Repeatability;
+import reprise.replay.Slicer;
+import reprise.replay.TestDatabase;
+import reprise.run.Baselines;
+import reprise.run.Environment;
+import reprise.run.Runs;
+import reprise.run.Slice;
+import reprise.runtime.Cluster;
+import reprise.runtime.Env;
+import reprise.runtime.Node;
+import reprise.runtime.Progress;
+import reprise.runtime.RpcClient;
+import reprise.vault.Refusals;
+import reprise.vault.Vault;
+
+/** The test server, as the coordinator sees it. Each restore makes a new database there. */
+public final class TestServer implements TestDatabase {
+  private static final Logger LOG = LoggerFactory.getLogger(TestServer.class);
+
+  private static final Duration ANSWER = Duration.ofSeconds(5);
+
+  private record Accepted(Beginning beginning, Users users) {}
+
+  private final Env env;
+  private final Cluster cluster;
+  private final OffLoop loop;
+  private final ServerUrl url;
+  private final @Nullable ServerUrl production;
+  private final ServerUrl test;
+  private final ServerUrl firstTest;
+  private final boolean isControl;
+  private final Vault vault;
+  private final Restored restored;
+  private final Templates templates;
+  private final List<Node> gateways;
+  private volatile boolean fitsOneGate;
+  private final Map<String, Notifications> notificationsByRun = new ConcurrentHashMap<>();
+  private final ServerSlicer slicer;
+  private final Profiler profiler;
+  private Set<String> trusted = Set.of();
+
+  public TestServer(Env env, Cluster cluster, Vault vault) {
+    this(env, cluster, vault, ServerUrl.of(cluster, Node.Side.TEST), false);
+  }
+
+  /** The control in the test server's place, if the cluster has one. Test gateways serve both. */
+  public static Optional<TestServer> control(Env env, Cluster cluster, Vault vault) {
+    return ControlServer.urlOf(cluster).map(url -> new TestServer(env, cluster, vault, url, true));
+  }
+
+  private TestServer(Env env, Cluster cluster, Vault vault, ServerUrl url, boolean isControl) {
+    this.url = url;
+    this.isControl = isControl;
+    this.env = env;
+    this.cluster = cluster;
+    this.vault = vault;
+    loop = new OffLoop(env);
+    restored = new Restored(cluster);
+    templates = new Templates(cluster);
+    gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
+    test = ServerUrl.of(cluster, Node.Side.TEST);
+    firstTest = ServerUrl.of(cluster.onTestDatabase(1), Node.Side.TEST);
+    production = ServerUrl.find(cluster, Node.Side.PRODUCTION).orElse(null);
+    profiler = new Profiler(env, url, new Runs(env, vault), gateways);
+    slicer = new ServerSlicer(this, loop, cluster, vault);
+  }
+
+  @Override
+  public Slicer slicer() {
+    return slicer;
+  }
+
+  /** Lets a restore keep these functions, languages or extensions, which may reach outside. */
+  public void trust(Set<String> code) {
+    trusted = code;
+  }
+
+  /** It asks again at its end, since only then does its database replace the test database. */
+  @Override
+  public CompletableFuture<Done> restoreIf(
+      Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
+    return onServer(
+        server -> {
+          loop.call(stillWanted);
+          Accepted accepted = accept(server, capture);
+          accepted.users.requireMemberships();
+          Beginning beginning = accepted.beginning;
+          OldRestores.makeRoom(server, restored.spent(server));
+          String name = restored.newName(server, capture.name());
+          var captures = new Captures(env, vault);
+          int parts = capture.opening().baseParts();
+          var archive =
+              new Archive(
+                  parts - 1,
+                  part -> {
+                    env.execute(() -> progress.update("restoring", part, parts, "into " + name));
+                    return loop.call(() -> captures.readBase(capture, part + 1));
+                  });
+          List<String> leftOut =
+              new Bases(server, templates, capture, beginning, archive)
+                  .make(name, trusted, old -> OldRestores.makeRoom(server, old));
+          try (var database = new Database(url.withDatabase(name))) {
+            AsRestored.keep(database, leftOut);
+          }
+          loop.call(stillWanted);
+          restored.markComplete(server, name, capture.name());
+          LOG.warn("restored {} into the new database {}", capture.name(), url.withDatabase(name));
+          return Done.DONE;
+        });
+  }
+
+  /** The rows are checked as the attempt begins, once no write to them can go unnoticed. */
+  @Override
+  public CompletableFuture<Done> checkReady(Manifest capture) {
+    return onServer(server -> accept(server, capture)).thenApply(_ -> Done.DONE);
+  }
+
+  @Override
+  public CompletableFuture<String> beginAttempt(Manifest capture, NextAttempt next) {
+    return beginAttemptAt(capture, next, null);
+  }
+
+  /** {@code start} is null for the base. */
+  CompletableFuture<String> beginAttemptAt(
+      Manifest capture, NextAttempt next, @Nullable Cut start) {
+    if (!next.fault().isEmpty()) {
+      return CompletableFuture.failedFuture(
+          Failure.badInput("--inject plants faults in the store only, not in PostgreSQL"));
+    }
+    if (!next.isFirst()) {
+      return CompletableFuture.failedFuture(
+          Failure.failed(
+              "a test gateway or the test server was lost, or the run was cancelled, and PostgreSQL"
+                  + " cannot give sessions their snapshots back: replay again"));
+    }
+    return inNewest(
+        database -> {
+          String token = Takeover.claim(database, loop, next);
+          OldRestores.freeSlots(database, restored);
+          ReplayAttempt.Ticket ticket = prepare(database, capture, next.run(), token, start);
+          if (ticket.slice() != null) {
+            slicer.begin(database, capture, ticket, ticket.slice());
+          }
+          var notifications = new Notifications(loop, vault, capture.folder());
+          Optional.ofNullable(notificationsByRun.get(next.run())).ifPresent(notifications::follow);
+          notificationsByRun.clear();
+          notifications.listen(database.url());
+          notificationsByRun.put(next.run(), notifications);
+          profiler.begin(
+              database, ticket, () -> Needs.read(loop, vault, capture.folder()).connections());
+          return Json.MAPPER.writeValueAsString(ticket);
+        });
+  }
+
+  <T> CompletableFuture<T> inNewest(Function<Database, T> work) {
+    return onServer(
+        server -> {
+          try (var database = new Database(url.withDatabase(newest(server)))) {
+            return work.apply(database);
+          }
+        });
+  }
+
+  /** Lets a later restore drop the newest database. */
+  CompletableFuture<Done> markSpent(Manifest capture) {
+    return inNewest(
+        database -> {
+          database.execute("SET default_transaction_read_only = off");
+          restored.markSpent(database, capture.name());
+          return Done.DONE;
+        });
+  }
+
+  TestServer onSeat(int seat) {
+    var other = new TestServer(env, cluster.onSeat(seat), vault);
+    other.trust(trusted);
+    return other;
+  }
+
+  CompletableFuture<Done> dropRestores() {
+    return onServer(
+        server -> {
+          OldRestores.dropQuietly(server, restored.all(server));
+          return Done.DONE;
+        });
+  }
+
+  ReplayAttempt.Ticket prepare(
+      Database database, Manifest capture, String run, String token, @Nullable Cut start) {
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    Catalog captured = beginning.moment().catalog();
+    Catalog catalog = Catalog.read(database);
+    Needs needs = Needs.read(loop, vault, capture.folder());
+    var roles = new Users(database, beginning, needs);
+    AsRestored.requireKept(database);
+    database.execute("SET default_transaction_read_only = off");
+    var asked = loop.call(() -> new Runs(env, vault).info(run));
+    // Before any refusal, which would leave it for good.
+    if (asked.restore()) {
+      restored.markSpent(database, capture.name());
+    }
+    Disturbances.watch(database, token);
+    AsRestored.followUpgrade(database, () -> definitionsOf(capture, beginning));
+    var asRestored = new AsRestored(database);
+    if (asked.restore()) {
+      asRestored.requireSameSchema();
+    }
+    asRestored.requireLogins(roles.names);
+    var defaults = new DefaultSettings(beginning, database, catalog, asRestored);
+    List<String> users = needs.users();
+    var production = new Schema(captured);
+    var test = new Schema(catalog);
+    List<String> settings = defaults.differences(users).stream().map(Deviation::name).toList();
+    var replaced = new ReplacedValues(asRestored, production, test, settings);
+    var columnDefaults = new ColumnDefaults(database, production, test, replaced);
+    StandIns.install(database, asRestored, columnDefaults, replaced, token);
+    Remotes.cutInReplays(database, trusted);
+    Optional<RowUse> rows = RowUse.read(loop, vault, capture.folder());
+    rows.ifPresent(it -> RowFunctions.install(database, capture.folder(), it.allTables()));
+    rows.filter(it -> it.strays() > 0 || start != null)
+        .ifPresent(_ -> RowFunctions.waiveChecks(database, asRestored));
+    // Without production's last catalog, the final state can only be compared by whole rows.
+    var layout = new TableMapping(beginning.format().hasEnd() ? captured : catalog, catalog);
+    Slice slice =
+        start == null
+            ? null
+            : new Slice(
+                start.position(),
+                Optional.ofNullable(asked.slice())
+                    .map(Slice::until)
+                    .orElseGet(() -> slicer.open(capture).end - 1));
+    if (start == null) {
+      requireBase(database, BaseState.of(database, capture, beginning), layout);
+    } else {
+      slicer.requireStart(database, capture, layout, start);
+    }
+    new RestoredSequences(database, run).checkStart(asRestored);
+    Disturbances.begin(database);
+    if (!isControl) {
+      Environment environment = ServerEnvironment.of(asRestored);
+      loop.call(() -> new Runs(env, vault).saveEnvironment(run, environment));
+    }
+    var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
+    users.forEach(user -> startups.put(user, defaults.startupOf(user)));
+    List<Deviation> changes =
+        Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList();
+    if (isControl && !changes.isEmpty()) {
+      throw Failure.refused(
+          "unlike on production, " + String.join("; ", Deviation.inWords(changes)));
+    }
+    if (isControl) {
+      ControlServer.requireLibrariesOf(beginning, this.production, database);
+    }
+    return new ReplayAttempt.Ticket(
+        database.url().database(),
+        run,
+        token,
+        SessionSetup.ownSettings(database.url()),
+        typeIds(captured, catalog),
+        startups,
+        changes,
+        capture.folder(),
+        asRestored.changedCode(),
+        beginning.format().needsMigration(),
+        roles.own.orElse(""),
+        needs.hasRaces()
+            ? loop.call(() -> Races.settled(new Runs(env, vault), capture.folder()))
+            : Needs.Causes.ALL,
+        layout.added(),
+        replaced.untested(),
+        unlike(capture, beginning, layout, asRestored),
+        Overrides.of(defaults, roles, needs, asRestored, changes),
+        Untested.of(asRestored, changes, roles, needs.connections()),
+        ChangedRules.of(asRestored),
+        StandIns.nameOf(database),
+        borrowing(capture, asRestored, roles, startups),
+        changes.isEmpty()
+            && Objects.equals(captured.majorVersion(), catalog.majorVersion())
+            && asked.restore(),
+        asked.unordered(),
+        isControl,
+        asked.restore()
+            && !isControl
+            && loop.call(() -> new Runs(env, vault).hasNote(asked.wholeRun(), Runs.HAS_CUTS)),
+        needs.deallocates()
+            || catalog.routines().stream().anyMatch(it -> Hints.saysDeallocate(it.body())),
+        WarmUp.rateOf(capture, asked.speed()),
+        slice);
+  }
+
+  private RestoredCode definitionsOf(Manifest capture, Beginning beginning) {
+    Archive archive = Archive.of(loop, vault, capture);
+    try (var server = new Database(url)) {
+      return new Restore(server, Restore.scratchName(), beginning, archive).definitions(trusted);
+    }
+  }
+
+  private BorrowedRoles.Terms borrowing(
+      Manifest capture,
+      AsRestored asRestored,
+      Users users,
+      Map<String, Map<String, String>> startups) {
+    List<String> borrowed =
+        startups.values().stream()
+            .flatMap(it -> Stream.ofNullable(it.get(DefaultSettings.BORROWED)))
+            .toList();
+    if (borrowed.isEmpty()) {
+      return BorrowedRoles.Terms.NONE;
+    }
+    List<String> own = users.rolesOfLogin();
+    List<String> changes = users.changedRoles(borrowed);
+    return loop.call(() -> BorrowedRoles.Terms.of(baselines(capture), asRestored, own, changes));
+  }
+
+  private Baselines baselines(Manifest capture) {
+    return new Baselines(new Runs(env, vault), capture.folder());
+  }
+
+  private static void requireBase(Database database, BaseState base, TableMapping layout) {
+    if (base.position() > 1) {
+      throw Failure.refused(
+          "%s is a clone from inside the capture, so a replay on it must begin at request %d or later"
+              .formatted(database.url(), base.position()));
+    }
+    Dump.hiddenRows(database, "the test URL")
+        .ifPresent(
+            why -> {
+              throw Failure.refused(why);
+            });
+    List<String> differing =
+        new Contents(database, base.first(), layout, layout.added()).differingRows();
+    if (!differing.isEmpty()) {
+      throw Failure.refused(
+          ("the rows of %s are not the capture's base, in %s: restore it first. A change to be"
+                  + " tested may add tables and columns, but production's must stay, with rows that"
+                  + " print the same. A capture from release 0.1.0 takes no additions")
+              .formatted(database.url(), String.join(", ", differing)));
+    }
+  }
+
+  private List<String> unlike(
+      Manifest capture, Beginning beginning, TableMapping layout, AsRestored asRestored) {
+    var unlike =
+        new ArrayList<String>(beginning.hasRows() ? beginning.shell().omissions() : List.of());
+    unlike.addAll(asRestored.leftOut());
+
+    layout.reorderedHeirs().forEach(table -> unlike.add("the order of the columns of " + table));
+    return unlike.isEmpty() || loop.call(baselines(capture)::anyClean) ? List.of() : unlike;
+  }
+
+  @Override
+  public CompletableFuture<Repeatability> repeatabilityOf(Manifest capture) {
+    return env.offload(
+        () -> CapturedRepeatability.of(capture, Needs.read(loop, vault, capture.folder())));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> answers() {
+    return env.offload(
+        () -> {
+          try (Database server = Database.ifAnswering(url, _ -> {}).orElse(null)) {
+            return server != null;
+          }
+        });
+  }
+
+  @Override
+  public boolean canRepeat() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> resumesAtCuts(Manifest capture) {
+    return isControl
+        ? CompletableFuture.completedFuture(false)
+        : Refusals.recover(
+            env.offload(() -> slicer.open(capture)).thenApply(_ -> true),
+            _ -> CompletableFuture.completedFuture(false));
+  }
+
+  @Override
+  public CompletableFuture<Long> forgetBelow(String attempt, long position) {
+    return CompletableFuture.completedFuture(0L);
+  }
+
+  @Override
+  public CompletableFuture<List<Uncertainty>> doubtsSoFar(Manifest capture, String attempt) {
+    return atEnd(capture, attempt, RunFinisher::doubtsSoFar);
+  }
+
+  @Override
+  public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
+    profiler.end();
+    Slice rest = ReplayAttempt.Ticket.parse(attempt).slice();
+    return atEnd(
+        capture,
+        attempt,
+        (finish, database) ->
+            rest == null ? finish.finalState(database) : slicer.finish(finish, database, rest));
+  }
+
+  @Override
+  public CompletableFuture<Done> saveProfile(String run) {
+    return profiler.save(run);
+  }
+
+  <T> CompletableFuture<T> atEnd(
+      Manifest capture, String attempt, BiFunction<RunFinisher, Database, T> work) {
+    return env.offload(
+        () -> {
+          ReplayAttempt.Ticket ticket = ReplayAttempt.Ticket.parse(attempt);
+          try (var database = new Database(url.withDatabase(ticket.database()))) {
+            database.execute("SET default_transaction_read_only = off");
+            Notifications notifications =
+                Objects.requireNonNullElseGet(
+                    notificationsByRun.get(ticket.run()),
+                    () -> new Notifications(loop, vault, capture.folder()));
+            return work.apply(
+                new RunFinisher(loop, vault, capture, ticket, notifications), database);
+          }
+        });
+  }
+
+  <T> CompletableFuture<T> onServer(Function<Database, T> work) {
+    return env.offload(
+        () -> {
+          try (var server = new Database(url)) {
+            return work.apply(server);
+          }
+        });
+  }
+
+  private static Map<Integer, Integer> typeIds(Catalog production, Catalog test) {
+    var byName = new HashMap<String, Integer>();
+    test.types()
+        .forEach(type -> byName.put(ProductionNames.plain(type.qualified()), (int) type.oid()));
+    var ids = new TreeMap<Integer, Integer>();
+    production
+        .types()
+        .forEach(
+            type ->
+                ids.put(
+                    (int) type.oid(),
+                    byName.getOrDefault(ProductionNames.plain(type.qualified()), 0)));
+    return ids;
+  }
+
+  private String newest(Database server) {
+    return restored
+        .newest(server)
+        .orElseThrow(
+            () ->
+                Failure.refused(
+                    "this cluster's last restore is gone or kept, or it has restored nothing on "
+                        + server.url()
+                        + ": run `reprise restore` first"));
+  }
+
+  /** Refuses a capture that this server cannot, or must not, take. */
+  private Accepted accept(Database server, Manifest capture) {
+    if (!capture.opening().backend().equals(Beginning.BACKEND)) {
+      throw Failure.refused(capture.name() + " was not captured from PostgreSQL");
+    }
+    if (isControl) {
+      ControlServer.requireFit(url, production, test);
+      Beginning captured = Beginning.read(loop, vault, capture.folder());
+      ControlServer.requireVersionOf(captured, server);
+      ControlServer.requireSettingsOf(captured, production, server);
+    }
+    ProductionServer.requireOther(server, production, capture.opening().database());
+    if (production == null && Beginning.read(loop, vault, capture.folder()).hasRows()) {
+      ProductionServer.requireUnrelated(server, capture.opening().database());
+    }
+    if (!isControl && !url.address().equals(firstTest.address())) {
+      ControlServer.requireLike(firstTest, server);
+    }
+    Needs needs = Needs.read(loop, vault, capture.folder());
+    long allowed = server.number("SELECT current_setting('max_connections')::int");
+    if (allowed < needs.connections()) {
+      throw Failure.refused(
+          "the capture has %d sessions at once, and the test server's max_connections is %d"
+              .formatted(needs.connections(), allowed));
+    }
+    requireSockets(needs.connections());
+    RowUse.read(loop, vault, capture.folder()).ifPresent(it -> it.requireAllowedOn(server));
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    var users = new Users(server, beginning, needs);
+    users.requireRoles();
+    return new Accepted(beginning, users);
+  }
+
+  /** Sessions are spread by a hash, so each gateway needs room for more than an even share. */
+  private void requireSockets(int sessions) {
+    long share = Math.min(sessions, sessions * 5L / (4L * Math.max(1, gateways.size())) + 16);
+    boolean fits = true;
+    for (Node gateway : gateways) {
+      var client = new RpcClient(env, gateway.control());
+      long capacity =
+          loop.call(
+              () ->
+                  client
+                      .call(ReplayAttempt.CAPACITY, Done.DONE, ANSWER)
+                      .handle(
+                          (answer, unreachable) -> {
+                            env.execute(client::close);
+                            return unreachable == null ? answer : share;
+                          }));
+      if (capacity < share) {
+        throw Failure.refused(
+            "the capture has %d sessions at once, and the open-file limit of %s leaves room for %d: raise it"
+                .formatted(sessions, gateway.name(), capacity));
+      }
+      fits &= capacity >= sessions;
+    }
+    fitsOneGate = fits;
+  }
+
+  @Override
+  public boolean fitsOneGate() {
+    return fitsOneGate;
+  }
+}

@@ -1,0 +1,122 @@
+package reprise.postgres.replay.database;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Manifest;
+import reprise.model.Failure;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.PreparedTransactions;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.state.advance.Templates;
+import reprise.postgres.state.base.NewDatabase;
+import reprise.runtime.Cluster;
+import reprise.runtime.Node;
+
+/** Drops databases that Reprise has made, which it knows by their comments. It ends no session. */
+public final class OldRestores {
+  private static final Logger LOG = LoggerFactory.getLogger(OldRestores.class);
+  private static final String IN_USE =
+      "SELECT FROM pg_stat_activity WHERE datname = ? AND usename IS NOT NULL";
+
+  /** The URLs of those that are gone, and why others are not. */
+  public record Swept(List<String> dropped, List<String> left) {}
+
+  private final Swept swept = new Swept(new ArrayList<>(), new ArrayList<>());
+
+  private final Set<ServerUrl> answering = new LinkedHashSet<>();
+
+  private OldRestores() {}
+
+  /**
+   * Drops all of the cluster's but the test database and these captures' clones. A cluster of
+   * stores has none.
+   */
+  public static Swept clean(Cluster cluster, List<Manifest> captures) {
+    var old = new OldRestores();
+    var restored = new Restored(cluster);
+    // The control's URL may lead to the test server.
+    var current = new ArrayList<String>();
+    if (cluster.postgresUrls().containsKey(Node.Side.TEST)) {
+      old.clean(
+          ServerUrl.of(cluster, Node.Side.TEST),
+          server -> {
+            restored.newest(server).ifPresent(current::add);
+            return restored.older(server);
+          });
+      for (Cluster other : cluster.testDatabases().stream().skip(1).toList()) {
+        old.clean(ServerUrl.of(other, Node.Side.TEST), new Restored(other)::all);
+      }
+    }
+    ControlServer.urlOf(cluster)
+        .ifPresent(
+            url ->
+                old.clean(
+                    url,
+                    server ->
+                        restored.all(server).stream()
+                            .filter(it -> !current.contains(it))
+                            .toList()));
+    List.copyOf(old.answering)
+        .forEach(url -> old.clean(url, server -> Restored.onSeats(server, cluster)));
+    var templates = new Templates(cluster);
+    List.copyOf(old.answering)
+        .forEach(url -> old.clean(url, server -> templates.dispensable(server, captures)));
+    return old.swept;
+  }
+
+  /** Makes room for a restore. */
+  public static void makeRoom(Database server, List<String> unwanted) {
+    var old = new OldRestores();
+    old.drop(server, unwanted);
+    old.swept.dropped.forEach(url -> LOG.warn("dropped {}, which is no longer needed", url));
+    old.swept.left.forEach(why -> LOG.warn("an old database is not dropped: {}", why));
+  }
+
+  public static void dropQuietly(Database server, List<String> unwanted) {
+    new OldRestores().drop(server, unwanted);
+  }
+
+  /** Frees the server's slots that lost attempts' prepared transactions still hold. */
+  public static void freeSlots(Database server, Restored restored) {
+    for (String name : restored.older(server)) {
+      try {
+        PreparedTransactions.rollBack(server, name);
+      } catch (Failure failure) {
+        LOG.warn("{} keeps a prepared transaction: {}", name, Failure.describe(failure));
+      }
+    }
+  }
+
+  private void clean(ServerUrl url, Function<Database, List<String>> unwanted) {
+    try (var server = new Database(url)) {
+      answering.add(url);
+      drop(server, unwanted.apply(server));
+    } catch (Failure failure) {
+      swept.left.add(Failure.describe(failure));
+    }
+  }
+
+  private void drop(Database server, List<String> complete) {
+    var names = new ArrayList<>(complete);
+    names.addAll(NewDatabase.abandoned(server));
+    for (String name : names) {
+      ServerUrl url = server.url().withDatabase(name);
+      try {
+        if (server.rows(IN_USE, name).isEmpty()) {
+          PreparedTransactions.rollBack(server, name);
+          server.execute("DROP DATABASE IF EXISTS " + Database.quote(name));
+          swept.dropped.add(url.toString());
+        } else {
+          swept.left.add(url + " is in use");
+        }
+      } catch (Failure failure) {
+        swept.left.add(Failure.describe(failure));
+      }
+    }
+  }
+}

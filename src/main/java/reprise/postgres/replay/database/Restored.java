@@ -1,0 +1,126 @@
+package reprise.postgres.replay.database;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import reprise.model.Failure;
+import reprise.postgres.connection.Database;
+import reprise.postgres.state.base.NewDatabase;
+import reprise.runtime.Cluster;
+
+/**
+ * The databases that a cluster's restores have made on a test server, which other clusters may
+ * share. A comment marks one as complete, and the newest complete one is the test database. One
+ * that the user has renamed is the user's.
+ */
+public final class Restored {
+  private static final int MAX_NAME_CHARS = 30;
+  private static final String SPENT = " for one replay";
+
+  /** Keeps an older one from becoming the test database when the newest is dropped or kept. */
+  private static final String REPLACED = "(replaced) ";
+
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_SSS").withZone(ZoneOffset.UTC);
+
+  private final String mark;
+
+  /** Keeps the cluster's test databases apart, since they may share a server. */
+  private final String number;
+
+  public Restored(Cluster cluster) {
+    number =
+        (cluster.testDatabase() == 1 ? "" : cluster.testDatabase() + "_")
+            + (cluster.seat() == 0 ? "" : "s" + cluster.seat() + "_");
+    mark = "Restored by Reprise cluster " + number + cluster.id() + " from capture ";
+  }
+
+  /** The test database, unless there has been no restore, or the last one is gone. */
+  public Optional<String> newest(Database server) {
+    List<String> replaced = commented(server, mark + REPLACED, "");
+    return all(server).stream().findFirst().filter(name -> !replaced.contains(name));
+  }
+
+  /** Those that any of the cluster's slices have left on seats. */
+  static List<String> onSeats(Database server, Cluster cluster) {
+    return server.column(
+        "SELECT datname FROM pg_database WHERE datname ~ '^reprise_.*_[0-9]{8}_[0-9]{6}_[0-9]{3}$'"
+            + " AND shobj_description(oid, 'pg_database') ~ ?",
+        "^Restored by Reprise cluster ([0-9]+_)?s[0-9]+_" + cluster.id() + " ");
+  }
+
+  /** The newest comes first. */
+  public List<String> all(Database server) {
+    return commented(server, mark, "");
+  }
+
+  /** All but the test database. */
+  List<String> older(Database server) {
+    return all(server).stream().skip(newest(server).isPresent() ? 1 : 0).toList();
+  }
+
+  /** The older ones that a replay restored for itself. */
+  public List<String> spent(Database server) {
+    return older(server).stream().filter(commented(server, mark, SPENT)::contains).toList();
+  }
+
+  private List<String> commented(Database server, String start, String ending) {
+    return server.column(
+        """
+        SELECT datname FROM pg_database, shobj_description(oid, 'pg_database') AS comment
+        WHERE starts_with(comment, ?) AND comment LIKE '%' || ?
+          AND datname ~ '^reprise_.*_[0-9]{8}_[0-9]{6}_[0-9]{3}$'
+        ORDER BY right(datname, 19) DESC
+        """,
+        start, ending);
+  }
+
+  /** The name ends in a time after all earlier ones, whatever the server's clock has done. */
+  public String newName(Database server, String capture) {
+    String plain = capture.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+    long millis = server.number("SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint");
+    Optional<Instant> latest = all(server).stream().findFirst().map(Restored::timeOf);
+    millis = Math.max(millis, latest.map(time -> time.toEpochMilli() + 1).orElse(0L));
+    String prefix =
+        "reprise_"
+            + number
+            + plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS - number.length()))
+            + "_";
+    // A restore that was killed has left its name taken, and its database unmarked.
+    List<String> taken = server.column("SELECT datname FROM pg_database");
+    return LongStream.iterate(millis, time -> time + 1)
+        .mapToObj(time -> prefix + TIME.format(Instant.ofEpochMilli(time)))
+        .filter(name -> !taken.contains(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Instant timeOf(String name) {
+    return TIME.parse(name.substring(name.length() - 19), Instant::from);
+  }
+
+  public void markComplete(Database server, String database, String capture) {
+    if (all(server).stream().anyMatch(name -> timeOf(name).isAfter(timeOf(database)))) {
+      NewDatabase.comment(server, database, mark + REPLACED + capture);
+      throw Failure.refused("this restore stood still, and a later one is the test database now");
+    }
+    Optional<String> former = newest(server);
+    NewDatabase.comment(server, database, mark + capture);
+    for (String name : former.stream().toList()) {
+      server
+          .column(
+              "SELECT shobj_description(oid, 'pg_database') FROM pg_database WHERE datname = ?",
+              name)
+          .forEach(it -> NewDatabase.comment(server, name, it.replace(mark, mark + REPLACED)));
+    }
+  }
+
+  /** Lets a later restore drop it. */
+  public void markSpent(Database database, String capture) {
+    NewDatabase.comment(database, database.url().database(), mark + capture + SPENT);
+  }
+}

@@ -1,0 +1,444 @@
+package reprise.postgres.replay.execute;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
+import reprise.model.Failure;
+import reprise.model.Outcome;
+import reprise.model.Request;
+import reprise.plan.format.Step;
+import reprise.postgres.analysis.effects.Difference;
+import reprise.postgres.connection.Pipe;
+import reprise.postgres.directions.Directions;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.replay.change.Errors;
+import reprise.postgres.replay.change.Untested;
+import reprise.postgres.replay.compare.Answer;
+import reprise.postgres.replay.compare.Judge;
+import reprise.postgres.replay.compare.Mending;
+import reprise.postgres.replay.compare.Preparations;
+import reprise.postgres.replay.compare.RowFunctions;
+import reprise.postgres.replay.compare.SecondQueries;
+import reprise.postgres.replay.prepare.Fences;
+import reprise.postgres.replay.prepare.StandIns;
+import reprise.postgres.sql.text.PreparedTexts;
+import reprise.replay.ReplayBackend;
+import reprise.runtime.Env;
+import reprise.runtime.Futures;
+
+/** Runs one captured session's steps on its own connection, nearly all in one round trip each. */
+final class ReplaySession implements ReplayBackend.Session {
+
+  private final ReplayAttempt attempt;
+  private final Env env;
+  private final Preparations preparations;
+  private final ArrayDeque<CompletableFuture<Outcome>> sentAhead = new ArrayDeque<>();
+  private final SessionTrail trail = new SessionTrail();
+  private @Nullable ReplayConnection connection;
+  private @Nullable SessionState state;
+  private PreparedTexts prepared = new PreparedTexts(List.of());
+
+  /** The try of the current statement that gave production's result. */
+  private @Nullable Outcome matched;
+
+  private @Nullable PlaceSearch search;
+
+  /** In a slice, the last step of the transactions that are open at its cut. Otherwise 0. */
+  long crossedUntil;
+
+  /** That of the last step sent, if another may be sent before it is in. */
+  private @Nullable Answer followable;
+
+  /** Whether the next step was kept back, to be timed alone. */
+  private boolean keptBack;
+
+  private boolean closed;
+
+  ReplaySession(ReplayAttempt attempt, Env env) {
+    this.attempt = attempt;
+    this.env = env;
+    preparations = new Preparations(attempt);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> execute(long position, Step.Work work) {
+    return run(position, work, null);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> execute(long position, Step.Work read, Runnable onSnapshot) {
+    return run(position, read, onSnapshot);
+  }
+
+  private CompletableFuture<Outcome> run(
+      long position, Step.Work work, @Nullable Runnable onSnapshot) {
+    if (!sentAhead.isEmpty()) {
+      return sentAhead.remove();
+    }
+    followable = null;
+    Directions directions = Directions.decode(work.call().context());
+    if (directions.action == Directions.Action.CONNECT) {
+      byte[] encoded = Objects.requireNonNull(work.call().arguments().getFirst());
+      return connect(SessionState.CODEC.decode(encoded), new RoundTrip.Owner(position, work));
+    }
+    ReplayConnection link = connection;
+    if (link == null) {
+      return CompletableFuture.failedFuture(
+          Failure.failed(
+              "a session's connection to the test server is gone, and its state with it"));
+    }
+    if (directions.action == Directions.Action.DISCONNECT) {
+      return link.terminate().thenCombine(preparations.report(), (_, _) -> Exchange.NOTHING);
+    }
+    if (directions.action == Directions.Action.PREPARE) {
+      return preparations
+          .check(link, new RoundTrip.Owner(position, work), directions)
+          .thenApply(_ -> Exchange.NOTHING);
+    }
+    ReplayShape shape = attempt.shapeOf(work.call().statement());
+    if (sendsNothing(directions, shape)) {
+      return CompletableFuture.completedFuture(Exchange.NOTHING);
+    }
+    if (crossedUntil > 0 && directions.is(Directions.Flag.SKIPS_LOCKED)) {
+      if (position < crossedUntil) {
+        directions.mayFitNowhere(Directions.Race.SHOWN);
+      } else {
+        directions.followContainedRaces();
+      }
+    }
+    if (directions.is(Directions.Flag.SEEKS_PLACE)) {
+      PlaceSearch current = search == null ? new PlaceSearch(link) : search;
+      search = directions.is(Directions.Flag.PROVISIONAL) ? current : null;
+      return current.run(directions, its -> send(link, position, work, directions, shape, its));
+    }
+    if (onSnapshot != null && directions.is(Directions.Flag.BINDS_SECOND_QUERIES)) {
+      return new SecondQueries(
+              new Sender(attempt, link, directions), work.call(), new Answer(directions))
+          .bindAndRun(its -> send(link, position, work, directions, shape, its), onSnapshot);
+    }
+    boolean alone = keptBack || shape.sampling.nextGoesAlone();
+    keptBack = false;
+    Answer answer = new Answer(directions);
+    answer.onBound = tellsSnapshot(work, shape) ? onSnapshot : null;
+    followable = alone || goesAlone(directions, shape) || endsBatch(directions) ? null : answer;
+    return admitted(shape, () -> send(link, position, work, directions, shape, answer));
+  }
+
+  private CompletableFuture<Outcome> admitted(
+      ReplayShape shape, Supplier<CompletableFuture<Outcome>> send) {
+    return shape.unfenced
+        ? attempt.admitUnfenced(Objects.requireNonNull(state)).thenCompose(_ -> send.get())
+        : send.get();
+  }
+
+  @Override
+  public boolean sendAhead(long position, Step.Work work) {
+    ReplayConnection link = connection;
+    if (followable == null || link == null || link.isPreparing()) {
+      return false;
+    }
+    Directions directions = Directions.decode(work.call().context());
+    if (directions.is(Directions.Flag.SEEKS_PLACE)) {
+      return false;
+    }
+    ReplayShape shape = attempt.shapeOf(work.call().statement());
+    if (sendsNothing(directions, shape)) {
+      return sentAhead.add(CompletableFuture.completedFuture(Exchange.NOTHING));
+    }
+    if (tellsSnapshot(work, shape) || goesAlone(directions, shape)) {
+      return false;
+    }
+    keptBack = shape.sampling.nextGoesAlone();
+    if (keptBack) {
+      return false;
+    }
+    followable.alone = false;
+    var answer = new Answer(directions);
+    answer.alone = false;
+    followable = endsBatch(directions) ? null : answer;
+    return sentAhead.add(send(link, position, work, directions, shape, answer));
+  }
+
+  /** Runs a step that is not the capture's, while nothing else is under way. */
+  CompletableFuture<Outcome> runUnjudged(long position, Step.Work work) {
+    Directions directions = Directions.decode(work.call().context());
+    ReplayConnection link = connection;
+    if (link == null || directions.action == Directions.Action.DISCONNECT) {
+      return execute(position, work);
+    }
+    ReplayShape shape = attempt.shapeOf(work.call().statement());
+    shape.meaning(work.call().statement(), prepared);
+    link.owner = new RoundTrip.Owner(position, work);
+    return admitted(shape, () -> sendUnjudged(link, work, directions, shape));
+  }
+
+  private CompletableFuture<Outcome> sendUnjudged(
+      ReplayConnection link, Step.Work work, Directions directions, ReplayShape shape) {
+    var answer = new Answer(directions);
+    RoundTrip batch = new Sender(attempt, link, directions).send(work, shape, answer, false);
+    return batch.answered.thenCompose(
+        micros -> {
+          link.timeouts.follow(batch, directions, shape, link.isIdle());
+          Outcome outcome = answer.outcome(work.expected(), micros);
+          return conclude(link, directions, work.expected(), outcome, answer);
+        });
+  }
+
+  /**
+   * A busy production makes quick reads look slow. To hear of such a snapshot early would cost more
+   * than it gains.
+   */
+  private static boolean tellsSnapshot(Step.Work work, ReplayShape shape) {
+    return work.snapshotNode()
+        && (work.expected().micros() >= Request.SLOW_MICROS || !shape.sampling.isQuick());
+  }
+
+  private static boolean sendsNothing(Directions directions, ReplayShape shape) {
+    return directions.isEmpty() && shape.lockCheck == null;
+  }
+
+  private static boolean goesAlone(Directions directions, ReplayShape shape) {
+    return switch (directions.action) {
+      case TRY, LAST_TRY, CONNECT, DISCONNECT, PREPARE -> true;
+      default -> shape.needsAnswer || !directions.portals.isEmpty();
+    };
+  }
+
+  private static boolean endsBatch(Directions directions) {
+    return Judge.mayAskAgain(directions);
+  }
+
+  private CompletableFuture<Outcome> send(
+      ReplayConnection link,
+      long position,
+      Step.Work work,
+      Directions directions,
+      ReplayShape shape,
+      Answer answer) {
+    CompletableFuture<Done> noted = preparations.ran(work.call().statement());
+    String text = shape.meaning(work.call().statement(), prepared);
+    try {
+      attempt.migration().ifPresent(it -> it.apply(position, work, text, directions));
+    } catch (Failure lostWrite) {
+      followable = null;
+      return CompletableFuture.failedFuture(lostWrite);
+    }
+    link.owner = new RoundTrip.Owner(position, work);
+    Mending mending =
+        directions.writtenTables.isEmpty() ? null : new Mending(attempt, link, directions, text);
+    answer.mending = mending;
+    var sender = new Sender(attempt, link, directions);
+    CompletableFuture<Outcome> judged =
+        mending == null
+            ? sendAndJudge(sender, shape, answer, text)
+            : sender
+                .beginMended(mending, answer)
+                .thenCompose(_ -> sendAndJudge(sender, shape, answer, text));
+    return noted.thenCompose(_ -> judged);
+  }
+
+  private CompletableFuture<Outcome> sendAndJudge(
+      Sender sender, ReplayShape shape, Answer answer, String text) {
+    ReplayConnection link = sender.link();
+    Directions directions = sender.directions();
+    Step.Work work = link.owner.work();
+    Mending mending = answer.mending;
+    RoundTrip batch = sender.send(work, shape, answer, matched != null);
+    return batch
+        .answered
+        .thenApply(
+            micros -> {
+              if (mending != null) {
+                mending.afterStatement();
+              }
+              link.timeouts.follow(batch, directions, shape, link.isIdle());
+              Outcome outcome =
+                  answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone));
+              attempt.examples.offer(batch.owner, shape, directions, outcome, trail, link.isIdle());
+              return outcome;
+            })
+        .thenCompose(new Waits(attempt, link, batch, directions, shape, answer, text)::judge)
+        .thenCompose(outcome -> sender.endTry(work, shape, answer, outcome))
+        .thenCompose(
+            outcome ->
+                answer.provisional
+                    ? CompletableFuture.completedFuture(outcome)
+                    : judge(sender, batch, answer, text, outcome));
+  }
+
+  private CompletableFuture<Outcome> judge(
+      Sender sender, RoundTrip batch, Answer answer, String text, Outcome answered) {
+    ReplayConnection link = sender.link();
+    Directions directions = sender.directions();
+    long position = batch.owner.position();
+    Step.Work work = batch.owner.work();
+    Mending mending = answer.mending;
+    var judge = new Judge(attempt, link, position, work, directions, answer, text);
+    return judge
+        .compare(answered, batch.notices)
+        .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
+        .thenCompose(judge::excuse)
+        .thenCompose(
+            judged ->
+                mending == null
+                    ? CompletableFuture.completedFuture(judged)
+                    : mending.judge(judged, work.expected()))
+        .thenCompose(judged -> attempt.judgeLogin(work, directions.action, text, judged))
+        .thenCompose(judged -> remarkOnDoubt(directions, text, judged))
+        .thenCompose(judged -> attempt.divergence.judge(position, work.expected(), judged));
+  }
+
+  /** A mended statement's changes are judged by its rows. */
+  private CompletableFuture<Outcome> remarkOnDoubt(
+      Directions directions, String text, Outcome judged) {
+    boolean inDoubt =
+        judged.isUndecided()
+            && (directions.excuses.contains(Difference.VALUES)
+                || directions.race != Directions.Race.NONE)
+            && directions.writtenTables.isEmpty();
+    return (inDoubt ? attempt.ticket.untested().despiteDoubt(text) : Optional.<String>empty())
+        .or(() -> attempt.ticket.untested().despiteStandIn(directions, text))
+        .map(why -> attempt.remark(why).thenApply(_ -> judged))
+        .orElseGet(() -> CompletableFuture.completedFuture(judged));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    attempt.closed(this);
+    if (connection != null) {
+      attempt.holders.connections.remove(connection);
+      connection.close();
+    }
+  }
+
+  Stream<ReplayConnection> connection() {
+    return Stream.ofNullable(connection);
+  }
+
+  private CompletableFuture<Outcome> connect(SessionState captured, RoundTrip.Owner owner) {
+    SessionState whole = captured.user().isEmpty() ? captured.as(attempt.ticket.user()) : captured;
+    state = whole;
+    trail.begin(owner.work());
+    prepared = new PreparedTexts(captured.prepared());
+    return attempt
+        .logIn(captured)
+        .thenApply(
+            opened ->
+                new ReplayConnection(
+                    env, opened, SessionSetup.timeouts(captured, attempt.ticket), owner))
+        .thenCompose(
+            link -> {
+              connection = link;
+              link.keepsOwnStatements = !attempt.ticket.deallocates();
+              link.onLoss = attempt::noteLoss;
+              if (closed) {
+                link.close();
+              } else {
+                attempt.holders.connections.add(link);
+              }
+              List<String> statements =
+                  SessionSetup.statements(whole, attempt.ticket.databaseName());
+              return CompletableFuture.allOf(requireRightDatabase(link), requireNoCrash(link))
+                  .thenCompose(_ -> attempt.warmUp.runIfDue(this, link))
+                  .thenCompose(_ -> setUp(link, statements));
+            });
+  }
+
+  /** So no result that counts is from after a crash, which may have lost rows. */
+  private CompletableFuture<?> requireNoCrash(ReplayConnection link) {
+    if (!attempt.ticket.resumable()) {
+      return Futures.done();
+    }
+    var answer = new Answer(Pipe.UNHEARD);
+    link.send("TABLE reprise.no_crash", List.of(), answer);
+    return link.finish(answer::noteError)
+        .answered
+        .thenAccept(
+            _ -> {
+              if (answer.tag.equals("SELECT 0")) {
+                throw Failure.failed(Failure.Code.SESSION_LOST, "the test server has crashed");
+              }
+            });
+  }
+
+  private CompletableFuture<?> requireRightDatabase(ReplayConnection link) {
+    if (attempt.hasRightDatabase) {
+      return Futures.done();
+    }
+    var answer = new Answer(Pipe.UNHEARD);
+    link.send(StandIns.UNPREPARED, List.of(), answer);
+    return link.finish(answer::noteError)
+        .answered
+        .thenAccept(
+            _ -> {
+              if (!answer.tag.equals("SELECT 0")) {
+                throw Failure.failed(
+                    "another replay has taken the test database, or a test gateway uses another"
+                        + " test server than this command: run `reprise up` with the same test URL"
+                        + " on each gateway's machine, and replay again");
+              }
+              attempt.hasRightDatabase = true;
+            });
+  }
+
+  private CompletableFuture<Outcome> setUp(ReplayConnection link, List<String> statements) {
+    if (statements.isEmpty()) {
+      return CompletableFuture.completedFuture(Exchange.NOTHING);
+    }
+    var answer = new Answer(Pipe.UNHEARD);
+    statements.forEach(text -> link.send(text, List.of(), answer::noteError));
+    return link.finish(answer::noteError)
+        .answered
+        .thenApply(
+            micros -> {
+              Outcome outcome = answer.outcome(Exchange.NOTHING, micros);
+              if (outcome.failed()) {
+                throw Failure.failed(
+                    "a session's user or settings could not be taken on: "
+                        + new String(outcome.sample(), UTF_8));
+              }
+              return Exchange.NOTHING;
+            });
+  }
+
+  private CompletableFuture<Outcome> conclude(
+      ReplayConnection link,
+      Directions directions,
+      Outcome expected,
+      Outcome outcome,
+      Answer answer) {
+    Fences.requireUntouched(link.owner.position(), answer.errorFields());
+    switch (directions.action) {
+      case TRY, LAST_TRY -> {
+        outcome = matched != null ? matched : outcome;
+        boolean more = directions.action == Directions.Action.TRY;
+        matched = more && outcome.sameResultAs(expected) ? outcome : null;
+      }
+      case APPLY -> RowFunctions.requireSuccess(outcome);
+      case SKIP -> outcome = Untested.because("this statement is not replayed");
+      default -> {}
+    }
+    if (Errors.isDenial(outcome) && !Errors.isDenial(expected) && state != null) {
+      outcome = Errors.withUser(outcome, state.user());
+    }
+    if (answer.tag.equals("DEALLOCATE ALL") || answer.tag.equals("DISCARD ALL")) {
+      link.forgetPrepared();
+    }
+    if (answer.resetsUser && !outcome.failed() && state != null) {
+      Outcome reset = outcome;
+      return setUp(link, SessionSetup.login(state, attempt.ticket.databaseName().setter()))
+          .thenApply(_ -> reset);
+    }
+    return CompletableFuture.completedFuture(outcome);
+  }
+}

@@ -1,0 +1,129 @@
+package reprise.postgres.replay.prepare;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import reprise.capture.Uncertainty;
+import reprise.capture.Uncertainty.Cause;
+import reprise.postgres.connection.Database;
+import reprise.postgres.state.base.RestoredCode;
+import reprise.postgres.state.base.RestoredCode.Definition;
+import reprise.postgres.state.describe.ServerSettings;
+
+/**
+ * What has happened to a test database during a run, and was not the run's doing.
+ *
+ * @param commits how many of someone else's have changed its rows or its schema, at least
+ * @param notes sentences on those that changed the schema
+ * @param doubt a fault or a change of the server that may explain a difference
+ */
+public record Disturbances(long commits, List<String> notes, Optional<Uncertainty> doubt) {
+  private static final String DATABASE_SETTINGS =
+      """
+      SELECT ARRAY(SELECT setconfig::text FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
+        WHERE setrole = 0 AND (setdatabase = 0 OR datname = current_database()) ORDER BY 1)::text
+      """;
+
+  /**
+   * Begins to note them. Guarding a table waits for the writes that are under way, such as those
+   * that an earlier run left behind. This session's own schema changes do not count.
+   */
+  public static void watch(Database database, String token) {
+    database.muteEventTriggers();
+    database.text("SELECT set_config('reprise.preparing', ?, false)", token);
+    database.execute("BEGIN READ WRITE");
+    database.execute(
+        Database.script(Disturbances.class, "guards.sql")
+            .replace("{token}", Database.literal(token)));
+    database.execute("COMMIT; BEGIN READ WRITE");
+    database
+        .column(
+            "SELECT format('CALL reprise.guard(%s)', c.oid) FROM pg_class c JOIN pg_namespace n"
+                + " ON n.oid = relnamespace WHERE relkind IN ('r', 'p')"
+                + " AND pg_has_role(relowner, 'USAGE') AND "
+                + StandIns.OURS)
+        .forEach(database::execute);
+    database.execute(
+        "TRUNCATE reprise.foreign_writes, reprise.foreign_commands, reprise.begun; COMMIT");
+  }
+
+  /** Keeps the definitions and settings with which the run begins. */
+  public static void begin(Database database) {
+    state(database).storeIn(database, "reprise.begun");
+    if (!isWatched(database)) {
+      new RestoredCode(LeftAlone.outlinesOf(database)).storeIn(database, "reprise.begun");
+    }
+  }
+
+  /** {@code changesSchema} tells whether the run's own requests may have. */
+  public static Disturbances of(Database database, boolean changesSchema, LeftAlone leftAlone) {
+    long writes = database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
+    if (database.text("SELECT to_regclass('reprise.begun')").isEmpty()) {
+      // An earlier release began the run.
+      return new Disturbances(writes, List.of(), Optional.empty());
+    }
+    RestoredCode kept = RestoredCode.stored(database, "reprise.begun");
+    RestoredCode begun = kept.only("(?!%s$).*".formatted(LeftAlone.KIND));
+    RestoredCode now = state(database);
+    List<Definition> gone = begun.without(now);
+    List<String> changes =
+        isWatched(database) || changesSchema
+            ? database.column(
+                "SELECT 'ran ' || min(tag) FROM reprise.foreign_commands GROUP BY xmin::text")
+            : Stream.concat(gone.stream(), now.without(begun).stream())
+                .filter(it -> !isOfServer(it))
+                .limit(1)
+                .map(it -> "changed " + it.inWords())
+                .toList();
+    return new Disturbances(
+        writes + changes.size(),
+        changes.stream().distinct().sorted().map("Someone else %s."::formatted).toList(),
+        doubt(database, gone, () -> leftAlone.changedIn(database, kept))
+            .map(it -> Uncertainty.whole(Cause.TEST_DISTURBED, it)));
+  }
+
+  private static boolean isWatched(Database database) {
+    return !database
+        .rows("SELECT FROM pg_event_trigger WHERE evtname = 'reprise_commands'")
+        .isEmpty();
+  }
+
+  /** What is new among roles and rights turns nobody away. */
+  private static Optional<String> doubt(
+      Database database, List<Definition> gone, Supplier<Optional<String>> unasked) {
+    if (database.number("SELECT count(*) FROM reprise.no_crash") == 0) {
+      return Optional.of(
+          "the test server crashed during the replay, which empties unlogged tables and may"
+              + " lose commits: see its log, and replay again");
+    }
+    return gone.stream()
+        .filter(Disturbances::isOfServer)
+        .findFirst()
+        .map(it -> "someone changed %s during the replay: replay again".formatted(it.inWords()))
+        .or(
+            () ->
+                unasked
+                    .get()
+                    .map(
+                        ("%s changed during the replay and not on production, so someone else may"
+                                + " have worked on the test database: replay again")
+                            ::formatted));
+  }
+
+  /** No replayed request alters these, and no event trigger sees them. */
+  private static boolean isOfServer(Definition it) {
+    return it.kind().matches("role|setting") || it.id().startsWith("on the database ");
+  }
+
+  private static RestoredCode state(Database database) {
+    var all = new ArrayList<>(RestoredCode.of(database).all());
+    var settings = new TreeMap<>(ServerSettings.of(database.url()));
+    settings.keySet().removeIf(ServerSettings::onlyTunes);
+    settings.put("of the database", database.text(DATABASE_SETTINGS));
+    settings.forEach((name, value) -> all.add(new Definition("setting", name, "", value)));
+    return new RestoredCode(all);
+  }
+}

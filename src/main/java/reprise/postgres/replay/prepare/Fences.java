@@ -1,0 +1,79 @@
+package reprise.postgres.replay.prepare;
+
+import java.util.Map;
+import reprise.model.Failure;
+import reprise.postgres.connection.Database;
+import reprise.postgres.sql.text.Outside;
+import reprise.postgres.sql.text.QueryRunners;
+import reprise.postgres.sql.text.UnfencedCode;
+import reprise.postgres.state.base.RestoredCode;
+
+/**
+ * The test database's functions that stop a request as it is about to act outside that database, or
+ * to become the test URL's user. They get what the analysis of statements cannot foresee.
+ */
+public final class Fences {
+  private static final String ASSERT_FAILURE = "P0004";
+  private static final String CODE =
+      "routine|operator|cast|type|column|default|check|trigger|rule|policy";
+  private static final String UNFENCED =
+      "code that cannot be checked, with which a session that could not log in as its own user"
+          + " might become the test URL's superuser (see Logins in"
+          + " docs/reference/postgres-restore.md, or restore with --trust logins)";
+
+  /**
+   * {@code --trust logins} lets such a run go on. It is off since the code could then take over the
+   * test server, and is for captures whose users are all trusted: see
+   * journal/sessions-log-in-as-themselves.md.
+   */
+  private static final String TRUSTS_LOGINS =
+      "SELECT FROM reprise.production p WHERE to_jsonb(p)->>'trusts_logins' = 'true'";
+
+  private Fences() {}
+
+  static void install(Database database) {
+    database.execute(
+        Database.script(Fences.class, "fences.sql")
+            .replace("{outside}", Database.literal(Outside.asPattern()))
+            .replace("{unfenced}", Database.literal("has " + UNFENCED))
+            .replace("{runners}", QueryRunners.builtIn())
+            .replace("{other runners}", QueryRunners.ofExtensions()));
+  }
+
+  /** Notes {@link UnfencedCode} in the database, once that has its stand-ins. */
+  static void survey(Database database) {
+    if (RestoredCode.of(database).only(CODE).all().stream()
+        .anyMatch(it -> UnfencedCode.isIn(it.text()))) {
+      admitUnfenced(database);
+    }
+  }
+
+  /** Fails if a session of the run has a superuser's login that is not its own. */
+  public static void admitUnfenced(Database database) {
+    raise(database, "reprise.unfenced", "reprise.lowered");
+  }
+
+  /** Fails if the run has code with which a session could go back to a superuser's login. */
+  public static void admitLowered(Database database) {
+    if (database.isSuperuser() && database.rows(TRUSTS_LOGINS).isEmpty()) {
+      raise(database, "reprise.lowered", "reprise.unfenced");
+    }
+  }
+
+  private static void raise(Database database, String flag, String rival) {
+    database.execute("SET default_transaction_read_only = off");
+    database.rows("SELECT setval(?::regclass, 1)", flag);
+    if (!database.rows("SELECT FROM " + rival + " WHERE is_called").isEmpty()) {
+      throw Failure.failed("the run has " + UNFENCED);
+    }
+  }
+
+  /** Ends the run if one has stopped the request, since later requests need its other work. */
+  public static void requireUntouched(long position, Map<Character, String> error) {
+    if (ASSERT_FAILURE.equals(error.get('C')) && "reprise".equals(error.get('s'))) {
+      throw Failure.failed(
+          "request %d %s, so it was stopped. That was not known before it ran"
+              .formatted(position, error.get('M')));
+    }
+  }
+}

@@ -1,0 +1,292 @@
+package reprise.postgres.replay.verdict;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Codec;
+import reprise.model.Hashes;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.effects.Channels;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.raw.Drift;
+import reprise.postgres.raw.ReceivedNotifications;
+import reprise.postgres.replay.change.Notifiers;
+import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.End;
+import reprise.postgres.state.describe.Needs;
+import reprise.run.RunInfo;
+import reprise.run.Runs;
+import reprise.vault.Vault;
+
+/**
+ * Compares a run's notifications with those that production's sessions got. It listens on their
+ * channels throughout, whereas those sessions may not have, so only a missing one is a difference.
+ * Where payloads are nondeterministic, any other one makes up for a missing one.
+ */
+public final class Notifications {
+  /** Bounds the memory. Later ones are not compared. */
+  private static final int MOST = 4 << 20;
+
+  /** A gateway's estimate of the server's clock may lag by this, besides its drift. */
+  private static final long LAG_MICROS = 1_000_000;
+
+  /** What is known of one of production's notifications. */
+  private enum State {
+    DUE,
+    /** It may be from just after the capture's end. */
+    LATE,
+    SENT
+  }
+
+  /** By channel, and by the hash of the payload. */
+  private final Map<String, Long2ObjectMap<State>> states = new TreeMap<>();
+
+  /**
+   * The channels on which the run has sent others too, or a payload came an unknown number of
+   * times.
+   */
+  private final Set<String> inexact = new HashSet<>();
+
+  /** By channel, how many the run has sent that stand for none of production's. */
+  private final Map<String, Long> others = new HashMap<>();
+
+  /** The channels whose payloads were not compared, once {@link #findings} has been asked. */
+  private final Set<String> uncompared = new TreeSet<>();
+
+  /** By channel, how many are missing that an undecidable statement may have been due to send. */
+  private final Map<String, Long> excused = new TreeMap<>();
+
+  private final OffLoop loop;
+
+  /** Whether it has listened throughout. */
+  private boolean whole;
+
+  private boolean leftOut;
+  private @Nullable Pool pool;
+
+  private record Pool(Runs runs, RunInfo attempt) {}
+
+  /**
+   * What one slice has heard.
+   *
+   * @param sent a bit for each of production's
+   * @param undecidable those of the statements that send such payloads which it could not judge
+   */
+  record Share(
+      long from, boolean whole, byte[] sent, Map<String, Long> others, Set<String> undecidable) {}
+
+  private @Nullable Listening listening;
+
+  /** Reads production's. Gateways record on for a while after a capture's end. */
+  public Notifications(OffLoop loop, Vault vault, String folder) {
+    this.loop = loop;
+    List<String> keys = loop.call(() -> vault.keys(folder, ReceivedNotifications.KEYS));
+    if (keys.isEmpty()) {
+      return;
+    }
+    long start = Beginning.read(loop, vault, folder).moment().snapshot().clock();
+    long end = End.read(loop, vault, folder).moment().snapshot().clock();
+    long surelyBefore = end - LAG_MICROS - Drift.bothWays(end - start);
+    keys.stream()
+        .flatMap(key -> ReceivedNotifications.read(loop.require(vault, folder, key)).stream())
+        .filter(it -> it.time() < end)
+        .limit(MOST)
+        .forEach(it -> expect(it, it.time() < surelyBefore ? State.DUE : State.LATE));
+  }
+
+  private void expect(ReceivedNotifications.Notification heard, State state) {
+    var payloads = states.computeIfAbsent(heard.channel(), _ -> new Long2ObjectOpenHashMap<>());
+    if (payloads.putIfAbsent(heard.payloadHash(), state) != null) {
+      inexact.add(heard.channel());
+    }
+  }
+
+  /** Returns once it listens, which it does until {@link #findings} is asked. */
+  public void listen(ServerUrl url) {
+    if (!states.isEmpty()) {
+      listening = loop.call(() -> Listening.open(loop.env(), url, states.keySet(), this::take));
+    }
+  }
+
+  /** Nothing tells which of them a lone stretch is due to send. */
+  public void leaveOut() {
+    leftOut = !states.isEmpty();
+  }
+
+  /** The slice that ends last compares them for all. */
+  public void poolWithOtherSlices(Runs runs, RunInfo attempt) {
+    pool = new Pool(runs, attempt);
+  }
+
+  /** Takes over what a lost attempt of the same run has heard. */
+  public void follow(Notifications earlier) {
+    earlier.stopListening();
+    add(earlier.share(1, Set.of()));
+  }
+
+  private void stopListening() {
+    Listening open = listening;
+    listening = null;
+    if (open != null) {
+      whole = loop.call(open::end);
+    }
+  }
+
+  private Share share(long from, Set<String> undecidable) {
+    var sent = new BitSet();
+    int number = 0;
+    for (Long2ObjectMap<State> payloads : states.values()) {
+      for (Long2ObjectMap.Entry<State> one : payloads.long2ObjectEntrySet()) {
+        sent.set(number++, one.getValue() == State.SENT);
+      }
+    }
+    return new Share(from, whole, sent.toByteArray(), Map.copyOf(others), undecidable);
+  }
+
+  private void add(Share share) {
+    BitSet sent = BitSet.valueOf(share.sent);
+    int number = 0;
+    for (Long2ObjectMap<State> payloads : states.values()) {
+      for (Long2ObjectMap.Entry<State> one : payloads.long2ObjectEntrySet()) {
+        if (sent.get(number++)) {
+          one.setValue(State.SENT);
+        }
+      }
+    }
+    share.others.forEach((channel, count) -> others.merge(channel, count, Long::sum));
+  }
+
+  /** Each slice saves its share before it looks, so at least one finds them all. */
+  private void trade(Pool with, Set<String> undecidable) {
+    String run = with.attempt.wholeRun();
+    Codec<Share> codec = Codec.json(Share.class);
+    Share own = share(Objects.requireNonNull(with.attempt.slice()).from(), undecidable);
+    var heardOf = new HashSet<>(Set.of(own.from));
+    for (Share other : loop.call(() -> with.runs.trade(run, "notifications", codec, own))) {
+      if (other.whole && heardOf.add(other.from)) {
+        add(other);
+        undecidable.addAll(other.undecidable);
+      }
+    }
+    if (whole && heardOf.size() < loop.call(() -> with.runs.info(run)).slices()) {
+      states.clear();
+    }
+  }
+
+  /**
+   * Ends the listening, and says in words what differs or could not be compared.
+   *
+   * @param varying as in {@link Needs#chanceChannels}
+   * @param wasUndecidable whether a statement with that text was, in this run
+   */
+  List<String> findings(
+      Catalog production,
+      Catalog test,
+      Set<String> changedCode,
+      Map<String, Set<String>> varying,
+      Predicate<String> wasUndecidable) {
+    stopListening();
+    Set<String> undecidable =
+        varying.values().stream()
+            .flatMap(Set::stream)
+            .filter(wasUndecidable)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (leftOut) {
+      states.clear();
+    } else if (pool != null && !states.isEmpty()) {
+      trade(pool, undecidable);
+    }
+    var findings = new ArrayList<String>();
+    var alike = new HashSet<String>();
+    states.forEach(
+        (channel, payloads) -> {
+          long missing = payloads.values().stream().filter(State.DUE::equals).count();
+          List<Set<String>> senders =
+              Stream.of(channel, Channels.ANY)
+                  .filter(varying::containsKey)
+                  .map(varying::get)
+                  .toList();
+          if (missing > 0 && whole && !senders.isEmpty()) {
+            uncompared.add(channel);
+            missing -= others.getOrDefault(channel, 0L);
+            // A statement that was undone or took another branch is in the user's list already.
+            // How many it would have sent is unknown, so it must not cover for changed code.
+            if (missing > 0
+                && changedCode.isEmpty()
+                && senders.stream().flatMap(Set::stream).anyMatch(undecidable::contains)) {
+              excused.put(channel, missing);
+              missing = 0;
+            }
+          }
+          if (missing > 0) {
+            findings.add(
+                (whole
+                        ? "%d of the %d notifications that production's sessions got on the channel"
+                            + " %s were not sent"
+                        : "%d of the %d notifications on the channel %s were not compared, since"
+                            + " the run was interrupted")
+                    .formatted(missing, payloads.size(), channel));
+          } else if (!inexact.contains(channel)
+              && !uncompared.contains(channel)
+              && !payloads.containsValue(State.LATE)) {
+            alike.add(channel);
+          }
+        });
+    if (findings.isEmpty() && !changedCode.isEmpty()) {
+      Map<String, Set<String>> notifiers = Notifiers.of(production, test);
+      List<String> unproved =
+          changedCode.stream()
+              .filter(name -> !alike.containsAll(notifiers.getOrDefault(name, Set.of())))
+              .sorted()
+              .toList();
+      if (!unproved.isEmpty()) {
+        findings.add(
+            "the changed code of %s sends notifications, which could not be shown to be production's"
+                .formatted(String.join(", ", unproved)));
+      }
+    }
+    return findings;
+  }
+
+  /** Sentences for a verdict. */
+  List<String> notes() {
+    var notes = new ArrayList<String>();
+    if (leftOut) {
+      notes.add("A stretch does not compare notifications.");
+    }
+    if (!uncompared.isEmpty()) {
+      notes.add(
+          "Nondeterministic payloads were not compared, on these channels: %s."
+              .formatted(String.join(", ", uncompared)));
+    }
+    excused.forEach(
+        (channel, count) ->
+            notes.add(
+                "The channel %s lacks %d notifications, which may be an undecidable statement's."
+                    .formatted(channel, count)));
+    return notes;
+  }
+
+  private void take(String channel, String payload) {
+    Long2ObjectMap<State> payloads = states.get(channel);
+    State before = payloads == null ? null : payloads.replace(Hashes.of(payload), State.SENT);
+    if (before == null || before == State.SENT) {
+      inexact.add(channel);
+      others.merge(channel, 1L, Long::sum);
+    }
+  }
+}

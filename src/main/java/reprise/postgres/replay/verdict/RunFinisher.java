@@ -1,0 +1,341 @@
+package reprise.postgres.replay.verdict;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.CaptureSource;
+import reprise.capture.Manifest;
+import reprise.capture.Uncertainty;
+import reprise.capture.Uncertainty.Cause;
+import reprise.model.TableDigests;
+import reprise.model.Touch;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.PreparedTransactions;
+import reprise.postgres.replay.change.Deviation;
+import reprise.postgres.replay.compare.Races;
+import reprise.postgres.replay.compare.RowErrors;
+import reprise.postgres.replay.database.Contents;
+import reprise.postgres.replay.database.RestoredSequences;
+import reprise.postgres.replay.database.TableMapping;
+import reprise.postgres.replay.execute.ReplayAttempt;
+import reprise.postgres.replay.prepare.Disturbances;
+import reprise.postgres.replay.prepare.LeftAlone;
+import reprise.postgres.state.advance.BaseState;
+import reprise.postgres.state.base.Archive;
+import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.CaptureFormat;
+import reprise.postgres.state.describe.End;
+import reprise.postgres.state.describe.Needs;
+import reprise.postgres.state.describe.Sequences;
+import reprise.postgres.state.scan.ContentDigests;
+import reprise.replay.TestDatabase.FinalState;
+import reprise.run.Baselines;
+import reprise.run.Finding;
+import reprise.run.Runs;
+import reprise.run.StatementName;
+import reprise.run.Undecidable;
+import reprise.vault.Vault;
+
+/** Ends a run on the test database, off the loop. */
+public record RunFinisher(
+    OffLoop loop,
+    Vault vault,
+    Manifest capture,
+    ReplayAttempt.Ticket ticket,
+    Notifications notifications) {
+  public FinalState finalState(Database database) {
+    TableDigests expected = base(database).last();
+    return finalState(database, expected, null, _ -> true).expecting(expected);
+  }
+
+  private BaseState base(Database database) {
+    return BaseState.of(database, capture, Beginning.read(loop, vault, capture.folder()));
+  }
+
+  /**
+   * @param earlier that of a slice which ends before the capture does
+   * @param commits tells the IDs of production's transactions that the run has
+   */
+  public FinalState finalState(
+      Database database,
+      TableDigests expected,
+      @Nullable TableMapping earlier,
+      LongPredicate commits) {
+    CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
+    PreparedTransactions.rollBack(database, database.url().database());
+    Catalog catalog = Catalog.read(database);
+    CaptureFormat format = format();
+    Catalog last =
+        format.hasEnd() ? End.read(loop, vault, capture.folder()).moment().catalog() : catalog;
+    TableMapping layout = earlier != null ? earlier : new TableMapping(last, catalog);
+    var contents = new Contents(database, expected, layout, ticket.added());
+    contents.excuseStaleViews(base(database).first());
+    Needs.Causes causes = Needs.read(loop, vault, capture.folder()).causes();
+    // Such a view only repeats tables that are compared, as of a moment that is not known.
+    contents.excuseViews(
+        view ->
+            (isInDoubt(closing, view) || (causes.of(view) & Needs.Causes.RACES) != 0)
+                && ticket
+                    .untested()
+                    .reach()
+                    .from(view.substring(ContentDigests.VIEW.length()))
+                    .isEmpty());
+    var notes = new ArrayList<>(format.caveat());
+    var doubtful = new ArrayList<>(contents.views());
+    Disturbances disturbances = disturbances(database);
+    notes.addAll(disturbances.notes());
+    long foreignWrites = disturbances.commits();
+
+    List<String> differing =
+        expected.differences(contents.digests()).stream()
+            .filter(table -> !isInDoubt(closing, table))
+            .toList();
+    long lost = foreignWrites == 0 ? lostRaces(causes, differing) : 0;
+    if (lost != 0) {
+      doubtful.addAll(causes.tablesOf(lost));
+      notes.add(
+          "Writes that raced in production may have come out differently."
+              + ((lost & ~causes.followingPlans()) == 0
+                  ? ""
+                  : " A replay without --no-restore in which all that depends on them matches"
+                      + " would settle that."));
+    }
+    RowFindings rows = rowFindings(database, doubtful);
+    rows.compareRows(expected.differences(contents.digests()), commits);
+    rows.overwritten.forEach(table -> contents.addDifference(TableDigests.overwritten(table)));
+    notes.addAll(rows.notes);
+    if (rows.diverged) {
+      doubtful.add(Touch.EVERY_TABLE);
+    }
+    List<String> unexplained =
+        expected.differences(contents.digests()).stream()
+            .filter(table -> !covers(doubtful, table) && !isInDoubt(closing, table))
+            .toList();
+    var lessons = new LoginFindings(loop, new Runs(loop.env(), vault), ticket);
+    if (unexplained.isEmpty()
+        && foreignWrites == 0
+        && rows.doubt().isEmpty()
+        && !rows.diverged
+        && firstMismatch().isEmpty()) {
+      lessons.noteClean();
+      unverifiedClone(database).ifPresent(it -> it.noteClean(ticket.run()));
+    }
+    lessons.addDoubts(unexplained, doubtful, notes);
+    if (!ticket.added().isEmpty()) {
+      notes.add(
+          "Added since the restore, and not compared: "
+              + String.join(", ", new TreeSet<>(ticket.added()))
+              + ".");
+    }
+    if (!contents.uncompared.isEmpty()) {
+      notes.add("Not compared: " + String.join(", ", contents.uncompared) + ".");
+    }
+    var positions = new RestoredSequences(database, ticket.run());
+    loop.call(() -> vault.get(capture.folder(), Sequences.KEY))
+        .filter(_ -> ticket.slice() == null)
+        .map(Sequences.CODEC::decode)
+        .ifPresent(
+            sequences -> {
+              positions.checkEnd(sequences, last, ticket.changedCode());
+              sequences.applyTo(database);
+              if (!sequences.positions().isEmpty()) {
+                notes.add("The last values of sequences are copied from production.");
+              }
+            });
+    positions.accept();
+    if (!ticket.changes().isEmpty()) {
+      notes.add(
+          "Unlike on production, " + String.join("; ", Deviation.inWords(ticket.changes())) + ".");
+    }
+    Integer version =
+        format.needsMigration()
+            ? Integer.valueOf(Archive.of(loop, vault, capture).majorVersion(database.url()))
+            : last.majorVersion();
+    boolean upgraded = !Objects.equals(version, catalog.majorVersion());
+    String untested = untested(positions, rows, contents, last, catalog, upgraded);
+    notes.addAll(notifications.notes());
+    return new FinalState(
+        contents.digests(),
+        foreignWrites,
+        doubtful,
+        String.join(" ", notes),
+        doubts(database, disturbances, rows, RowErrors.mayExplainAll(unexplained, causes, last)),
+        untested);
+  }
+
+  /** Settles the races that it can, and gives those of the others that may have been lost. */
+  private long lostRaces(Needs.Causes causes, List<String> differing) {
+    long open = Needs.Causes.RACES & ~ticket.settledRaces();
+    if (open == 0) {
+      return 0;
+    }
+    var races = new Races(new Runs(loop.env(), vault), ticket);
+    long unproved =
+        differing.stream().mapToLong(causes::of).reduce(causes.followingPlans(), (a, b) -> a | b);
+    return open & ~loop.call(() -> races.settle(unproved)) & loop.call(races::lost);
+  }
+
+  private RowFindings rowFindings(Database database, List<String> doubtful) {
+    CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
+    return new RowFindings(
+        loop,
+        vault,
+        database,
+        ticket,
+        table -> covers(doubtful, table) || closing.taints(table, 1, Uncertainty.END));
+  }
+
+  public boolean hasMismatch() {
+    return firstMismatch().isPresent();
+  }
+
+  private Optional<Finding> firstMismatch() {
+    var found = new ArrayList<Finding>();
+    loop.call(
+        () ->
+            new Runs(loop.env(), vault)
+                .findings(ticket.run(), 1, first -> completedFuture(found.addAll(first))));
+    return found.stream().findFirst();
+  }
+
+  public List<Uncertainty> doubtsSoFar(Database database) {
+    Disturbances disturbances = disturbances(database);
+    return disturbances.commits() == 0
+        ? doubts(database, disturbances, rowFindings(database, List.of()), true)
+        : List.of(
+            Uncertainty.whole(Cause.TEST_DISTURBED, "someone else wrote to the test database"));
+  }
+
+  private Disturbances disturbances(Database database) {
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    Needs needs = Needs.read(loop, vault, capture.folder());
+    BaseState base = BaseState.of(database, capture, beginning);
+    return Disturbances.of(
+        database,
+        needs.changesSchema(),
+        LeftAlone.of(
+            beginning.moment(),
+            beginning.format().hasEnd()
+                ? Optional.of(End.read(loop, vault, capture.folder()).moment())
+                : Optional.empty(),
+            base.first(),
+            base.last(),
+            ticket.changedCode()));
+  }
+
+  /** {@code byBadRow} is false if a table differs that no failure on a bad row can reach. */
+  private List<Uncertainty> doubts(
+      Database database, Disturbances disturbances, RowFindings rows, boolean byBadRow) {
+    return Stream.of(
+            disturbances.doubt(),
+            firstMismatch().filter(_ -> byBadRow).flatMap(RowErrors::doubt),
+            rows.doubt(),
+            doubtAboutRestore(),
+            unverifiedClone(database).flatMap(UnverifiedClone::doubt))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<UnverifiedClone> unverifiedClone(Database database) {
+    var baselines = new Baselines(new Runs(loop.env(), vault), capture.folder());
+    return Optional.ofNullable(base(database).unverified())
+        .map(id -> new UnverifiedClone(loop, baselines, id));
+  }
+
+  private CaptureFormat format() {
+    return Beginning.read(loop, vault, capture.folder()).format();
+  }
+
+  private Optional<Uncertainty> doubtAboutRestore() {
+    if (format().needsMigration()
+        && !loop.call(new Baselines(new Runs(loop.env(), vault), capture.folder())::anyClean)) {
+      return Optional.of(
+          Uncertainty.whole(
+              Cause.EARLIER_ORDER,
+              "an earlier release's order of requests may be why the replay differs. "
+                  + Baselines.ADVICE));
+    }
+    return ticket.unlike().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            Uncertainty.whole(
+                Cause.INEXACT_RESTORE,
+                "a restore cannot copy %s, which may be why the replay differs. %s"
+                    .formatted(String.join(", or ", ticket.unlike()), Baselines.ADVICE)));
+  }
+
+  private String untested(
+      RestoredSequences positions,
+      RowFindings rows,
+      Contents contents,
+      Catalog production,
+      Catalog test,
+      boolean upgraded) {
+    var untested = new ArrayList<>(positions.findings());
+    var changed = new HashSet<>(ticket.changedCode());
+    if (ticket.changes().stream().anyMatch(it -> it.isSetting("session_replication_role"))) {
+      // It decides which triggers fire.
+      test.relations().forEach(table -> changed.add(table.name()));
+    }
+    Map<String, Set<String>> varying = Needs.read(loop, vault, capture.folder()).chanceChannels();
+    untested.addAll(notifications.findings(production, test, changed, varying, wasUndecidable()));
+    if (!ticket.changedDefaults().isEmpty()) {
+      untested.addFirst(
+          "the changed defaults of %s ran, but their values were replaced by production's and not compared"
+              .formatted(String.join(", ", ticket.changedDefaults())));
+    }
+    untested.addAll(ticket.overrides().untested());
+    untested.addAll(ticket.borrowed().untested());
+    untested.addAll(rows.untested);
+    Optional<String> changes =
+        ticket
+            .untested()
+            .reach()
+            .fromAnywhere()
+            .or(() -> Optional.of("the server's version").filter(_ -> upgraded));
+    if (!contents.unknown().isEmpty()) {
+      changes
+          .map(
+              it ->
+                  "the capture lacks the last rows of %s, which may differ after these changes: %s"
+                      .formatted(TableDigests.some(contents.unknown()), it))
+          .ifPresent(untested::add);
+    }
+    if (format().needsMigration()) {
+      changes.ifPresent(
+          it -> untested.add("the capture is too old to vouch for these changes: " + it));
+    }
+    untested.addAll(loop.call(() -> new Runs(loop.env(), vault).remarks(ticket.run())));
+    return String.join("; ", untested);
+  }
+
+  private Predicate<String> wasUndecidable() {
+    var all =
+        new Undecidable(
+            loop.call(() -> new Runs(loop.env(), vault).undecidableGroups(ticket.run())),
+            List.of());
+    return text -> all.countOf(Set.of(StatementName.of(text))) > 0;
+  }
+
+  /** Whether a taint may last to where the run's rows are compared. */
+  private boolean isInDoubt(CaptureSource.Closing closing, String table) {
+    return closing.taints(table, ticket.slice() != null ? 1 : Uncertainty.END, Uncertainty.END);
+  }
+
+  private static boolean covers(List<String> tables, String table) {
+    return tables.contains(table) || tables.contains(Touch.EVERY_TABLE);
+  }
+}

@@ -1,0 +1,42 @@
+package reprise.postgres.sql.parse;
+
+import java.util.List;
+
+/** A part of a definition that decides what later statements do. Code is given as its text. */
+public sealed interface Clause {
+  /** A column of a new table, or one that is added. */
+  record Column(String name) implements Clause {}
+
+  /** A column's default, identity or generating expression. */
+  record Fill(String column, String expression, boolean derived) implements Clause {}
+
+  /** A foreign key. */
+  record Reference(String parent, List<String> columns, boolean acts, boolean setsDefault)
+      implements Clause {}
+
+  record Check(String expression) implements Clause {}
+
+  /** A constraint that may be checked at commit. */
+  record Deferrable() implements Clause {}
+
+  /** The table becomes a partition or an heir of another. */
+  record Parent(String child, String parent) implements Clause {}
+
+  /** A view's query. */
+  record View(String query) implements Clause {}
+
+  record Policy(String expression) implements Clause {}
+
+  /** {@code timing} holds the keywords that say when it fires, such as before, insert and row. */
+  record Trigger(String routine, List<String> timing) implements Clause {}
+
+  /** {@code volatility} is i, s or v. {@code parameters} has their names, among other words. */
+  record Routine(
+      String name,
+      String language,
+      String volatility,
+      boolean returnsSet,
+      String body,
+      List<String> parameters)
+      implements Clause {}
+}

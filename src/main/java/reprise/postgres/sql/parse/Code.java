@@ -1,0 +1,37 @@
+package reprise.postgres.sql.parse;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A statement, or the statements of a routine in their written order. Any of them may run any
+ * number of times, so the control flow between them is not kept.
+ *
+ * @param catches whether it has an exception handler
+ * @param variables the names that may mean a variable even where a column has them, as a setting
+ *     can decide. Each is also there behind each label and a dot.
+ * @param leaves all its names and constants
+ */
+public record Code(List<Step> steps, boolean catches, Set<String> variables, List<Expr> leaves) {
+  /** {@code targets} are the variables that it sets. A bare expression counts as a query. */
+  public record Step(Command command, Use use, List<Expr.Name> targets) {
+    Step(Command command, Use use) {
+      this(command, use, List.of());
+    }
+  }
+
+  /** What becomes of a step's rows. */
+  public enum Use {
+    /** They are the result, as of a client's statement, a view or RETURN QUERY. */
+    RESULT,
+    /** They are dropped, or there must be just one. */
+    NONE,
+    FIRST_ROW,
+    /** A loop or a cursor takes them in turn. */
+    EACH_ROW,
+    /** The one value is the routine's. */
+    RETURN,
+    /** They are added to the result, maybe many times. */
+    RETURN_NEXT
+  }
+}

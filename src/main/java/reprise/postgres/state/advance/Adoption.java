@@ -1,0 +1,294 @@
+package reprise.postgres.state.advance;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Manifest;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.postgres.changes.logical.RowLog;
+import reprise.postgres.changes.logical.RowUse;
+import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.SessionPool;
+import reprise.postgres.state.base.Archive;
+import reprise.postgres.state.base.NewDatabase;
+import reprise.postgres.state.base.Remotes;
+import reprise.postgres.state.base.Restore;
+import reprise.postgres.state.base.Unlogged;
+import reprise.postgres.state.cut.Cuts;
+import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.End;
+import reprise.postgres.state.describe.Needs;
+import reprise.postgres.state.describe.RecoveryLimit;
+import reprise.postgres.state.describe.RecoveryPoint;
+import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.scan.ScanRange;
+import reprise.postgres.state.scan.ScanSession;
+import reprise.vault.Vault;
+
+/**
+ * Makes a physical clone of production a capture's base. It changes nothing on a server until that
+ * is proved to be such a clone. Once the clone is topped up, it may be killed and repeated.
+ */
+public final class Adoption {
+  private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
+
+  private final OffLoop loop;
+  private final Vault vault;
+  private final Database server;
+  private final Manifest capture;
+  private final Consumer<String> progress;
+  private final Beginning beginning;
+  private final RecoveryPoint point;
+  private final RecoveryLimit limit;
+  private final History history;
+  private final TopUp topUp;
+  private final UnwatchedCommits unwatched;
+
+  /**
+   * Proves that the server is a clone from the capture's time, and at once makes it harmless.
+   *
+   * @param progress takes the name of each stage
+   */
+  public static Adoption begin(
+      OffLoop loop, Vault vault, Database server, Manifest capture, Consumer<String> progress) {
+    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    RecoveryPoint point = beginning.recovery();
+    if (point == null) {
+      throw Failure.refused(
+          capture.name()
+              + " was started without --no-copy, and so has its own rows: just replay it");
+    }
+    CloneCheck.requireOrigin(server, point, RecoveryLimit.read(loop, vault, capture.folder()));
+    CloneCheck.requireUnused(server, point);
+    var unwatched = UnwatchedCommits.upToNow(server);
+    progress.accept("making the clone harmless");
+    new CloneQuarantine(server).impose();
+    return new Adoption(loop, vault, server, capture, beginning, unwatched, progress);
+  }
+
+  private Adoption(
+      OffLoop loop,
+      Vault vault,
+      Database server,
+      Manifest capture,
+      Beginning beginning,
+      UnwatchedCommits unwatched,
+      Consumer<String> progress) {
+    this.loop = loop;
+    this.vault = vault;
+    this.server = server;
+    this.capture = capture;
+    this.beginning = beginning;
+    this.unwatched = unwatched;
+    this.progress = progress;
+    String folder = capture.folder();
+    point = Objects.requireNonNull(beginning.recovery());
+    limit = RecoveryLimit.read(loop, vault, folder);
+    progress.accept("reading the row changes");
+    history =
+        new History(
+            RowLog.open(loop, vault, folder)
+                .orElseThrow(
+                    () ->
+                        Failure.refused(
+                            capture.name()
+                                + " has lost its row changes, so no clone can be brought to its"
+                                + " start: capture again")),
+            beginning.moment().snapshot());
+    topUp =
+        new TopUp(
+            history,
+            point,
+            beginning.moment().snapshot(),
+            End.read(loop, vault, folder).moment().snapshot(),
+            () -> new Cuts(loop, vault, capture));
+  }
+
+  /** The name of production's database. */
+  public String usualName() {
+    return point.database();
+  }
+
+  /**
+   * Leaves the database as the capture's template.
+   *
+   * @param mayCopy false if the server may have no room for a second one
+   */
+  public BaseState run(Templates templates, String name, Set<String> trusted, boolean mayCopy) {
+    requireOwned(name);
+    RowUse.requireAllowed(server);
+    var target = new NewDatabase(server, name, beginning.shell());
+    BaseState state;
+    try (var clone = new Database(target.url)) {
+      clone.execute(
+          "SET default_transaction_read_only = off; SET session_replication_role = replica");
+      state = toppedUp(clone).orElseGet(() -> verifyAndTopUp(clone, target, trusted));
+      if (state.first().equals(TableDigests.NONE)) {
+        progress.accept("digesting the clone's tables");
+        state = state.withDigests(digestsOf(clone), TableDigests.NONE);
+        state.saveIn(clone);
+      }
+    }
+    if (state.last().equals(TableDigests.NONE)) {
+      progress.accept("working out production's last rows");
+      state =
+          state.withDigests(state.first(), mayCopy ? lastByCopy(name, state) : last(target, state));
+      try (var clone = new Database(target.url)) {
+        state.saveIn(clone);
+      }
+    }
+    templates.adopt(server, name, capture);
+    if (state.unverified() != null) {
+      LOG.warn(
+          "the clone has commits that may be edits, and its statistics may no longer show those. So"
+              + " differences are inconclusive until one whole replay on it has had none. To avoid"
+              + " that, adopt a clone straight after its recovery, before any restart or"
+              + " pg_upgrade");
+    }
+    List<String> unknown =
+        state.last().tables().entrySet().stream()
+            .filter(it -> it.getValue().equals(ContentDigests.UNKNOWN))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!unknown.isEmpty()) {
+      LOG.warn(
+          "the last rows of {} do not follow from the row changes, and will not be compared",
+          TableDigests.some(unknown));
+    }
+    return state;
+  }
+
+  private void requireOwned(String name) {
+    List<String> owner =
+        server.column("SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = ?", name);
+    if (owner.isEmpty()) {
+      throw Failure.refused(
+          "the test server has no database " + name + ": name the clone with --database");
+    }
+    if (name.equals(server.url().database())) {
+      throw Failure.refused(
+          "the test URL must name another database than the clone, such as postgres: change it with"
+              + " `reprise up --test`");
+    }
+    if (!server.mayActAs(owner.getFirst())) {
+      throw Failure.refused(
+          "the test URL's user needs the role of the clone's owner: GRANT %s TO %s"
+              .formatted(Database.quote(owner.getFirst()), Database.quote(server.url().user())));
+    }
+  }
+
+  private Optional<BaseState> toppedUp(Database clone) {
+    Optional<BaseState> state =
+        BaseState.read(clone, capture)
+            .filter(_ -> clone.text("SELECT to_regclass('reprise.restored_on')").isEmpty())
+            .filter(_ -> !BaseState.hasOtherDefinitions(clone));
+    if (state.isEmpty() && !clone.text("SELECT to_regnamespace('reprise')").isEmpty()) {
+      throw point.refuse(
+          clone.url() + " is not as its recovery left it, since Reprise has worked on it before");
+    }
+    return state;
+  }
+
+  private BaseState verifyAndTopUp(Database clone, NewDatabase target, Set<String> trusted) {
+    progress.accept("verifying the clone");
+    var check = new CloneCheck(clone, point);
+    check.requireReadable();
+    String system = clone.text("SELECT system_identifier || '/' FROM pg_control_system()");
+    boolean upgraded = !capture.opening().database().startsWith(system);
+    check.requireUntouched(upgraded);
+    ClonePosition.Found found = new ClonePosition(clone, history, point).find();
+    int count = found.count();
+    boolean unverified =
+        unwatched
+            .butCountedIn(
+                clone,
+                upgraded,
+                point,
+                End.read(loop, vault, capture.folder()).moment().snapshot().clock())
+            .anyAfter(clone, found.genuine());
+    check.requireSameFiles(history, count);
+    long position = topUp.positionAfter(count);
+    List<Long> missing = topUp.missing(count, position);
+
+    progress.accept("topping the clone up");
+    clone.execute("BEGIN");
+    CloneQuarantine.dropUserMappings(clone);
+    var leftOut = new ArrayList<>(Remotes.cutInClone(clone, point.database(), trusted));
+    clone.execute("COMMIT");
+    leftOut.addAll(point.omissions());
+    target.admitOnlyOwnUser();
+    try {
+      new RollForward(clone, history.keys).apply(missing.stream(), history::changes);
+    } catch (Failure failure) {
+      throw failure.kind == Failure.Kind.FAILED ? point.refuse(Failure.describe(failure)) : failure;
+    }
+    // Those commits may have added a job, or turned one on.
+    new CloneQuarantine(server).impose();
+    Unlogged.restore(clone, beginning, Archive.of(loop, vault, capture));
+    var state =
+        new BaseState(
+            Templates.idOf(capture),
+            position,
+            missing.size(),
+            TableDigests.NONE,
+            TableDigests.NONE,
+            leftOut,
+            unverified ? UUID.randomUUID().toString() : null);
+    state.saveIn(clone);
+    return state;
+  }
+
+  private TableDigests digestsOf(Database clone) {
+    if (BaseState.lostUnloggedRows(clone)) {
+      Unlogged.restore(clone, beginning, Archive.of(loop, vault, capture));
+    }
+    var digests = new ConcurrentSkipListMap<>(ContentDigests.ofSequences(clone));
+    List<ContentDigests.Source> sources = ContentDigests.sources(clone);
+    sources.forEach(it -> digests.put(it.name(), ContentDigests.EMPTY));
+    SessionPool.of(clone)
+        .forEach(
+            ScanRange.of(clone, sources),
+            (session, piece) -> {
+              ScanSession scan = ScanSession.of(session);
+              scan.open(piece.from());
+              digests.merge(
+                  piece.source().name(), ContentDigests.of(scan, piece), ContentDigests::sum);
+            });
+    return new TableDigests(new TreeMap<>(digests));
+  }
+
+  /** Keeps the dead rows of that work out of the template. */
+  private TableDigests lastByCopy(String name, BaseState state) {
+    var scratch = new NewDatabase(server, Restore.scratchName(), beginning.shell());
+    Templates.endWorkers(server, name);
+    scratch.copy(name);
+    try {
+      scratch.open().close();
+      return last(scratch, state);
+    } finally {
+      scratch.drop();
+    }
+  }
+
+  private TableDigests last(NewDatabase at, BaseState state) {
+    try (var database = new Database(at.url)) {
+      return new FinalDigests(database, history, point, limit)
+          .of(
+              state.first(),
+              topUp.from(state.position()),
+              Objects.requireNonNull(capture.closing()).digests(),
+              Needs.read(loop, vault, capture.folder()).changesSchema());
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package reprise.postgres.state.advance;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Manifest;
+import reprise.model.Failure;
+import reprise.model.Json;
+import reprise.model.TableDigests;
+import reprise.postgres.connection.Database;
+import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.CatalogVersions;
+
+/**
+ * What a database holds as a capture's base. It is kept in the database itself, so each copy has
+ * it.
+ *
+ * @param capture as {@link Templates#idOf} gives it
+ * @param position the request before which it stands. That is 1, unless it is a clone from inside
+ *     the window.
+ * @param commits how many topped a clone up
+ * @param first the digests of its rows
+ * @param last those of production's rows at the capture's end
+ * @param leftOut what it lacks of production's, in words
+ * @param unverified tells a clone that may have been edited from all others. Otherwise it is null.
+ */
+public record BaseState(
+    String capture,
+    long position,
+    long commits,
+    TableDigests first,
+    TableDigests last,
+    List<String> leftOut,
+    @Nullable String unverified) {
+
+  /** That of a base which the capture has itself. */
+  public static BaseState copied(Manifest capture, List<String> leftOut) {
+    return new BaseState(
+        Templates.idOf(capture),
+        1,
+        0,
+        capture.opening().digests(),
+        Objects.requireNonNull(capture.closing()).digests(),
+        leftOut,
+        null);
+  }
+
+  /** That of a test database. */
+  public static BaseState of(Database database, Manifest capture, Beginning beginning) {
+    return beginning.hasRows()
+        ? copied(capture, List.of())
+        : read(database, capture)
+            .orElseThrow(
+                () ->
+                    Failure.refused(
+                        database.url() + " is not the capture's base: restore it first"));
+  }
+
+  BaseState withDigests(TableDigests atBase, TableDigests atEnd) {
+    return new BaseState(capture, position, commits, atBase, atEnd, leftOut, unverified);
+  }
+
+  /** Empty if the database is no base of this capture. */
+  public static Optional<BaseState> read(Database database, Manifest capture) {
+    return database.text("SELECT to_regclass('reprise.base')").isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+                Json.MAPPER.readValue(
+                    database.text("SELECT state FROM reprise.base"), BaseState.class))
+            .filter(it -> it.capture.equals(Templates.idOf(capture)));
+  }
+
+  /** It also notes what will show a later crash or schema change. */
+  void saveIn(Database database) {
+    database.muteEventTriggers();
+    database.execute(
+        """
+        BEGIN READ WRITE;
+        CREATE TABLE IF NOT EXISTS reprise.base (state text, definitions text, system_identifier bigint, has_unlogged bool);
+        CREATE UNLOGGED TABLE IF NOT EXISTS reprise.base_unlogged ();
+        TRUNCATE reprise.base, reprise.base_unlogged;
+        INSERT INTO reprise.base SELECT %s, %s, system_identifier,
+          EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u' AND relnamespace <> 'reprise'::regnamespace)
+        FROM pg_control_system();
+        INSERT INTO reprise.base_unlogged DEFAULT VALUES;
+        COMMIT
+        """
+            .formatted(
+                Database.literal(Json.MAPPER.writeValueAsString(this)),
+                Database.literal(definitionsOf(database))));
+  }
+
+  /** Whether a crash has emptied any unlogged relation since it was saved. */
+  static boolean lostUnloggedRows(Database database) {
+    return !database
+        .rows(
+            "SELECT FROM reprise.base WHERE has_unlogged AND NOT EXISTS (TABLE"
+                + " reprise.base_unlogged)")
+        .isEmpty();
+  }
+
+  /** After pg_upgrade, which writes every definition anew, it cannot tell. */
+  static boolean hasOtherDefinitions(Database database) {
+    return !database
+        .rows(
+            "SELECT FROM reprise.base JOIN pg_control_system() USING (system_identifier) WHERE"
+                + " definitions <> ?",
+            definitionsOf(database))
+        .isEmpty();
+  }
+
+  private static String definitionsOf(Database database) {
+    return Templates.hash(CatalogVersions.of(database).toString());
+  }
+}

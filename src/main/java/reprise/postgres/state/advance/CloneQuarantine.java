@@ -1,0 +1,143 @@
+package reprise.postgres.state.advance;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
+import reprise.postgres.connection.Database;
+import reprise.postgres.state.base.OwnersRights;
+
+/**
+ * Stops what a clone's server does by itself on production's behalf, in all its databases. What
+ * only a statement can set off is cut off by {@link reprise.postgres.state.base.Remotes}.
+ */
+record CloneQuarantine(Database server) {
+  private static final Logger LOG = LoggerFactory.getLogger(CloneQuarantine.class);
+
+  /**
+   * A drop would reach the publisher if the subscription still named a slot, or was copying a
+   * table.
+   */
+  private static final String SUBSCRIPTIONS =
+      """
+      SELECT format(command, subname) FROM pg_subscription s JOIN pg_database d ON d.oid = subdbid, LATERAL (VALUES
+        (1, subenabled, 'ALTER SUBSCRIPTION %I DISABLE'),
+        (2, subslotname IS NOT NULL AND pg_has_role(subowner, 'USAGE'), 'ALTER SUBSCRIPTION %I SET (slot_name = NONE)'),
+        (3, pg_has_role(subowner, 'USAGE')
+          AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubid = s.oid AND srsubstate <> 'r'),
+          'DROP SUBSCRIPTION %I')) AS steps (step, due, command)
+      WHERE datname = current_database() AND due ORDER BY step
+      """;
+
+  /** The tables in which pg_cron, pgAgent, TimescaleDB and pg_timetable list their jobs. */
+  private static final String JOBS =
+      """
+      SELECT format('UPDATE %s SET %I = false WHERE %2$I', c.oid::regclass, switch), pg_get_userbyid(relowner)
+      FROM (VALUES ('cron', 'job', 'active'), ('pgagent', 'pga_job', 'jobenabled'),
+          ('_timescaledb_config', 'bgw_job', 'scheduled'), ('timetable', 'chain', 'live')) AS lists (space, list, switch)
+        JOIN pg_namespace n ON nspname = space JOIN pg_class c ON relnamespace = n.oid AND relname = list
+        JOIN pg_attribute ON attrelid = c.oid AND attname = switch
+          AND (space <> 'cron' OR EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_cron'))
+      WHERE space <> 'cron' OR pg_has_role(relowner, 'USAGE')
+        OR EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_cron scheduler')
+          AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'cron.launch_active_jobs' AND setting = 'off')
+      """;
+
+  private static final String ARCHIVING =
+      """
+      SELECT name, source FROM pg_settings WHERE name IN ('archive_command', 'archive_library')
+        AND setting NOT IN ('', 'true') AND current_setting('archive_mode') <> 'off'
+      """;
+
+  private static final String ABSENT_STANDBYS =
+      """
+      SELECT name, source FROM pg_settings WHERE name = 'synchronous_standby_names' AND setting <> ''
+        AND NOT EXISTS (TABLE pg_stat_replication)
+      """;
+
+  /** It may be repeated. */
+  void impose() {
+    server.pairs(ABSENT_STANDBYS).forEach((name, source) -> set(name, "", source));
+    server.pairs(ARCHIVING).forEach(this::stopArchiving);
+    for (String name : server.column("SELECT datname FROM pg_database WHERE datallowconn")) {
+      try (Database database =
+          Database.ifAnswering(
+                  server.url().withDatabase(name),
+                  why -> LOG.warn("any jobs in the database {} may still run: {}", name, why))
+              .orElse(null)) {
+        if (database != null) {
+          database.execute("SET default_transaction_read_only = off");
+          run(database, database.column(SUBSCRIPTIONS));
+          stopJobs(database);
+        }
+      }
+    }
+    List<String> left = server.column("SELECT subname FROM pg_subscription WHERE subenabled");
+    if (!left.isEmpty()) {
+      throw Failure.refused(
+          "the clone would take changes away from production: disable its subscription "
+              + left.getFirst());
+    }
+  }
+
+  /** A scheduler's trigger tells it of the change, unless that has been cut off by now. */
+  private static void stopJobs(Database database) {
+    Map<String, String> owners = database.pairs(JOBS);
+    if (!owners.isEmpty() && !database.text("SELECT to_regnamespace('reprise')").isEmpty()) {
+      database.execute("SET session_replication_role = replica");
+    }
+    // Any user could have made such a table, and given it a trigger.
+    owners.forEach(
+        (command, owner) -> run(command, it -> OwnersRights.execute(database, owner, it)));
+  }
+
+  /** Drops the logins to foreign servers, with their passwords. */
+  static void dropUserMappings(Database database) {
+    run(
+        database,
+        database.column(
+            "SELECT format('DROP USER MAPPING FOR %I SERVER %I', usename, srvname) FROM"
+                + " pg_user_mappings"));
+  }
+
+  /** A managed service has no superuser, and gives each clone an archive of its own. */
+  private void stopArchiving(String setting, String source) {
+    if (server.isSuperuser()) {
+      // With an empty command the server would keep all its WAL.
+      set("archive_command", "true", source);
+      if (setting.equals("archive_library")) {
+        set(setting, "", source);
+      }
+    } else {
+      LOG.warn(
+          "the clone archives its WAL: make sure that its {} does not lead to production's archive",
+          setting);
+    }
+  }
+
+  private void set(String name, String value, String source) {
+    if (source.equals("command line")) {
+      throw Failure.refused(
+          "the clone has production's %s on its command line: restart it without".formatted(name));
+    }
+    run(server, List.of("ALTER SYSTEM SET %s = '%s'".formatted(name, value)));
+    server.rows("SELECT pg_reload_conf()");
+  }
+
+  private static void run(Database database, List<String> commands) {
+    commands.forEach(command -> run(command, database::execute));
+  }
+
+  private static void run(String command, Consumer<String> session) {
+    try {
+      session.accept(command);
+      LOG.warn("to make the clone harmless: {}", command);
+    } catch (Failure denied) {
+      throw Failure.refused(
+          "the clone is not harmless, since the test URL's user may not run %s. See docs/guides/postgres-clones.md. %s"
+              .formatted(command, Failure.describe(denied)));
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package reprise.postgres.state.advance;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.postgres.changes.logical.RowChange;
+import reprise.postgres.changes.logical.RowKeys;
+import reprise.postgres.changes.logical.RowObstacle;
+import reprise.postgres.connection.Database;
+import reprise.postgres.state.base.LiftedChecks;
+import reprise.postgres.state.base.OwnersRights;
+
+/**
+ * Takes a database from one position to a later one, by production's row changes. Of each row it
+ * writes only the last version, in bulk and by table in parallel.
+ *
+ * <p>A digest is a sum over rows. So what the changes add to it follows from the rows that they
+ * replace and leave, and no table is scanned.
+ */
+public final class RollForward {
+  /** True while production's rows are written. They have passed their checks there. */
+  public static final String APPLYING =
+      "current_setting('reprise.applying'::text, true) = 'on'::text";
+
+  /** One batch is gathered while another is loaded. */
+  private static final long BATCH_BYTES = 24 << 20;
+
+  private static final int READERS = 4;
+  private static final int COMMITS_READ_AT_ONCE = 512;
+  private static final long BYTES_READ_AHEAD = 2 << 20;
+
+  /** Some commits' edits, and the commits after them for which there was no room yet. */
+  private record Read<T>(List<List<RowEdit>> edits, List<T> rest) {}
+
+  private final Database database;
+  private final RowKeys keys;
+  private final Function<String, List<String>> digestedColumns;
+  private final Map<String, Optional<TableLoad>> tables = new ConcurrentHashMap<>();
+  private final Set<String> givenUp = ConcurrentHashMap.newKeySet();
+  private boolean skipsWhatFails;
+  private long batchBytes = BATCH_BYTES;
+
+  /** Digests take each table's columns in the database's order. */
+  public RollForward(Database database, RowKeys keys) {
+    this(database, keys, _ -> List.of());
+  }
+
+  /**
+   * @param digestedColumns a table's columns in the order that its digest takes, or none
+   */
+  public RollForward(
+      Database database, RowKeys keys, Function<String, List<String>> digestedColumns) {
+    this.database = database;
+    this.keys = keys;
+    this.digestedColumns = digestedColumns;
+  }
+
+  /** Has it leave a table alone once it cannot apply a change to it. */
+  public RollForward skippingWhatFails() {
+    skipsWhatFails = true;
+    return this;
+  }
+
+  /** The tables that it has so left alone. */
+  public Set<String> givenUp() {
+    return givenUp;
+  }
+
+  RollForward inBatchesOf(long bytes) {
+    batchBytes = bytes;
+    return this;
+  }
+
+  /**
+   * Writes the commits' rows, with triggers off and the database's code running as its owners.
+   *
+   * @param commits in their order
+   * @param changes is called on several threads
+   * @return what that adds to each table's digest
+   */
+  public <T> TableDigests apply(Stream<T> commits, Function<T, List<RowChange>> changes) {
+    return roll(commits, changes, true);
+  }
+
+  /** Tells what {@link #apply} would return, and leaves the rows as they are. */
+  public <T> TableDigests forecast(Stream<T> commits, Function<T, List<RowChange>> changes) {
+    return roll(commits, changes, false);
+  }
+
+  private <T> TableDigests roll(
+      Stream<T> commits, Function<T, List<RowChange>> changes, boolean keep) {
+    Iterator<List<RowEdit>> edits = read(commits, changes.andThen(this::editsOf));
+    if (!edits.hasNext()) {
+      return TableDigests.NONE;
+    }
+    database.execute("SET default_transaction_read_only = off");
+    database.muteEventTriggers();
+    var owners = new OwnersRights(database);
+    owners.lend();
+    TableDigests added = LiftedChecks.during(database, APPLYING, () -> load(edits, keep));
+    owners.takeBack();
+    return added;
+  }
+
+  /** A batch ends between transactions, where no two rows share a unique key. */
+  private TableDigests load(Iterator<List<RowEdit>> commits, boolean keep) {
+    try (var loaders = new Loaders(database, keep, this::failed)) {
+      while (commits.hasNext()) {
+        var batch = new HashMap<TableLoad, NetChanges>();
+        for (long bytes = 0; bytes < batchBytes && commits.hasNext(); ) {
+          for (RowEdit edit : commits.next()) {
+            bytes += batch.computeIfAbsent(edit.table(), _ -> new NetChanges()).add(edit);
+          }
+        }
+        batch.keySet().removeIf(table -> givenUp.contains(table.name));
+        loaders.start(batch);
+      }
+      return loaders.finish();
+    }
+  }
+
+  private void failed(String table, Failure failure) {
+    if (!skipsWhatFails) {
+      throw failure;
+    }
+    givenUp.add(table);
+  }
+
+  /** The iterator of a stream would hold all that one step of a {@code flatMap} gives. */
+  private static <T> Iterator<List<RowEdit>> read(
+      Stream<T> commits, Function<T, List<RowEdit>> reader) {
+    Iterator<Read<T>> groups =
+        StreamSupport.stream(
+                Spliterators.spliteratorUnknownSize(commits.iterator(), Spliterator.ORDERED), false)
+            .gather(Gatherers.windowFixed(COMMITS_READ_AT_ONCE))
+            .gather(Gatherers.mapConcurrent(READERS, some -> readAhead(some, reader)))
+            .iterator();
+    return new Iterator<>() {
+      private Iterator<List<RowEdit>> ready = Collections.emptyIterator();
+      private Iterator<T> rest = Collections.emptyIterator();
+
+      @Override
+      public boolean hasNext() {
+        return ready.hasNext() || rest.hasNext() || groups.hasNext();
+      }
+
+      @Override
+      public List<RowEdit> next() {
+        if (!ready.hasNext() && !rest.hasNext()) {
+          Read<T> group = groups.next();
+          ready = group.edits.iterator();
+          rest = group.rest.iterator();
+        }
+        return ready.hasNext() ? ready.next() : reader.apply(rest.next());
+      }
+    };
+  }
+
+  private static <T> Read<T> readAhead(List<T> commits, Function<T, List<RowEdit>> reader) {
+    var edits = new ArrayList<List<RowEdit>>();
+    for (long bytes = 0; bytes < BYTES_READ_AHEAD && edits.size() < commits.size(); ) {
+      edits.add(reader.apply(commits.get(edits.size())));
+      for (RowEdit edit : edits.getLast()) {
+        bytes += edit.bytes();
+      }
+    }
+    return new Read<>(edits, commits.subList(edits.size(), commits.size()));
+  }
+
+  private List<RowEdit> editsOf(List<RowChange> changes) {
+    var edits = new ArrayList<RowEdit>(changes.size());
+    for (RowChange change : changes) {
+      if (change.kind() == RowChange.Kind.TRUNCATE) {
+        // It also lists partitioned tables, which hold no rows themselves.
+        change.truncated().forEach(it -> table(it).map(RowEdit::emptying).ifPresent(edits::add));
+        continue;
+      }
+      Optional<RowObstacle> obstacle = keys.obstacle(change.table(), change.kind());
+      Optional<TableLoad> table = table(change.table());
+      if (obstacle.isEmpty() && table.isPresent()) {
+        edits.add(table.get().editOf(change));
+      } else {
+        String what = obstacle.orElse(RowObstacle.Kind.MISSING.on(change.table())).describe();
+        failed(
+            change.table(),
+            Failure.failed("production's rows cannot be applied: a transaction " + what));
+      }
+    }
+    return edits;
+  }
+
+  private Optional<TableLoad> table(String name) {
+    return tables.computeIfAbsent(name, _ -> TableLoad.of(database, name, keys, digestedColumns));
+  }
+}

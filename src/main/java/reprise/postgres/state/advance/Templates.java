@@ -1,0 +1,110 @@
+package reprise.postgres.state.advance;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import reprise.capture.Manifest;
+import reprise.model.Hashes;
+import reprise.postgres.connection.Database;
+import reprise.postgres.state.base.NewDatabase;
+import reprise.runtime.Cluster;
+
+/**
+ * The databases on a test server that a cluster keeps at a capture's base, and copies for each run.
+ * It knows them by their comments.
+ */
+public final class Templates {
+  private static final String RESTORED = " restored ";
+  private static final String ADOPTED = " adopted";
+
+  private final String mark;
+
+  public Templates(Cluster cluster) {
+    mark = "Template of Reprise cluster " + cluster.id() + " for capture ";
+  }
+
+  /** Tells a capture from others of its name. Its folder is a secret. */
+  static String idOf(Manifest capture) {
+    return capture.name() + " " + hash(capture.folder());
+  }
+
+  static String hash(String text) {
+    return HexFormat.of().toHexDigits(Hashes.of(text));
+  }
+
+  /** The comment of one that was restored. It serves only while these terms stay the same. */
+  String restoredMark(Manifest capture, String terms) {
+    return mark + idOf(capture) + "," + RESTORED + hash(terms);
+  }
+
+  /** The clone that was adopted for a capture. */
+  public Optional<String> adopted(Database server, Manifest capture) {
+    return find(server, adoptedMark(capture));
+  }
+
+  /** An earlier clone becomes the user's again. */
+  void adopt(Database server, String name, Manifest capture) {
+    adopted(server, capture)
+        .ifPresent(
+            earlier -> {
+              NewDatabase.comment(server, earlier, "");
+              server.execute(
+                  "ALTER DATABASE %s RESET default_transaction_read_only"
+                      .formatted(Database.quote(earlier)));
+            });
+    seal(server, name, adoptedMark(capture));
+  }
+
+  /**
+   * A scheduler such as pg_cron stays connected to its database, and would keep it from being
+   * copied.
+   */
+  static void endWorkers(Database server, String name) {
+    server.rows(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = ? AND"
+            + " current_setting('is_superuser')::bool AND backend_type NOT IN ('client backend',"
+            + " 'parallel worker', 'autovacuum worker')",
+        name);
+  }
+
+  private String adoptedMark(Manifest capture) {
+    return mark + idOf(capture) + "," + ADOPTED;
+  }
+
+  Optional<String> find(Database server, String comment) {
+    return matching(server, comment::equals).stream().findFirst();
+  }
+
+  /** Those that a restore can make again. */
+  List<String> restored(Database server) {
+    return matching(server, comment -> !comment.endsWith(ADOPTED));
+  }
+
+  /** All but the clones that were adopted for these captures. */
+  public List<String> dispensable(Database server, List<Manifest> captures) {
+    List<String> needed = captures.stream().map(this::adoptedMark).toList();
+    return matching(server, comment -> !needed.contains(comment));
+  }
+
+  /** It must still allow connections, or pg_upgrade would refuse the whole server. */
+  static void seal(Database server, String name, String comment) {
+    server.execute(
+        "ALTER DATABASE %s SET default_transaction_read_only = on".formatted(Database.quote(name)));
+    NewDatabase.comment(server, name, comment);
+  }
+
+  private List<String> matching(Database server, Predicate<String> comments) {
+    return server
+        .rows(
+            """
+            SELECT datname, comment FROM pg_database, shobj_description(oid, 'pg_database') AS comment
+            WHERE starts_with(comment, ?) AND pg_has_role(datdba, 'USAGE') ORDER BY oid DESC
+            """,
+            mark)
+        .stream()
+        .filter(row -> comments.test(row.getLast()))
+        .map(List::getFirst)
+        .toList();
+  }
+}

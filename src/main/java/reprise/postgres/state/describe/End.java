@@ -1,0 +1,14 @@
+package reprise.postgres.state.describe;
+
+import reprise.model.Codec;
+import reprise.postgres.connection.OffLoop;
+import reprise.vault.Vault;
+
+/** What a replay reads of the record that a stop keeps of its last snapshot. */
+public record End(CaptureBoundary moment) {
+  public static final String KEY = "postgres/end";
+
+  public static End read(OffLoop loop, Vault vault, String folder) {
+    return Codec.json(End.class).decode(loop.require(vault, folder, KEY));
+  }
+}

@@ -1,0 +1,57 @@
+package reprise.store.backend.record;
+
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import reprise.capture.StreamWriter;
+import reprise.capture.Uncertainty.Cause;
+import reprise.model.Done;
+import reprise.model.Request;
+import reprise.store.kv.KvCodecs;
+import reprise.store.kv.RowHashes;
+import reprise.store.kv.WriteSet;
+
+/** Where one gateway's stamped requests go during one capture. They are not in key order. */
+public interface RequestSink {
+  /** Must never wait. */
+  void append(Request request);
+
+  /** Takes the rows of a commit that took effect. It never waits. */
+  void changed(long timestamp, WriteSet writes);
+
+  void markGap(Instant since, Cause code, String cause);
+
+  /** Nothing is appended after this. */
+  CompletableFuture<Done> seal();
+
+  static RequestSink of(StreamWriter stream) {
+    return new RequestSink() {
+      @Override
+      public void append(Request request) {
+        stream.append(request);
+      }
+
+      @Override
+      public void changed(long timestamp, WriteSet writes) {
+        stream
+            .changes()
+            .add(
+                timestamp,
+                RowHashes.ofCommit(writes),
+                writes,
+                KvCodecs.WRITES,
+                writes.rows(),
+                writes.bytes(0));
+      }
+
+      @Override
+      public void markGap(Instant since, Cause code, String cause) {
+        stream.markGap(since, code, cause);
+      }
+
+      @Override
+      public CompletableFuture<Done> seal() {
+        return stream.seal();
+      }
+    };
+  }
+}

@@ -1,0 +1,5 @@
+/** Stamps live transactions, and records them. */
+@NullMarked
+package reprise.store.backend.record;
+
+import org.jspecify.annotations.NullMarked;

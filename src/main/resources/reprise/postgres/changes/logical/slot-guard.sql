@@ -1,0 +1,86 @@
+-- Ends a WAL sender once its slot has too much log or too many spill files. Keeps a spare copy of the
+-- slot, and ends once no sender has come for that in 45 s. It sends nothing, so it outlives its client.
+DO $$
+DECLARE
+  sender int := current_setting('reprise.sender');
+  original CONSTANT text := current_setting('reprise.slot');
+  spare text;
+  copies int := 0;
+  copied text;
+  -- Rounds are counted, since the clock may jump.
+  rounds_unread int := 0;
+  most CONSTANT bigint := least(pg_size_bytes(current_setting('max_slot_wal_keep_size')),
+    4 * pg_size_bytes(current_setting('max_wal_size')));
+  complaint text := '';
+  slot record;
+  -- The server counts all bytes ever spilled. Of those, `freed` are known to be gone. So are
+  -- `spilled`, once the `writers` of that moment have ended, and the stream has passed `their_end`.
+  freed bigint := 0;
+  spilled bigint := 0;
+  writers xid[];
+  running xid[];
+  their_end pg_lsn;
+BEGIN
+  LOOP
+    SELECT active_pid, restart_lsn, catalog_xmin, confirmed_flush_lsn, spill_bytes INTO slot
+    FROM pg_replication_slots LEFT JOIN pg_stat_replication_slots USING (slot_name)
+    WHERE slot_name = original;
+    IF slot.active_pid <> sender THEN
+      SELECT slot.active_pid, 0, 0, NULL INTO sender, freed, spilled, their_end;
+    END IF;
+    IF slot.active_pid IS NOT NULL THEN
+      rounds_unread := 0;
+    ELSIF NOT EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE pid = sender) THEN
+      rounds_unread := rounds_unread + 1;
+      IF rounds_unread > 450 THEN
+        complaint := 'no gateway read the slot for 45 s';
+      END IF;
+      EXIT WHEN spare IS NULL OR EXISTS (SELECT FROM pg_stat_activity
+        WHERE application_name = current_setting('application_name') || ' off' AND usename = session_user);
+    END IF;
+    IF slot.confirmed_flush_lsn >= their_end THEN
+      freed := spilled;
+      their_end := NULL;
+    END IF;
+    IF slot.spill_bytes > freed AND their_end IS NULL THEN
+      running := ARRAY(
+        SELECT backend_xid FROM pg_stat_activity WHERE datname = current_database()
+        UNION ALL SELECT transaction FROM pg_prepared_xacts WHERE database = current_database());
+      IF spilled = freed THEN
+        spilled := slot.spill_bytes;
+        writers := running;
+      END IF;
+      their_end := CASE WHEN NOT writers && running THEN pg_current_wal_lsn() END;
+    END IF;
+    complaint := CASE
+      WHEN complaint <> '' THEN complaint
+      WHEN pg_current_wal_lsn() - slot.restart_lsn > most
+        THEN format('the slot held back more than %s of log', pg_size_pretty(most))
+      WHEN slot.spill_bytes - freed > most
+        THEN format('the slot spilled more than %s to the server''s disk', pg_size_pretty(most))
+      ELSE '' END;
+    IF complaint <> '' OR NOT (:room) THEN
+      PERFORM pg_drop_replication_slot(spare);
+      SELECT NULL, NULL INTO spare, copied;
+    ELSIF slot.confirmed_flush_lsn IS NOT NULL AND copied IS DISTINCT FROM (slot.restart_lsn, slot.catalog_xmin)::text THEN
+      -- So the spare holds back nothing that the slot does not.
+      BEGIN
+        copies := copies + 1;
+        PERFORM pg_copy_logical_replication_slot(original, original || '_' || copies, true);
+        PERFORM pg_drop_replication_slot(spare);
+        spare := original || '_' || copies;
+        copied := (slot.restart_lsn, slot.catalog_xmin)::text;
+      EXCEPTION WHEN undefined_object THEN
+        NULL; -- Its sender has just ended.
+      END;
+    END IF;
+    -- The spare has gone first, or a checkpoint that waits for the sender would end this loop next.
+    -- One signal is not enough: the sender then blocks while it tells a client that does not read.
+    PERFORM pg_terminate_backend(pid) FROM pg_stat_get_wal_senders()
+    WHERE pid = sender AND complaint <> '';
+    PERFORM pg_sleep(0.1);
+    COMMIT;
+  END LOOP;
+  PERFORM pg_drop_replication_slot(spare);
+  PERFORM set_config('reprise.complaint', complaint, false);
+END $$

@@ -1,0 +1,137 @@
+package reprise.postgres.capture.lifecycle;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import reprise.capture.CaptureSource.Opening;
+import reprise.capture.Manifest;
+import reprise.capture.SealedStream;
+import reprise.model.Codec;
+import reprise.model.Request;
+import reprise.postgres.capture.stream.RawBlocks;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.order.merge.Ordering;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.End;
+import reprise.runtime.Progress;
+import reprise.vault.MemoryVault;
+import reprise.vault.TappedVault;
+import reprise.vault.Vault;
+
+/**
+ * All that an {@link OrderingPass} reads: raw streams, catalogs and row changes. It can be saved as
+ * a zip file, and ordered with no server and no cluster.
+ */
+public final class OrderingInput {
+  private static final String FOLDER = "capture";
+  private static final String OPENING = FOLDER + "@opening";
+  private static final Codec<Opening> OPENING_CODEC = Codec.json(Opening.class);
+
+  /** {@code blobs} is the capture's folder after the pass. */
+  public record Ordered(
+      List<Request> requests, Ordering.Summary summary, SortedMap<String, byte[]> blobs) {}
+
+  /** By {@code folder@key}. */
+  private final SortedMap<String, byte[]> blobs = new TreeMap<>();
+
+  private OrderingInput() {}
+
+  /** From a capture that was stopped through a {@link TappedVault}, and so has its raw streams. */
+  public static OrderingInput of(OffLoop loop, Vault vault, Manifest capture) {
+    var input = new OrderingInput();
+    input.blobs.put(OPENING, OPENING_CODEC.encode(capture.opening()));
+    TappedVault.Listener keep =
+        (folder, key, bytes) ->
+            input.blobs.merge(
+                folder.replace(capture.folder(), FOLDER) + "@" + key,
+                bytes,
+                (one, other) -> one.length > other.length ? one : other);
+    pass(loop, new TappedVault(vault, keep), capture.folder(), capture.opening())
+        .run(_ -> {}, Progress.NONE);
+    return input;
+  }
+
+  public static OrderingInput read(Path file) throws IOException {
+    var input = new OrderingInput();
+    try (var zip = new ZipInputStream(Files.newInputStream(file))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        input.blobs.put(entry.getName(), zip.readAllBytes());
+      }
+    }
+    return input;
+  }
+
+  public void write(Path file) throws IOException {
+    try (var zip = new ZipOutputStream(Files.newOutputStream(file))) {
+      for (Map.Entry<String, byte[]> blob : blobs.entrySet()) {
+        zip.putNextEntry(new ZipEntry(blob.getKey()));
+        zip.write(blob.getValue());
+      }
+    }
+  }
+
+  /** The raw streams, one after the other. */
+  public List<Exchange> records(OffLoop loop) {
+    return streams(loop, vault(loop), FOLDER).stream().flatMap(RawBlocks::records).toList();
+  }
+
+  public Ordered order(OffLoop loop) {
+    Vault vault = vault(loop);
+    OrderingPass pass = pass(loop, vault, FOLDER, OPENING_CODEC.decode(blobs.get(OPENING)));
+    var batches = new ArrayList<CompletableFuture<List<Request>>>();
+    Ordering.Summary summary =
+        pass.run(batch -> batches.add(CompletableFuture.supplyAsync(batch)), Progress.NONE);
+    pass.saveIndexes();
+    var after = new TreeMap<String, byte[]>();
+    loop.call(() -> vault.keys(FOLDER, ""))
+        .forEach(key -> after.put(key, loop.require(vault, FOLDER, key)));
+    return new Ordered(
+        batches.stream()
+            .flatMap(batch -> batch.join().stream())
+            .sorted(Comparator.comparing(Request::key))
+            .toList(),
+        summary,
+        after);
+  }
+
+  private Vault vault(OffLoop loop) {
+    var vault = new MemoryVault();
+    blobs.forEach(
+        (name, bytes) -> {
+          String[] place = name.split("@", 2);
+          loop.put(vault, place[0], place[1], bytes);
+        });
+    return vault;
+  }
+
+  private static OrderingPass pass(OffLoop loop, Vault vault, String folder, Opening opening) {
+    return new OrderingPass(
+        loop,
+        vault,
+        folder,
+        opening,
+        Beginning.read(loop, vault, folder),
+        Codec.json(EndState.class).decode(loop.require(vault, folder, End.KEY)),
+        streams(loop, vault, folder));
+  }
+
+  private static List<RawBlocks> streams(OffLoop loop, Vault vault, String folder) {
+    String raw = GatewayControl.rawFolder(folder);
+    return Beginning.read(loop, vault, folder).roster().stream()
+        .map(name -> loop.call(() -> SealedStream.read(vault, raw, name)).orElseThrow())
+        .map(stream -> new RawBlocks(loop, vault, raw, stream.blocks()))
+        .toList();
+  }
+}

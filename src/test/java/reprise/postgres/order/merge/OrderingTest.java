@@ -1,0 +1,254 @@
+package reprise.postgres.order.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import reprise.capture.block.BlockBuilder;
+import reprise.harness.Running;
+import reprise.host.TestHosts;
+import reprise.model.Request;
+import reprise.model.Statement;
+import reprise.postgres.capture.lifecycle.OrderingInput;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.directions.Directions;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.state.describe.Needs;
+
+/**
+ * Orders saved raw streams, with no server. {@code tools/random-workloads} leaves such an {@code
+ * input.zip} for each seed that fails, so a race needs to happen only once.
+ */
+class OrderingTest {
+  private static final Path SAMPLES = Path.of("src/test/resources/reprise/postgres/order/merge");
+
+  @AutoClose private static final TestHosts HOSTS = new TestHosts();
+  private static OffLoop loop;
+
+  /** A client's query or write, and the index of its request. */
+  private record Placed(Exchange call, int place) {}
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    loop = new OffLoop(HOSTS.loop(folder));
+  }
+
+  static List<Path> samples() throws IOException {
+    try (Stream<Path> files = Files.list(SAMPLES)) {
+      return files.sorted().toList();
+    }
+  }
+
+  /** Prints {@link #allOutput}. Takes a folder that it may use. */
+  public static void main(String[] arguments) throws IOException {
+    try (HOSTS) {
+      start(Path.of(arguments[0]));
+      allOutput().forEach(System.out::println);
+    }
+  }
+
+  @Test
+  void theOutputIsTheSameBytesOnAnyNumberOfThreads(@TempDir Path folder) throws IOException {
+    List<String> expected = allOutput();
+    for (int processors : List.of(1, 3, 32)) {
+      List<String> command =
+          List.of(
+              Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+              "-XX:ActiveProcessorCount=" + processors,
+              "-XX:+UseSerialGC",
+              "-XX:TieredStopAtLevel=1",
+              "-cp",
+              System.getProperty("java.class.path"),
+              OrderingTest.class.getName(),
+              folder.resolve("" + processors).toString());
+      assertThat(new Running(command, Path.of("."), Map.of()).await().expect(0).out().lines())
+          .withFailMessage("other bytes on %d processors", processors)
+          .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("samples")
+  void eachStatementIsOneRequestInItsSessionsOrder(Path sample) throws IOException {
+    OrderingInput input = OrderingInput.read(sample);
+    List<Request> requests = input.order(loop).requests();
+    assertThat(place(input.records(loop), requests))
+        .hasSizeGreaterThan(100)
+        .allSatisfy(
+            it -> {
+              Request request = requests.get(it.place);
+              assertThat(request.call().statement()).isEqualTo(it.call.statement);
+              assertThat(request.call().arguments()).containsExactlyElementsOf(it.call.arguments);
+              assertThat(request.outcome().sameResultAs(it.call.outcome)).isTrue();
+            });
+  }
+
+  @Test
+  void aQueryFollowsJustTheCommitsThatItsSnapshotSees() throws IOException {
+    OrderingInput input = OrderingInput.read(SAMPLES.resolve("commit-behind-a-rollback.zip"));
+    List<Request> requests = input.order(loop).requests();
+    List<Placed> statements = place(input.records(loop), requests);
+    var commits = new HashMap<Long, Integer>();
+    for (Placed it : statements) {
+      int end = endOfTransaction(requests, it.place);
+      if (it.call.xid != 0 && commits(requests.get(end))) {
+        commits.put(it.call.xid, end);
+      }
+    }
+    assertThat(commits).hasSizeGreaterThan(100);
+    assertThat(statements)
+        .filteredOn(it -> it.call.is(Exchange.Flag.PINNED))
+        .hasSizeGreaterThan(100)
+        .allMatch(
+            query ->
+                commits.entrySet().stream()
+                    .allMatch(
+                        it ->
+                            query.call.before.sees(it.getKey()) == (it.getValue() < query.place)));
+  }
+
+  /** Sessions insert one key with ON CONFLICT DO NOTHING and delete it, under REPEATABLE READ. */
+  @Test
+  void anInsertThatMetAConflictRunsWhileTheOtherRowLasts() throws IOException {
+    var leavesRow = new HashMap<Long, Boolean>();
+    var atSavepoints = new HashMap<String, Boolean>();
+    var metRow = new HashSet<Long>();
+    var conflicts = new ArrayList<Boolean>();
+    boolean exists = false;
+    for (Request it : requests("conflict-that-goes-away.zip")) {
+      String text = it.call().statement().text();
+      boolean inserts = text.startsWith("INSERT");
+      if (inserts && it.outcome().sqlState().equals(Action.CONFLICT)) {
+        if (exists) {
+          metRow.add(it.session());
+        }
+        if (action(it) != Directions.Action.TRY) {
+          conflicts.add(metRow.remove(it.session()));
+        }
+      } else if (it.kind() == Request.Kind.WRITE && it.outcome().rowCount() == 1) {
+        leavesRow.put(it.session(), inserts);
+      } else if (text.startsWith("SAVEPOINT")) {
+        atSavepoints.put(it.session() + text, leavesRow.get(it.session()));
+      } else if (text.startsWith("ROLLBACK TO")) {
+        leavesRow.put(
+            it.session(),
+            atSavepoints.get(it.session() + text.replace("ROLLBACK TO", "SAVEPOINT")));
+      }
+      Boolean left = it.closes() ? leavesRow.remove(it.session()) : null;
+      exists = (left != null && commits(it)) ? left : exists;
+    }
+    assertThat(conflicts).hasSizeGreaterThan(50).containsOnly(true);
+  }
+
+  /**
+   * An insert's deferred check waits for the deleter of its parent row. The first statement that
+   * sees its commit had begun before the deleter's own commit was sent, which failed.
+   */
+  @Test
+  void aCommitFollowsTheRollbackThatItsCheckWaitedFor() throws IOException {
+    List<Request> requests = requests("commit-behind-a-rollback.zip");
+    List<String> lines = Listing.ofRequests(requests);
+    int insert = last(lines, ".* INSERT INTO c .*, 00000005, 00000005, NULL, s1, 00000029].*");
+    int delete = last(lines.subList(0, insert), ".*DELETE FROM b .*\\[00000005].*");
+    int rollback = endOfTransaction(requests, delete);
+    assertThat(action(requests.get(rollback))).isEqualTo(Directions.Action.CHECK_AND_ROLL_BACK);
+    assertThat(rollback).isGreaterThan(insert).isLessThan(endOfTransaction(requests, insert));
+  }
+
+  /** Its trigger read a table before one commit, and the next may have freed its row. */
+  @Test
+  void aWriteThatGoesBehindACommitWhichItDidNotSeeHasRaced() throws IOException {
+    List<Request> requests = requests("write-behind-an-unseen-commit.zip");
+    Request write =
+        requests.get(
+            last(Listing.ofRequests(requests), ".*INSERT INTO b .*\\[3, 1, 4, 3, 's1', 4, 0].*"));
+    assertThat(Directions.decode(write.call().context()).edits).isNotEmpty();
+    assertThat(Directions.decode(write.call().context()).race).isNotEqualTo(Directions.Race.NONE);
+  }
+
+  private static List<String> allOutput() throws IOException {
+    var lines = new ArrayList<String>();
+    Base64.Encoder text = Base64.getEncoder();
+    for (Path sample : samples()) {
+      OrderingInput.Ordered ordered = OrderingInput.read(sample).order(loop);
+      var block = new BlockBuilder();
+      ordered.requests().forEach(block::add);
+      lines.add(text.encodeToString(block.finish().bytes()));
+      lines.add(text.encodeToString(Needs.CODEC.encode(ordered.summary().needs())));
+      lines.add(ordered.summary().caveats().toString());
+      ordered.blobs().forEach((key, bytes) -> lines.add(key + " " + text.encodeToString(bytes)));
+    }
+    return lines;
+  }
+
+  private static List<Request> requests(String sample) throws IOException {
+    return OrderingInput.read(SAMPLES.resolve(sample)).order(loop).requests();
+  }
+
+  /** Pairs each session's queries and writes with its requests, of which there must be as many. */
+  private static List<Placed> place(List<Exchange> records, List<Request> requests) {
+    var placed = new ArrayList<Placed>();
+    for (long session : records.stream().map(it -> it.session).distinct().toList()) {
+      List<Exchange> calls =
+          records.stream()
+              .filter(it -> it.session == session && it.type == Exchange.Type.STATEMENT)
+              .filter(it -> usesRows(it.statement))
+              .toList();
+      int[] places =
+          ofSession(requests, session, 0)
+              .filter(i -> requests.get(i).kind() != Request.Kind.AUXILIARY)
+              .filter(i -> usesRows(requests.get(i).call().statement()))
+              .toArray();
+      assertThat(places).hasSameSizeAs(calls);
+      IntStream.range(0, places.length)
+          .forEach(i -> placed.add(new Placed(calls.get(i), places[i])));
+    }
+    return placed;
+  }
+
+  private static boolean usesRows(Statement statement) {
+    return statement.text().matches("(SELECT|INSERT|UPDATE|DELETE|WITH) .*");
+  }
+
+  private static IntStream ofSession(List<Request> requests, long session, int from) {
+    return IntStream.range(from, requests.size()).filter(i -> requests.get(i).session() == session);
+  }
+
+  private static int endOfTransaction(List<Request> requests, int place) {
+    return ofSession(requests, requests.get(place).session(), place)
+        .filter(i -> requests.get(i).closes())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean commits(Request end) {
+    return end.kind() == Request.Kind.COMMIT && !end.outcome().failed();
+  }
+
+  private static int last(List<String> lines, String pattern) {
+    return IntStream.range(0, lines.size())
+        .filter(i -> lines.get(i).matches(pattern))
+        .max()
+        .orElseThrow();
+  }
+
+  private static Directions.Action action(Request request) {
+    return Directions.decode(request.call().context()).action;
+  }
+}
