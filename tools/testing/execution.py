@@ -40,8 +40,8 @@ def judge(code, lines):
 
 
 def admissions():
-    """The manual, which has the known issues and states the limits."""
-    return "\n".join(page.read_text() for page in Path("docs").rglob("*.md"))
+    """The README's known issues."""
+    return re.search(r"^## Known issues$(.*?)^## ", Path("README.md").read_text(), re.M | re.S)[1]
 
 
 def judge_open_case(code, lines, marker, known_issues):
@@ -55,7 +55,7 @@ def judge_open_case(code, lines, marker, known_issues):
     if not pattern or not re.search(pattern, result.message):
         return failed(f"its marker's second line does not match: {result.message}")
     if issue not in known_issues:
-        return failed(f"the known issues and the docs lack: {issue}")
+        return failed(f"the README's known issues lack: {issue}")
     return Result(Counter(known=1), issue)
 
 
@@ -123,6 +123,8 @@ class Executor:
                 print("Its cluster is leased, after:", *cluster.users or ["no other case"], file=log)
             cluster.users.append(test.name)
             code, lines = self.run(test, cores[:max(test.cores, CORES_FOR_COMMANDS)], command, cluster.environment)
+            if code == 0 and not cluster.ask("all_alive"):
+                code, lines = 1, [f"a node of its cluster has died: see {self.clusters.log}"]
             return code, lines
         finally:
             (self.clusters.give_back if code == 0 else self.clusters.discard)(cluster)

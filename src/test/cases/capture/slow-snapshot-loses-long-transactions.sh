@@ -12,6 +12,7 @@ GATEWAY=$(node production-gateway-2 pid)
 for SILENT in '' 1; do
   clients <<'PY'
 import signal
+from _wait import halt
 direct = psycopg.connect(os.environ["DIRECT"], autocommit=True)
 oldest, batch, other = connect(), connect(), connect()
 oldest.execute("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1")
@@ -32,7 +33,8 @@ until(lambda: "waiting" in open(log).read())
 batch.execute("BEGIN; UPDATE t SET n = n + 10 WHERE id = 2")
 readers = [pid for (pid,) in direct.execute("SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'reprise % reads %'")]
 gateway = [int(os.environ["GATEWAY"])] if os.environ["SILENT"] else []
-signal_all(readers, signal.SIGSTOP)
+for reader in [] if control else readers:
+    halt(reader)
 oldest.execute("COMMIT")
 until(is_held)
 signal_all(gateway, signal.SIGSTOP)

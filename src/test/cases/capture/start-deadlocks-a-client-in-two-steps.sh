@@ -27,7 +27,7 @@ third.execute(UNTIL % 0.85 + "SELECT pid FROM pg_stat_activity WHERE application
 guards = [pid for pid, in third.fetchall()]
 # The guard may rest for 150 ms between two looks. This makes it do so now.
 for pid in guards:
-    os.kill(pid, signal.SIGSTOP)
+    _wait.halt(pid)
 third.execute("COMMIT")
 locking = meanwhile(lambda: attempt(other, "LOCK a; ROLLBACK"))
 time.sleep(0.15)

@@ -43,7 +43,7 @@ slow.execute("""SELECT pg_sleep_until(waitstart + '0.85 s') FROM pg_locks WHERE 
 guards = [pid for pid, in slow.fetchall()]
 # The guard may rest for 150 ms between two looks. This makes it do so now.
 for pid in guards:
-    os.kill(pid, signal.SIGSTOP)
+    _wait.halt(pid)
 slow.execute("COMMIT")
 if not early:
     calls.append(meanwhile(lambda: attempt(migration, "SELECT pg_advisory_xact_lock(2); ROLLBACK")))

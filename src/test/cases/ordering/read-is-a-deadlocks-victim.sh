@@ -10,19 +10,13 @@ cluster
 for verb in start stop; do
   VERB=$verb sessions "$DIRECT" >"$W/out" 2>&1 <<'PY' || fail "capture $verb: $(tail -3 "$W/out" | tr '\n' ' ')"
 import os, signal, subprocess
+from _wait import halt
 HALTED = """SELECT 1 FROM pg_locks held JOIN pg_locks wanted USING (pid) WHERE held.relation = 'early'::regclass AND held.granted AND NOT wanted.granted"""
-GUARD = "SELECT pid, wait_event FROM pg_stat_activity WHERE application_name LIKE 'reprise % guard %'"
+GUARD = "SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'reprise % guard %'"
 def pause_guard():
-    """In its sleep, where it holds none of the server's inner locks."""
     pid = b.execute(GUARD).fetchone()[0]
-    while True:
-        os.kill(pid, signal.SIGSTOP)
-        while open(f"/proc/{pid}/stat").read().rsplit(")", 1)[1].split()[0] != "T":
-            time.sleep(0.001)
-        if b.execute(GUARD).fetchone()[1] == "PgSleep":
-            return pid
-        os.kill(pid, signal.SIGCONT)
-        time.sleep(0.005)
+    halt(pid)
+    return pid
 b.execute(GUARD)
 a.execute("SET deadlock_timeout = '5min'; BEGIN; LOCK late")
 command = subprocess.Popen([os.environ["REPRISE"], "capture", os.environ["VERB"], "c"])

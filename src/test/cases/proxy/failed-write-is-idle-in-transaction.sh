@@ -25,4 +25,3 @@ finally:
     os.kill(gateway, signal.SIGCONT)
 print(writing(), attempt(writer, "INSERT INTO t VALUES (2)"))
 PY
-cat >> src/test/cases/capture/recording-counts-no-requests.sh <<'E'

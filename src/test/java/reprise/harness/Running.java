@@ -103,6 +103,12 @@ public final class Running implements AutoCloseable {
     trySignal(pid, signal).expect(0);
   }
 
+  /** Stops a PostgreSQL backend at a moment when it holds none of the server's inner locks. */
+  public static void halt(long pid) {
+    var command = List.of("python3", "-Bc", "import _wait; _wait.halt(" + pid + ")");
+    new Running(command, Path.of("src/test/cases"), Map.of()).await().expect(0);
+  }
+
   public static void sleep(Duration time) {
     new CompletableFuture<>().completeOnTimeout(null, time.toNanos(), NANOSECONDS).join();
   }

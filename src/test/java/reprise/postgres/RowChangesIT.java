@@ -77,7 +77,7 @@ class RowChangesIT {
   void anAbortFailsWhileTheSlotIsThere() throws SQLException {
     String capture = rig.start();
     int sender = (int) Rig.run(direct, "SELECT pid FROM pg_stat_replication").getFirst();
-    Running.signal(sender, "STOP");
+    Running.halt(sender);
     try {
       assertThat(rig.cluster.run("capture", "abort", capture).expect(4).err())
           .contains("server process " + sender + " with the replication slot reprise_");

@@ -256,7 +256,7 @@ class SetbacksIT {
         assertThat(start.errSoFar()).as("nobody was held back").doesNotContain("trying again");
         // The start's own server process stands still, and so does not give it a snapshot.
         var own = (Integer) Rig.run(direct, TAKES_THE_SNAPSHOT).getFirst();
-        Running.signal(own, "STOP");
+        Running.halt(own);
         try {
           Rig.execute(slow, "COMMIT");
           LocalCluster.awaitUntil(
