@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
+import reprise.host.Names;
 import reprise.model.Failure;
 
 /** The {@code reprise} command: the options that all its subcommands share, and its errors. */
@@ -52,6 +53,7 @@ public final class Main {
   public static void main(String[] arguments) {
     SafeText.guardStandardError();
     Logging.forCommand();
+    Names.neverCache();
     // Left to itself the JVM would exit with 1, which means that regressions were found.
     Thread.currentThread()
         .setUncaughtExceptionHandler(

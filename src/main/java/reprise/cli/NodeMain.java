@@ -11,6 +11,7 @@ import reprise.gateway.ServerInUse;
 import reprise.host.Host;
 import reprise.host.LogRotation;
 import reprise.host.Monitor;
+import reprise.host.Names;
 import reprise.host.NodeFolder;
 import reprise.host.NodeLog;
 import reprise.host.PidLock;
@@ -41,6 +42,7 @@ public final class NodeMain {
     NodeLog output = NodeLog.install();
     SafeText.guardStandardError();
     Logging.forNode();
+    Names.neverCache();
     try {
       Deployment deployment = new ClusterFolder(Path.of(arguments[0])).load();
       var polling = Duration.of(Long.parseLong(arguments[2]), ChronoUnit.MICROS);

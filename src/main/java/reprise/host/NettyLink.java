@@ -15,6 +15,7 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLEngine;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
+import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Link;
 
@@ -158,6 +160,13 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
   public boolean isLoopback() {
     return channel.remoteAddress() instanceof InetSocketAddress peer
         && peer.getAddress().isLoopbackAddress();
+  }
+
+  @Override
+  public Optional<Address> peerAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress peer
+        ? Optional.of(new Address(peer.getAddress().getHostAddress(), peer.getPort()))
+        : Optional.empty();
   }
 
   @Override

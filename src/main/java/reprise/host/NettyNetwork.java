@@ -26,6 +26,8 @@ import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.util.NetUtil;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -82,7 +84,7 @@ final class NettyNetwork implements Network {
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true);
     return resolve(address)
-        .thenCompose(resolved -> loop.outcome(tcp.bind(resolved)))
+        .thenCompose(resolved -> loop.outcome(tcp.bind(resolved.getFirst())))
         .thenCompose(
             _ ->
                 hasUnixSocket(address, trust)
@@ -120,6 +122,28 @@ final class NettyNetwork implements Network {
 
   @Override
   public CompletableFuture<Link> connect(Address address, Trust trust) {
+    CompletableFuture<Link> connected =
+        loop.host.polling.isPositive() && hasUnixSocket(address, trust)
+            ? open(address, trust, unixSocket(address))
+            : resolve(address).thenCompose(all -> connectToAny(address, trust, all));
+    return connected.exceptionally(
+        error -> {
+          throw Failure.unreachable("cannot connect to " + address + ": " + reason(error));
+        });
+  }
+
+  /** Tries each in turn, and fails as the first did. */
+  private CompletableFuture<Link> connectToAny(
+      Address address, Trust trust, List<InetSocketAddress> all) {
+    CompletableFuture<Link> first = open(address, trust, all.getFirst());
+    return all.size() == 1
+        ? first
+        : first
+            .exceptionallyCompose(_ -> connectToAny(address, trust, all.subList(1, all.size())))
+            .exceptionallyCompose(_ -> first);
+  }
+
+  private CompletableFuture<Link> open(Address address, Trust trust, SocketAddress socket) {
     var authenticated = new CompletableFuture<Link>();
     var bootstrap =
         new Bootstrap()
@@ -136,24 +160,12 @@ final class NettyNetwork implements Network {
                         authenticated.complete(new NettyLink(loop, channel));
                       }
                     }));
-    CompletableFuture<Done> connected;
-    if (loop.host.polling.isPositive() && hasUnixSocket(address, trust)) {
+    if (socket instanceof DomainSocketAddress) {
       bootstrap.channel(EpollDomainSocketChannel.class);
-      connected = loop.outcome(bootstrap.connect(unixSocket(address)));
     } else {
       bootstrap.channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class);
-      connected =
-          resolve(address).thenCompose(resolved -> loop.outcome(bootstrap.connect(resolved)));
     }
-    return connected
-        .thenCompose(_ -> authenticated)
-        .handle(
-            (link, error) -> {
-              if (error != null) {
-                throw Failure.unreachable("cannot connect to " + address + ": " + reason(error));
-              }
-              return link;
-            });
+    return loop.outcome(bootstrap.connect(socket)).thenCompose(_ -> authenticated);
   }
 
   @Override
@@ -193,17 +205,10 @@ final class NettyNetwork implements Network {
     return new DomainSocketAddress("\0reprise " + address);
   }
 
-  private CompletableFuture<InetSocketAddress> resolve(Address address) {
+  private CompletableFuture<List<InetSocketAddress>> resolve(Address address) {
     return NetUtil.isValidIpV4Address(address.host())
-        ? completedFuture(new InetSocketAddress(address.host(), address.port()))
-        : loop.offload(
-            () -> {
-              var resolved = new InetSocketAddress(address.host(), address.port());
-              if (resolved.isUnresolved()) {
-                throw Failure.badInput("unknown host");
-              }
-              return resolved;
-            });
+        ? completedFuture(List.of(new InetSocketAddress(address.host(), address.port())))
+        : loop.offload(() -> Names.resolve(address));
   }
 
   /** The system's own words, without the call and the address that Netty puts around them. */

@@ -1,6 +1,7 @@
 package reprise.pgwire;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -10,6 +11,7 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Link;
 
@@ -71,6 +73,7 @@ public final class Wire {
   private int limit = MAX_MESSAGE_BYTES;
   private int limitInParts;
   private int missingBytes;
+  private long undelivered;
   private char sentAlready;
   private boolean endUntold;
   private boolean paused;
@@ -152,6 +155,7 @@ public final class Wire {
     buffered = null;
     outgoing.truncate(0);
     message.writeTo(outgoing);
+    noteIfClosed((char) outgoing.array()[0], outgoing.size());
     outbox.send(outgoing.array(), 0, outgoing.size());
     if (outgoing.size() > KEPT_BUFFER_BYTES) {
       outgoing = new ByteWriter();
@@ -185,6 +189,7 @@ public final class Wire {
 
   /** Passes a message on as it is. */
   public void forward(Frame frame) {
+    noteIfClosed(frame.type(), frame.length());
     if (sentAlready != 0 && frame.type() == sentAlready) {
       return;
     }
@@ -225,6 +230,23 @@ public final class Wire {
 
   public boolean isLoopback() {
     return link.isLoopback();
+  }
+
+  /** As {@link Link#peerAddress}. */
+  public Optional<Address> peerAddress() {
+    return link.peerAddress();
+  }
+
+  /** Whether a server would have flushed what this wire has been given since it closed. */
+  public boolean hasFailedToFlush() {
+    return undelivered >= SERVER_BUFFER_BYTES;
+  }
+
+  private void noteIfClosed(char type, int bytes) {
+    if (closed) {
+      undelivered +=
+          type == 'Z' || FLUSHED_BY_SERVERS.indexOf(type) >= 0 ? SERVER_BUFFER_BYTES : bytes;
+    }
   }
 
   /** Delivers no further message until {@link #resume}. */

@@ -1,5 +1,6 @@
 package reprise.runtime;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLEngine;
 import reprise.model.Done;
@@ -37,6 +38,11 @@ public interface Link {
   CompletableFuture<Done> startTls(SSLEngine engine, byte[] received);
 
   boolean isLoopback();
+
+  /** The other end's numeric address, if it has one. */
+  default Optional<Address> peerAddress() {
+    return Optional.empty();
+  }
 
   /**
    * Leaves the link, open or closed, to another loop of the node, and runs {@code arrived} there.

@@ -12,6 +12,7 @@ import org.postgresql.ssl.NonValidatingFactory;
 import reprise.model.Failure;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Wire;
+import reprise.runtime.Address;
 import reprise.runtime.Env;
 import reprise.runtime.Link;
 import reprise.runtime.Network;
@@ -33,7 +34,16 @@ public final class Dialer {
 
   /** The caller must {@link Wire#handTo} its own handler as soon as the future completes. */
   public CompletableFuture<Wire> dial() {
-    return env.network().connect(url.address(), Network.Trust.FOREIGN).thenCompose(this::secure);
+    return dial(url.address());
+  }
+
+  /** Reaches the server of an open session, wherever the URL's name leads by now. */
+  public CompletableFuture<Wire> dialBeside(Wire session) {
+    return dial(session.peerAddress().orElse(url.address()));
+  }
+
+  private CompletableFuture<Wire> dial(Address address) {
+    return env.network().connect(address, Network.Trust.FOREIGN).thenCompose(this::secure);
   }
 
   private CompletableFuture<Wire> secure(Link link) {

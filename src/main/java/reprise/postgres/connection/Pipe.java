@@ -161,9 +161,9 @@ public final class Pipe {
     return status == 'I' && isSettled();
   }
 
-  /** Whether every request so far was followed by a Sync, and that was answered. */
+  /** Whether every request but a Close was followed by a Sync, and that was answered. */
   public boolean isSettled() {
-    return !unsynced && readiesDue == 0;
+    return !unsynced && !skipping && readiesDue == 0;
   }
 
   /** Whether no reply is due. */
@@ -211,9 +211,10 @@ public final class Pipe {
       listener.skipped();
     } else {
       skipping = false;
-      unsynced = !request.endsInReady();
-      readiesDue += unsynced ? 0 : 1;
-      readiesAsked += unsynced ? 0 : 1;
+      // A Close begins no transaction.
+      unsynced = type == 'C' ? unsynced : !request.endsInReady();
+      readiesDue += request.endsInReady() ? 1 : 0;
+      readiesAsked += request.endsInReady() ? 1 : 0;
       awaited.addLast(request);
     }
   }

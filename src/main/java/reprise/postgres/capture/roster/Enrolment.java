@@ -106,8 +106,7 @@ public final class Enrolment implements FrontDoor.Service {
               folders.forEach(joining::getReady);
             }));
     new PeerWatch(env, lives, proxy, peers).begin(life, earlier, control);
-    proxy.requireClearance(
-        () -> cleared.isDone() ? cleared : new OffLoop(env).start(this::leaveWord));
+    proxy.requireClearance(cleared::isDone, () -> new OffLoop(env).start(this::leaveWord));
     control
         .answer(Incarnation.METHOD, _ -> incarnation.name())
         .answer(UNREPORTED, _ -> word != null && !Futures.succeeded(word));

@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.probe;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import reprise.model.Done;
@@ -34,11 +35,44 @@ public final class IdleQueries {
     asking = true;
     probes.readCommitted(this::failed);
     probing.accept(this::failed);
+    return endWith(Frontend.Signal.SYNC, _ -> {});
+  }
+
+  /**
+   * Asks what may be no PostgreSQL server, and so take only a Query. But that would drop an unnamed
+   * statement.
+   */
+  public CompletableFuture<Done> askAnyServer(
+      String sql, boolean hasUnnamedStatement, Consumer<Frame> replies) {
+    asking = true;
+    Consumer<Frame> heard =
+        replies.andThen(
+            reply -> {
+              if (reply.type() == 'E') {
+                failed(reply);
+              }
+            });
+    if (!hasUnnamedStatement) {
+      return endWith(new Frontend.Query(sql), heard);
+    }
+    String name = Probes.PORTAL;
+    List.<Frontend>of(
+            new Frontend.Close(false, name),
+            new Frontend.Parse(name, sql, List.of()),
+            new Frontend.Bind(name, name, List.of(), List.of(), List.of()),
+            new Frontend.Execute(name, 0),
+            new Frontend.Close(false, name))
+        .forEach(message -> pipe.send(message, Pipe.muted(heard)));
+    return endWith(Frontend.Signal.SYNC, heard);
+  }
+
+  private CompletableFuture<Done> endWith(Frontend last, Consumer<Frame> replies) {
     var answered = new CompletableFuture<Done>();
     pipe.send(
-        Frontend.Signal.SYNC,
+        last,
         Pipe.muted(
             reply -> {
+              replies.accept(reply);
               if (reply.type() == 'Z') {
                 asking = false;
                 answered.complete(Done.DONE);

@@ -16,7 +16,7 @@ final class LargeTexts {
   }
 
   /** Call it off the loop. Even if it refuses, the memory stays charged until {@link #release}. */
-  Preview read(String text, Supplier<Preview> reader) {
+  <T> T read(String text, Supplier<T> reader) {
     charge((long) ParseCost.BYTES_PER_CHAR * text.length());
     var weight = new ParseCost(text);
     if (weight.isTooDeep()) {

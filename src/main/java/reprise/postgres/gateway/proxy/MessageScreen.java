@@ -9,6 +9,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
+import reprise.pgwire.Wire;
 import reprise.postgres.gateway.probe.CheckInterval;
 import reprise.postgres.gateway.probe.IdleQueries;
 import reprise.postgres.gateway.probe.Loss;
@@ -59,7 +60,11 @@ final class MessageScreen {
   /** Whether all is known of the next message. If not, the session is advanced once it is. */
   boolean isDone(Frame next) {
     if (!begun && next.missingBytes() > 0) {
-      obstacle = "a client sent a message of over 64 MiB, which cannot be recorded";
+      obstacle =
+          next.length() + next.missingBytes() - 1 > Wire.MAX_MESSAGE_BYTES
+              ? "a client sent a message of over 64 MiB, which cannot be recorded"
+              : "clients sent more large messages at once than fit in the gateway's heap: raise its"
+                  + " heap_mib";
     } else if (!begun) {
       text = text == null ? textOf(next, recorder) : text;
       if (text != null && !begin(text, next.type() == 'Q')) {

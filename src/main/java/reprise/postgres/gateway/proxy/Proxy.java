@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ import reprise.postgres.gateway.record.RawWriter;
 import reprise.postgres.gateway.record.Recording;
 import reprise.postgres.gateway.redact.PasswordExposures;
 import reprise.postgres.gateway.statement.Deallocation;
+import reprise.postgres.gateway.statement.StatementPool;
 import reprise.postgres.gateway.wire.Cancels;
 import reprise.postgres.gateway.wire.IdleWireListener;
 import reprise.postgres.gateway.wire.MemoryBudget;
@@ -62,6 +64,7 @@ public final class Proxy implements FrontDoor.Service {
   private final Incarnation incarnation;
   private final Seat seat;
   private final Vault vault;
+  private final CapturedDatabase captured;
   private final Supplier<CompletableFuture<String>> database;
 
   private final Deallocation deallocation =
@@ -116,8 +119,10 @@ public final class Proxy implements FrontDoor.Service {
     this.vault = vault;
     this.database = database;
     dialer = new Dialer(env, url);
-    var commons =
-        new Worker.Commons(deallocation, veto, exposures, new MemoryBudget(env.heapBytes() / 2));
+    captured = new CapturedDatabase(env, url);
+    var budget = new MemoryBudget(env.heapBytes() / 2);
+    var statements = new StatementPool(env.heapBytes() / 3, budget::charge);
+    var commons = new Worker.Commons(deallocation, veto, exposures, budget, statements, captured);
     loops.forEach(loop -> loads.put(new Worker(loop, url, commons), 0));
   }
 
@@ -158,9 +163,21 @@ public final class Proxy implements FrontDoor.Service {
         .answer(GatewayControl.ABANDON, this::abandon);
   }
 
-  /** Has each first request to the URL's database wait for this, which any loop may call. */
-  public void requireClearance(Supplier<CompletableFuture<Done>> clearance) {
-    tellAll(worker -> worker.clearance = clearance);
+  /**
+   * Until it is given, a first request that may be to the URL's database waits for it. Any loop may
+   * call these.
+   */
+  public void requireClearance(BooleanSupplier given, Supplier<CompletableFuture<Done>> clearance) {
+    Worker.Clearance ifCaptured =
+        named ->
+            given.getAsBoolean()
+                ? Futures.done()
+                : named
+                    ? clearance.get()
+                    : captured
+                        .mayHaveOtherNames()
+                        .thenCompose(may -> may ? clearance.get() : Futures.done());
+    tellAll(worker -> worker.clearance = ifCaptured);
   }
 
   @Override
@@ -207,7 +224,7 @@ public final class Proxy implements FrontDoor.Service {
         .thenCompose(
             here ->
                 here ? CompletableFuture.completedFuture(true) : Cancels.toPeers(peers(), request))
-        .thenCompose(taken -> taken ? Futures.done() : Cancels.toServer(dialer, request));
+        .thenCompose(taken -> taken ? Futures.done() : Cancels.toServer(dialer.dial(), request));
   }
 
   /** Returns false if the session is not this gateway's. */
@@ -262,6 +279,7 @@ public final class Proxy implements FrontDoor.Service {
     if (recording == null) {
       // Behind a pooler, the next transaction's process may lack the probes' statements.
       deallocation.setPossible(next.hazards().deallocatesUnnamed() || next.hazards().pooled());
+      captured.expectCapture(next.hazards().pooled());
       veto.reset();
       exposures.reset(next.hazards());
     }

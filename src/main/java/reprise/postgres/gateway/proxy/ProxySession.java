@@ -26,6 +26,7 @@ import reprise.postgres.gateway.statement.SimpleQuery;
 import reprise.postgres.gateway.statement.StateChanges;
 import reprise.postgres.gateway.wire.Cancels;
 import reprise.postgres.gateway.wire.LargeReplies;
+import reprise.postgres.gateway.wire.LargeRequests;
 import reprise.postgres.gateway.wire.LoginRelay;
 import reprise.postgres.gateway.wire.OutgoingMessage;
 import reprise.postgres.gateway.wire.PendingCancel;
@@ -38,11 +39,21 @@ import reprise.runtime.Futures;
 
 /** One client and its own server connection. Messages pass as they are, unless it is recorded. */
 final class ProxySession {
-  /** More than the sockets hold, so that a server would have noticed its client's end by then. */
+  /** More than the sockets hold, so that a server would have waited for its client by then. */
   private static final int MAX_UNREAD_BYTES = 16 << 20;
 
   /** A cancel of the gateway's own that comes late would hit a later statement. */
   private static final Duration FOR_OWN_CANCEL = Duration.ofMinutes(5);
+
+  /** How long a recorder listens for the outcome of what a client that is gone had under way. */
+  private static final Duration FOR_THE_OUTCOME = Duration.ofSeconds(2);
+
+  private static final Loss UNTOLD =
+      Loss.unrecordable("the server did not say which database a pooler's name stands for");
+  private static final Loss FORGOTTEN =
+      Loss.unrecordable(
+          "a client ran a prepared statement that did not fit in the gateway's heap: raise its"
+              + " heap_mib");
 
   private static final Logger LOG = LoggerFactory.getLogger(ProxySession.class);
   private static final Frame TERMINATE = OutgoingMessage.frameOf(Frontend.Signal.TERMINATE);
@@ -79,7 +90,9 @@ final class ProxySession {
   private final Wire server;
   private final Pipe pipe;
   private final Pipe.Listener toClient;
-  private final SessionMemory memory = new SessionMemory();
+  private final SessionMemory memory;
+  private final LargeRequests large;
+  private final Whereabouts whereabouts;
   private final ReportedSettings reported = new ReportedSettings();
   private final UnsentMessages waiting = new UnsentMessages();
   private final CompletableFuture<Done> over = new CompletableFuture<>();
@@ -100,7 +113,14 @@ final class ProxySession {
   /** Whether a message has gone to the server since its latest greeting. */
   private boolean served;
 
-  private long unreadBytes;
+  /** Whether the server's latest message was a notice. */
+  private boolean noticed;
+
+  private boolean locating;
+  private boolean hungUp;
+
+  /** Whether the server has said that it ends the session. */
+  private boolean dismissed;
 
   /** What has been read past a slow client at a capture's end, as charged to the budget. */
   private long readPast;
@@ -110,12 +130,23 @@ final class ProxySession {
   private boolean surveyed;
   private ClientState clientState = ClientState.SENDING;
 
-  /** {@code login} is null for a session that is never recorded, as one on another database. */
-  ProxySession(Worker worker, FrontDoor.Client client, Wire server, @Nullable SessionState login) {
+  /**
+   * @param login null for a replication connection, which is never recorded
+   * @param named whether the client asked for the URL's database
+   */
+  ProxySession(
+      Worker worker,
+      FrontDoor.Client client,
+      Wire server,
+      @Nullable SessionState login,
+      boolean named) {
     this.worker = worker;
     this.client = client;
     this.server = server;
     this.login = login;
+    memory = new SessionMemory(worker.commons.statements());
+    large = new LargeRequests(worker.env, worker.commons.budget(), waiting, new ForRoom());
+    whereabouts = new Whereabouts(worker.commons.database(), named);
     toClient = client.wire()::forward;
     pipe =
         new Pipe(
@@ -148,7 +179,31 @@ final class ProxySession {
 
   /** Whether it has a transaction open. */
   boolean isBusy() {
-    return login != null && (!pipe.isIdle() || (recorder != null && recorder.isRestating()));
+    return mayBeCaptured() && (!pipe.isIdle() || (recorder != null && recorder.isRestating()));
+  }
+
+  private boolean mayBeCaptured() {
+    Whereabouts.Place place = whereabouts.place();
+    return login != null
+        && (recorder != null
+            || place == Whereabouts.Place.CAPTURED
+            || place == Whereabouts.Place.UNASKED);
+  }
+
+  /** Asks an idle session which database it is in. */
+  private CompletableFuture<Done> locate() {
+    locating = true;
+    busySince = worker.env.nanoTime();
+    CompletableFuture<Done> asked =
+        whereabouts
+            .ask(worker.env, idleQueries, memory.statement("") != null)
+            .applyToEither(over, done -> done);
+    return asked.whenCompleteAsync(
+        (_, _) -> {
+          locating = false;
+          advance();
+        },
+        worker.env);
   }
 
   /** That of its open transaction. */
@@ -191,6 +246,11 @@ final class ProxySession {
     return handshake.isMeantBy(request);
   }
 
+  /** Completes once the server has had a cancel for it. */
+  CompletableFuture<Done> signal() {
+    return worker.toServer(server, handshake.cancel());
+  }
+
   /** Takes a cancel that is on its way to the server, and returns that. */
   CompletableFuture<Done> cancel(CompletableFuture<Done> arrived) {
     if (holdsBack()) {
@@ -210,7 +270,7 @@ final class ProxySession {
   CompletableFuture<Done> survey() {
     GatewayControl.Survey survey = worker.survey();
     if (survey == null
-        || login == null
+        || !mayBeCaptured()
         || recorder != null
         || clientState != ClientState.SENDING
         || over.isDone()
@@ -218,12 +278,18 @@ final class ProxySession {
       surveyDue = false;
       return Futures.done();
     }
-    surveyDue = !pipe.isIdle() || waiting.isAmidMessage() || worker.isHolding();
+    surveyDue = locating || !pipe.isIdle() || waiting.isAmidMessage() || worker.isHolding();
     if (surveyDue) {
       return Futures.done();
     }
+    if (whereabouts.place() == Whereabouts.Place.UNASKED) {
+      // One that has sent nothing may have no server process yet.
+      surveyDue = served;
+      return served ? locate() : Futures.done();
+    }
     busySince = worker.env.nanoTime();
-    surveyed = true;
+    CompletableFuture<Done> read =
+        worker.earlier().read(memory.namedStatements()).whenComplete((_, _) -> surveyed = true);
     return idleQueries
         .ask(
             failed -> {
@@ -234,7 +300,8 @@ final class ProxySession {
               }
               probes.prepare(failed);
             })
-        .applyToEither(over, done -> done);
+        .applyToEither(over, done -> done)
+        .thenCompose(_ -> read);
   }
 
   /** Passes on what may go now. */
@@ -243,7 +310,7 @@ final class ProxySession {
       survey();
     }
     try {
-      while (admits(waiting.peek())) {
+      while (admits(waiting.peek()) && !client.wire().hasFailedToFlush()) {
         if (waiting.isAmidMessage()) {
           gapScreen.taken();
           server.forward(waiting.remove());
@@ -256,13 +323,23 @@ final class ProxySession {
     } catch (RuntimeException | StackOverflowError bug) {
       breakOff(bug);
     }
+    if (client.wire().hasFailedToFlush()) {
+      hangUp();
+    }
+    if (large.isCharged()
+        && waiting.isEmpty()
+        && server.writable()
+        && pipe.isAnswered()
+        && (recorder == null || !recorder.isRestating())) {
+      large.release();
+    }
     if (!holdsBack()) {
       cancel.lapse();
       if (clientState != ClientState.SENDING) {
         server.shutdownOutput();
       }
     }
-    if (waiting.isFull() || !server.writable()) {
+    if (waiting.isFull() || large.isWaiting() || !server.writable()) {
       client.wire().pause();
     } else {
       client.wire().resume();
@@ -281,7 +358,7 @@ final class ProxySession {
   /** Behind a slow client, the statement may have ended unseen, so it is left to the server. */
   private void interrupt() {
     if (client.wire().writable()) {
-      standStill(worker.toServer(handshake.cancel()), false);
+      standStill(signal(), false);
     }
   }
 
@@ -296,7 +373,7 @@ final class ProxySession {
 
   /** Whether some of what the client has asked for is still to go to the server. */
   private boolean holdsBack() {
-    return !waiting.isEmpty() || (recorder != null && recorder.isRestating());
+    return !waiting.isEmpty() || large.isWaiting() || (recorder != null && recorder.isRestating());
   }
 
   /** Sends what the gateway has to send first. Returns whether the client's next may go now. */
@@ -318,9 +395,9 @@ final class ProxySession {
   }
 
   private Phase phase() {
-    if (over.isDone()) {
+    if (over.isDone() || hungUp) {
       return Phase.ENDED;
-    } else if (idleQueries.isAsking()) {
+    } else if (idleQueries.isAsking() || locating) {
       return Phase.ASKING;
     } else if (cancel.isOnItsWay()) {
       return Phase.CANCELLING;
@@ -355,8 +432,17 @@ final class ProxySession {
         && recorder.isQuiet()) {
       dropRecorder();
     }
-    if (next == null || login == null || (recorder == null && type == 'X')) {
+    if (next == null || login == null || !mayBeCaptured() || (recorder == null && type == 'X')) {
       return next != null;
+    }
+    if (recorder == null
+        && whereabouts.place() == Whereabouts.Place.UNASKED
+        && expectsRecording()
+        && pipe.isIdle()) {
+      if (!worker.isHolding()) {
+        Futures.detach(worker.env, locate());
+      }
+      return false;
     }
     if (recorder == null && recording != null && (!isInGapOf(recording) || rejoins(recording))) {
       served = false;
@@ -375,7 +461,9 @@ final class ProxySession {
       busySince = worker.env.nanoTime();
       screening =
           new MessageScreen(recorder, worker, idleQueries, memory.checkInterval, this::advance);
-      sessionOpening = new SessionOpening(recorder, known, login, handshake.process());
+      sessionOpening =
+          new SessionOpening(
+              recorder, known, login, handshake.process(), worker.earlier(), this::advance);
       if (!sessionOpening.proceed(idleQueries)) {
         return false;
       }
@@ -392,6 +480,10 @@ final class ProxySession {
         || pipe.isCopyingIn()
         || "dcf".indexOf(type) >= 0
         || !(pipe.isIdle() || pipe.awaitsReady());
+  }
+
+  private boolean expectsRecording() {
+    return worker.recording() != null || worker.survey() != null;
   }
 
   private boolean isInGapOf(Recording recording) {
@@ -415,7 +507,7 @@ final class ProxySession {
 
   private boolean isCleared() {
     if (clearance == null) {
-      clearance = worker.clearance.get();
+      clearance = worker.clearance.ask(whereabouts.isNamed());
       clearance.whenCompleteAsync(
           (_, error) -> {
             if (error == null) {
@@ -451,7 +543,10 @@ final class ProxySession {
 
   /** What a long transaction has kept waiting may be from before the capture. */
   private boolean hearsOfTheCapture(Recording recording) {
-    return login != null && !recording.early && (recorder == null || !recorder.early);
+    return login != null
+        && whereabouts.place() == Whereabouts.Place.CAPTURED
+        && !recording.early
+        && (recorder == null || !recorder.early);
   }
 
   private boolean admitsRecorded(SessionRecorder recorder, MessageScreen screening, Frame next) {
@@ -459,6 +554,9 @@ final class ProxySession {
       return false;
     }
     Loss obstacle = screening.obstacle();
+    if (obstacle == null && memory.hasForgotten(next)) {
+      obstacle = FORGOTTEN;
+    }
     if (obstacle == null && meetsAnImplicitBlock(recorder, next.type(), screening.query())) {
       obstacle =
           Loss.unrecordable(
@@ -554,10 +652,13 @@ final class ProxySession {
 
   /** A salvage lacks all of a transaction that is not recorded whole. */
   private void prolongGap() {
+    Recording current = worker.recording();
     if (recorder != null) {
       prolongGap(recorder.recording, recorder.sessionLog.loss());
-    } else if (inGap != null) {
+    } else if (inGap != null && mayBeCaptured()) {
       prolongGap(inGap.recording, inGap.why);
+    } else if (whereabouts.place() == Whereabouts.Place.UNTOLD && current != null) {
+      prolongGap(current, UNTOLD);
     }
   }
 
@@ -577,6 +678,7 @@ final class ProxySession {
     if (before != ClientState.SENDING) {
       return;
     }
+    large.end();
     if (!waiting.isCutShort()) {
       // In a COPY, PostgreSQL 13 takes the first for an error and goes on.
       waiting.add(TERMINATE);
@@ -586,6 +688,30 @@ final class ProxySession {
     if (recorder != null && memory.checkInterval.value().isPositive()) {
       worker.env.schedule(memory.checkInterval.value(), server::shutdownOutput);
     }
+  }
+
+  /**
+   * A write to the client has failed, at which a server would have rolled back and ended. This one
+   * has gone on meanwhile, and may write nothing more before it commits, so it gets a cancel too.
+   */
+  private void hangUp() {
+    if (hungUp || dismissed || over.isDone()) {
+      return;
+    }
+    hungUp = true;
+    waiting.clear();
+    if (noticed || !pipe.isAnswered()) {
+      Futures.detach(worker.env, signal());
+    }
+    if (recorder == null) {
+      server.close();
+      return;
+    }
+    if (recorder.isQuiet()) {
+      recorder.take(TERMINATE, null);
+    }
+    server.shutdownOutput();
+    worker.env.schedule(FOR_THE_OUTCOME, server::close);
   }
 
   private void dropRecorder() {
@@ -653,11 +779,34 @@ final class ProxySession {
     server.close();
   }
 
+  private final class ForRoom implements LargeRequests.Owner {
+    @Override
+    public boolean mayBeRecorded() {
+      return mayBeCaptured() && expectsRecording();
+    }
+
+    @Override
+    public void waited() {
+      if (large.isWaiting()
+          && large.isCharged()
+          && recorder != null
+          && !pipe.awaitsReady()
+          && !pipe.isAnswered()) {
+        // The answers to its own pipeline free the room that that takes.
+        pipe.flush();
+      }
+      advance();
+    }
+  }
+
   private final class FromClient implements Wire.Handler {
     @Override
     public void message(Frame frame) {
       guarded(
           () -> {
+            if (over.isDone() || large.takes(frame)) {
+              return;
+            }
             if (waiting.mayBeBypassedBy(frame) && admits(frame)) {
               send(frame);
             } else {
@@ -691,7 +840,12 @@ final class ProxySession {
     @Override
     public void closed() {
       caughtUp();
+      // Nothing is read from a client that is done, so only a write can have failed.
+      boolean failedToWrite = clientState == ClientState.DONE;
       endInput(ClientState.GONE);
+      if (failedToWrite && noticed) {
+        hangUp();
+      }
       server.resume();
     }
   }
@@ -703,12 +857,11 @@ final class ProxySession {
     @Override
     public void message(Frame frame) {
       guarded(() -> replies.take(frame));
-      if (clientState == ClientState.GONE) {
-        unreadBytes += frame.length();
-        if (unreadBytes > MAX_UNREAD_BYTES) {
-          server.close();
-        }
-      } else if (!client.wire().writable() && !readsPast(frame)) {
+      if (client.wire().hasFailedToFlush()) {
+        hangUp();
+      } else if (clientState != ClientState.GONE
+          && !client.wire().writable()
+          && !readsPast(frame)) {
         server.pause();
       }
     }
@@ -722,11 +875,16 @@ final class ProxySession {
     private void reply(Frame frame) {
       reported.observe(frame);
       if (handshake.isOver()) {
+        noticed = frame.type() == 'N';
+        if (frame.type() == 'Z') {
+          memory.trim();
+        }
         if (frame.type() == 'E' && Backend.parse(frame) instanceof Backend.Report error) {
           if (!idleQueries.isAsking()) {
             cancel.observe(error);
           }
           if (error.isFatal()) {
+            dismissed = true;
             if (recorder != null) {
               recorder.sessionLog.terminated();
             }
@@ -770,6 +928,9 @@ final class ProxySession {
     public void closed() {
       over.complete(Done.DONE);
       dropRecorder();
+      large.end();
+      large.release();
+      memory.close();
       waiting.clear();
       client.wire().close();
       worker.ended(ProxySession.this);

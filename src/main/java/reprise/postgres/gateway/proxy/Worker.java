@@ -10,21 +10,25 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.gateway.FrontDoor;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Startup;
+import reprise.pgwire.Wire;
 import reprise.postgres.connection.Dialer;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.gateway.probe.ProbeVeto;
+import reprise.postgres.gateway.record.EarlierStatements;
 import reprise.postgres.gateway.record.RawWriter;
 import reprise.postgres.gateway.record.Recording;
 import reprise.postgres.gateway.redact.PasswordExposures;
 import reprise.postgres.gateway.statement.Deallocation;
+import reprise.postgres.gateway.statement.ParseCost;
 import reprise.postgres.gateway.statement.StateChanges;
+import reprise.postgres.gateway.statement.StatementPool;
+import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.gateway.wire.Cancels;
 import reprise.postgres.gateway.wire.MemoryBudget;
 import reprise.postgres.raw.GatewayControl;
@@ -42,19 +46,27 @@ public final class Worker {
       Deallocation deallocation,
       ProbeVeto veto,
       PasswordExposures exposures,
-      MemoryBudget budget) {}
+      MemoryBudget budget,
+      StatementPool statements,
+      CapturedDatabase database) {}
+
+  /** Asked at a session's first request, which waits for it. A failure ends the session. */
+  interface Clearance {
+    /** {@code named} is true if the client asked for the URL's database by that name. */
+    CompletableFuture<Done> ask(boolean named);
+  }
 
   final Env env;
   final Commons commons;
 
-  /** Asked at a session's first request, which waits for it. A failure ends the session. */
-  Supplier<CompletableFuture<Done>> clearance = Futures::done;
+  Clearance clearance = _ -> Futures.done();
 
   private final ServerUrl url;
   private final Dialer dialer;
   private final Set<ProxySession> sessions = new LinkedHashSet<>();
   private @Nullable Recording recording;
   private @Nullable SessionStatePoller poller;
+  private @Nullable EarlierStatements earlier;
   private boolean holding;
   private long heldSince;
 
@@ -69,10 +81,10 @@ public final class Worker {
    * Connects a paused client to the server.
    *
    * @param gone completes if the client leaves first
-   * @param recorded whether it asked for the URL's database
+   * @param named whether it asked for the URL's database
    */
   void admit(
-      FrontDoor.Client client, CompletableFuture<Done> gone, String database, boolean recorded) {
+      FrontDoor.Client client, CompletableFuture<Done> gone, String database, boolean named) {
     var parameters = new LinkedHashMap<>(client.parameters());
     parameters.put("database", database);
     dialer
@@ -85,19 +97,21 @@ public final class Worker {
                 server.close();
                 client.ended().run();
               } else {
-                var session =
-                    new ProxySession(this, client, server, recorded ? login(parameters) : null);
-                session.runsUnrecordedSql = recorded && Replication.isLogical(parameters);
+                var session = new ProxySession(this, client, server, login(parameters), named);
+                session.runsUnrecordedSql = named && Replication.isLogical(parameters);
                 sessions.add(session);
                 session.start(new Startup.Hello(client.hello().version(), parameters));
               }
             });
   }
 
-  /** Call it on the loop that the client's wire is on. */
+  /**
+   * Call it on the loop that the client's wire is on. With any other SQLSTATE, libpq would take the
+   * server to be up, and try no other host.
+   */
   static void turnAway(FrontDoor.Client client, Throwable error) {
     String why = "the gateway cannot reach PostgreSQL: " + Failure.describe(error);
-    client.wire().send(Backend.Report.fatal("08006", why));
+    client.wire().send(Backend.Report.fatal("57P03", why));
     client.wire().close();
     client.ended().run();
   }
@@ -119,13 +133,13 @@ public final class Worker {
     return sessions.stream()
         .filter(session -> session.isMeantBy(request))
         .findAny()
-        .map(session -> session.cancel(toServer(request)).thenApply(_ -> true))
+        .map(session -> session.cancel(session.signal()).thenApply(_ -> true))
         .orElse(CompletableFuture.completedFuture(false));
   }
 
   /** Completes once the server has signalled the session. */
-  CompletableFuture<Done> toServer(Startup.Cancel request) {
-    return Cancels.toServer(dialer, request);
+  CompletableFuture<Done> toServer(Wire session, Startup.Cancel request) {
+    return Cancels.toServer(dialer.dialBeside(session), request);
   }
 
   /** Holds new transactions back. */
@@ -163,6 +177,7 @@ public final class Worker {
 
   void survey(Recording.Shared shared, RawWriter.Feed feed) {
     endSurvey();
+    readEarlierBy(shared.survey());
     var rehearsal = new Recording(env, shared, feed, commons.veto(), commons.exposures());
     rehearsal.open(Set.of());
     rehearsal.discard();
@@ -197,7 +212,32 @@ public final class Worker {
 
   /** The survey goes on, since it tells when a session must be greeted afresh. */
   void record(Recording.Shared shared, RawWriter.Feed feed) {
+    if (!shared.survey().equals(survey())) {
+      readEarlierBy(shared.survey());
+    }
     recording = new Recording(env, shared, feed, commons.veto(), commons.exposures());
+  }
+
+  /** Ask during a survey or a recording. */
+  EarlierStatements earlier() {
+    return Objects.requireNonNull(earlier);
+  }
+
+  private void readEarlierBy(GatewayControl.Survey survey) {
+    var shapes = new StatementShapes(survey);
+    earlier =
+        new EarlierStatements(
+            env,
+            text -> {
+              var texts = new LargeTexts(commons.budget());
+              try {
+                return ParseCost.isLarge(text)
+                    ? texts.read(text, () -> shapes.read(text))
+                    : shapes.read(text);
+              } finally {
+                texts.release();
+              }
+            });
   }
 
   /** The capture's first snapshot has been taken. */

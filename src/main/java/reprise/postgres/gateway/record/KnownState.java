@@ -27,6 +27,7 @@ public final class KnownState {
   /** Whether the latest answer still holds, or will when it comes. */
   private boolean current = true;
 
+  private boolean asked;
   private boolean locksInDoubt;
   private boolean askedOfLocks;
 
@@ -38,6 +39,11 @@ public final class KnownState {
   /** Whether the state is known without asking, and ready to be recorded. */
   Probes.@Nullable Held held() {
     return current ? held : null;
+  }
+
+  /** Its server process may not have been new at its login. */
+  void distrustLogin() {
+    current &= asked;
   }
 
   public boolean isOutdated() {
@@ -57,6 +63,7 @@ public final class KnownState {
     // A question that failed has not looked at the locks.
     askedOfLocks = locksInDoubt || (held == null && askedOfLocks);
     locksInDoubt = false;
+    asked = true;
     held = null;
     current = true;
     // The probes that count draws call set_config too.

@@ -20,6 +20,7 @@ import reprise.postgres.connection.Pipe;
 import reprise.postgres.gateway.probe.CheckInterval;
 import reprise.postgres.gateway.statement.KeywordPattern;
 import reprise.postgres.gateway.statement.ParsedStatement;
+import reprise.postgres.gateway.statement.StatementPool;
 import reprise.postgres.sql.text.SettingSearch;
 import reprise.postgres.sql.text.Sql;
 import reprise.postgres.sql.text.Tokens;
@@ -32,12 +33,13 @@ import reprise.sqltext.Lexer;
  */
 public final class SessionMemory {
   private static final int MAX_SETTINGS = 256;
+  private static final int MAX_DEALLOCATE_CHARS = 16 << 10;
 
   private static final KeywordPattern MAY_SET = new KeywordPattern("", "set", "[\\s_]");
 
   private static final Pattern SETS_UP = Pattern.compile("(?i)\\s*(set|show|begin|start)\\b");
 
-  private final Map<String, ParsedStatement> confirmed = new HashMap<>();
+  private final KeptStatements confirmed;
 
   /** Parsed statements whose answer is still due. Later requests may already use them. */
   private final Map<String, ParsedStatement> unconfirmed = new HashMap<>();
@@ -62,13 +64,52 @@ public final class SessionMemory {
   /** Whether it has had a {@code statement_timeout}, or has named one. */
   boolean usesTimeout;
 
+  public SessionMemory(StatementPool pool) {
+    confirmed = new KeptStatements(pool);
+  }
+
+  /** Call it at each ReadyForQuery. */
+  public void trim() {
+    confirmed.trim();
+  }
+
+  /** The session has ended. */
+  public void close() {
+    confirmed.removeNamed();
+    forgetUnnamed();
+  }
+
+  /** Whether it is a Bind of a statement for which there may have been no room. */
+  public boolean hasForgotten(Frame frame) {
+    return confirmed.isIncomplete() && frame.type() == 'B' && textRunBy(frame) == null;
+  }
+
+  /** Takes the first part of a message that passes unread. */
+  private Pipe.Listener unread(Frame first, Pipe.Listener next) {
+    computesSettings |= first.type() == 'Q' || first.type() == 'P' || setsByParameter;
+    if (first.type() != 'P') {
+      return next;
+    }
+    String name = Fields.string(first.body());
+    return reply -> {
+      if (reply.type() == '1') {
+        confirmed.forget(name);
+      }
+      next.reply(reply);
+    };
+  }
+
   /** Looks at a client's message that no session recorder records, and wraps its listener. */
   public Pipe.Listener listener(Frame frame, Pipe.Listener next) {
     try {
+      if (frame.missingBytes() > 0) {
+        return unread(frame, next);
+      }
       return switch (frame.type()) {
         case 'P' -> {
           Parsing parsing = parsing(frame);
-          lastParsed = parsing.prepared.sql.text();
+          String text = parsing.prepared.sql.text();
+          lastParsed = text.length() > MAX_DEALLOCATE_CHARS ? "" : text;
           yield parsing.then(next);
         }
         case 'B' -> {
@@ -136,7 +177,7 @@ public final class SessionMemory {
   /** Forgets the statements that a command has dropped, or whose name it has taken over. */
   void tagged(String tag, Tokens sql) {
     switch (tag) {
-      case "DEALLOCATE ALL", "DISCARD ALL" -> confirmed.keySet().removeIf(name -> !name.isEmpty());
+      case "DEALLOCATE ALL", "DISCARD ALL" -> confirmed.removeNamed();
       case "DEALLOCATE" -> confirmed.remove(sql.name(sql.find(0, Set.of(";")) - 1));
       case "PREPARE" -> confirmed.remove(sql.name(1));
       default -> {}
@@ -163,8 +204,8 @@ public final class SessionMemory {
         (name, it) -> it.listedParameters = List.copyOf(types.getOrDefault(name, List.of())));
   }
 
-  List<ParsedStatement> namedStatements() {
-    return confirmed.values().stream().filter(it -> it.named).toList();
+  public List<ParsedStatement> namedStatements() {
+    return confirmed.named();
   }
 
   public @Nullable ParsedStatement statement(String name) {

@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.postgres.gateway.probe.IdleQueries;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.statement.ParsedStatement;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.sql.text.Tokens;
+import reprise.runtime.Futures;
 import reprise.sqltext.Lexer;
 
 /** A session's first record in a capture, which tells how the session stands. */
@@ -24,10 +28,20 @@ public final class SessionOpening {
   private final SessionState login;
   private final int process;
   private final Exchange hello;
+  private final EarlierStatements earlier;
+  private final Runnable advance;
+  private @Nullable CompletableFuture<Done> reading;
   private int tries;
 
   public SessionOpening(
-      SessionRecorder recorder, KnownState known, SessionState login, int process) {
+      SessionRecorder recorder,
+      KnownState known,
+      SessionState login,
+      int process,
+      EarlierStatements earlier,
+      Runnable advance) {
+    this.earlier = earlier;
+    this.advance = advance;
     this.recorder = recorder;
     this.known = known;
     this.login = login;
@@ -37,6 +51,19 @@ public final class SessionOpening {
 
   /** Records the state if it is known, or else asks for it. Returns whether it is done. */
   public boolean proceed(IdleQueries idleQueries) {
+    if (reading == null) {
+      reading = earlier.read(recorder.memory.namedStatements());
+      if (!reading.isDone()) {
+        Futures.detach(
+            recorder.recording.env, reading.thenRunAsync(advance, recorder.recording.env));
+      }
+      if (mayHaveAUsedProcess() && !recorder.recording.hints.settings().isEmpty()) {
+        known.distrustLogin();
+      }
+    }
+    if (!reading.isDone()) {
+      return false;
+    }
     Probes.Held held = known.held();
     if (held == null && tries++ < MAX_TRIES) {
       idleQueries.ask(
@@ -51,6 +78,11 @@ public final class SessionOpening {
     return true;
   }
 
+  /** A pooler's reset leaves the custom settings of earlier clients defined, and empty. */
+  private boolean mayHaveAUsedProcess() {
+    return recorder.recording.hazards.pooled();
+  }
+
   /** The session has ended first, so its state does not matter. */
   public void abandon() {
     record(KnownState.AT_LOGIN);
@@ -63,7 +95,7 @@ public final class SessionOpening {
     startup.keySet().removeIf(login.askedFor()::containsKey);
     startup.putAll(login.startup());
     var unsure = new ArrayList<>(held.unset());
-    if (recorder.memory.computesSettings && !held.settings().isEmpty()) {
+    if (mayHaveAUsedProcess() || (recorder.memory.computesSettings && !held.settings().isEmpty())) {
       unsure.add(SessionState.ANY_SETTING);
     }
     var state =
@@ -80,7 +112,7 @@ public final class SessionOpening {
     recorder.sessionLog.append(hello);
     recorder.memory.namedStatements().forEach(ParsedStatement::meetCapture);
     if (!recorder.early) {
-      recorder.sessionLog.unrun.addEarlier(recorder.memory.namedStatements(), state);
+      recorder.sessionLog.unrun.addEarlier(recorder.memory.namedStatements(), state, earlier);
     }
   }
 

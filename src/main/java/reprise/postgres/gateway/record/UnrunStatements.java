@@ -2,16 +2,17 @@ package reprise.postgres.gateway.record;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import reprise.model.Hashes;
 import reprise.model.Statement;
 import reprise.pgwire.Backend;
+import reprise.postgres.gateway.record.EarlierStatements.Extent;
 import reprise.postgres.gateway.statement.ParsedStatement;
-import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.result.ResultColumns;
-import reprise.postgres.sql.text.Verb;
 
 /**
  * Records the statements that a client has prepared and not run by the end of their transaction,
@@ -44,20 +45,27 @@ final class UnrunStatements {
    * Records those from before the capture. A pool's sessions mostly have the same ones, so one
    * session speaks for all that are in its state.
    */
-  void addEarlier(List<ParsedStatement> statements, SessionState state) {
-    int alike = List.of(state.user(), state.startup(), state.settings()).hashCode();
+  void addEarlier(List<ParsedStatement> statements, SessionState state, EarlierStatements read) {
+    int alike =
+        List.of(state.user(), unlabelled(state.startup()), unlabelled(state.settings())).hashCode();
     for (ParsedStatement statement : statements) {
       if (recording.earlierStatements.add(Hashes.of(hashOf(statement), alike))) {
-        record(statement);
+        record(statement, read.extentOf(statement));
       }
     }
+  }
+
+  private static Map<String, String> unlabelled(Map<String, String> settings) {
+    var others = new HashMap<>(settings);
+    others.remove("application_name");
+    return others;
   }
 
   /** Call it when no transaction is open. */
   void flush() {
     for (ParsedStatement statement : pending) {
       if (!statement.recorded && isNew(statement)) {
-        record(statement);
+        record(statement, Extent.of(recording.shapes.of(statement)));
       }
     }
     pending.clear();
@@ -72,18 +80,16 @@ final class UnrunStatements {
 
   private static long hashOf(ParsedStatement statement) {
     int described = List.of(statement.parameterTypes, statement.describedParameters).hashCode();
-    long text = Hashes.of(Hashes.of(statement.sql.text()), statement.describedColumns.size());
+    long text = Hashes.of(statement.textHash(), statement.describedColumns.size());
     return Hashes.of(text, described);
   }
 
-  private void record(ParsedStatement statement) {
-    StatementShapes.Shape shape = recording.shapes.of(statement);
-    if (shape.secret() || shape.verb() == Verb.UNREPLAYED || !shape.executes().isEmpty()) {
-      // Its text may hold a password.
+  private void record(ParsedStatement statement, Extent extent) {
+    if (extent == Extent.NOTHING) {
       return;
     }
-    // The columns of a FETCH are those of a cursor that may be gone.
-    List<Backend.Column> columns = shape.mayBeAnalysed() ? statement.describedColumns : List.of();
+    List<Backend.Column> columns =
+        extent == Extent.TEXT_AND_COLUMNS ? statement.describedColumns : List.of();
     Exchange record = sessionLog.newExchange(Exchange.Type.PREPARED);
     record.end = record.start;
     record.statement =

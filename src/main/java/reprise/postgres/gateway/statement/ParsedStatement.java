@@ -2,6 +2,7 @@ package reprise.postgres.gateway.statement;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Hashes;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.postgres.raw.Exchange;
@@ -13,7 +14,11 @@ import reprise.sqltext.Token;
 
 /** A statement that a client has parsed. */
 public final class ParsedStatement {
-  public final Sql sql;
+  private static final int BYTES_PER_COLUMN = 128;
+
+  /** It is only ever replaced by an equal one. */
+  public Sql sql;
+
   public final List<Integer> parameterTypes;
   public final boolean named;
 
@@ -55,11 +60,48 @@ public final class ParsedStatement {
   public @Nullable FastPath fastPath;
 
   private @Nullable String shapeKey;
+  private long textHash;
+  private @Nullable StatementPool pool;
+  private StatementPool.@Nullable Share<Sql> sharedText;
+  private StatementPool.@Nullable Share<List<Backend.Column>> sharedColumns;
+  private StatementPool.@Nullable Share<ResultDescription> sharedResult;
 
   public ParsedStatement(Sql sql, List<Integer> parameterTypes, boolean named) {
     this.sql = sql;
     this.parameterTypes = parameterTypes;
     this.named = named;
+  }
+
+  /** From now until its {@link #release}, its text and new descriptions are the pool's. */
+  public void keepIn(StatementPool shared) {
+    pool = shared;
+    // Its key is a second text if it has comments.
+    int copies = sql.text().contains("/*") || sql.text().contains("--") ? 2 : 1;
+    sharedText = shared.share(sql, (long) copies * sql.text().length());
+    sql = sharedText.value;
+    shapeKey = sql.text().equals(shapeKey) ? sql.text() : shapeKey;
+  }
+
+  public void release() {
+    if (pool != null) {
+      pool = null;
+      letGo(sharedText);
+      letGo(sharedColumns);
+      letGo(sharedResult);
+      sharedColumns = null;
+      sharedResult = null;
+    }
+  }
+
+  private static void letGo(StatementPool.@Nullable Share<?> share) {
+    if (share != null) {
+      share.release();
+    }
+  }
+
+  public long textHash() {
+    textHash = textHash == 0 ? Hashes.of(sql.text()) : textHash;
+    return textHash;
   }
 
   /** The text that all executions share. */
@@ -78,7 +120,14 @@ public final class ParsedStatement {
   /** Takes a RowDescription or a NoData, and ignores other messages. */
   public void describe(Frame frame, ResultDescription.Reader reader) {
     if (frame.type() == 'T' || frame.type() == 'n') {
-      result = reader.read(frame);
+      ResultDescription read = reader.read(frame);
+      if (pool == null) {
+        result = read;
+      } else if (result == null || result.hash() != read.hash()) {
+        letGo(sharedResult);
+        sharedResult = pool.share(read, 2L * BYTES_PER_COLUMN * read.columns().size());
+        result = sharedResult.value;
+      }
     }
   }
 
@@ -86,7 +135,15 @@ public final class ParsedStatement {
   public void describeToClient(Frame frame) {
     switch (Backend.parse(frame)) {
       case Backend.ParameterDescription parameters -> describedParameters = parameters.types();
-      case Backend.RowDescription row -> describedColumns = row.columns();
+      case Backend.RowDescription row -> {
+        describedColumns = row.columns();
+        if (pool != null) {
+          letGo(sharedColumns);
+          sharedColumns =
+              pool.share(describedColumns, (long) BYTES_PER_COLUMN * describedColumns.size());
+          describedColumns = sharedColumns.value;
+        }
+      }
       default -> {}
     }
   }

@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Startup;
-import reprise.postgres.connection.Dialer;
+import reprise.pgwire.Wire;
 import reprise.postgres.raw.GatewayControl;
 import reprise.runtime.Futures;
 import reprise.runtime.RpcClient;
@@ -25,9 +25,9 @@ public final class Cancels {
   private Cancels() {}
 
   /** Completes once the server has signalled the session. */
-  public static CompletableFuture<Done> toServer(Dialer dialer, Startup.Cancel request) {
-    return dialer
-        .dial()
+  public static CompletableFuture<Done> toServer(
+      CompletableFuture<Wire> dialled, Startup.Cancel request) {
+    return dialled
         .thenCompose(
             server -> {
               var end = new IdleWireListener();

@@ -100,7 +100,7 @@ public final class LoginRelay {
       case Backend.KeyData given -> key = given;
       case Backend.Ready _ -> {
         over = true;
-        client.wire().limit(Wire.MAX_MESSAGE_BYTES);
+        client.wire().limit(LargeRequests.WHOLE_BYTES);
         client.wire().limitInParts(Pipe.MAX_MESSAGE_BYTES);
       }
       default -> {}

@@ -3,7 +3,8 @@ package reprise.postgres.gateway.wire;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The memory that recording may hold for clients' large requests and replies. Any thread may ask.
+ * The memory for clients' large requests and replies, and their prepared statements. Any thread may
+ * ask.
  */
 public final class MemoryBudget {
   private final AtomicLong left;
@@ -14,6 +15,11 @@ public final class MemoryBudget {
 
   public boolean take(long bytes) {
     return left.getAndUpdate(now -> now >= bytes ? now - bytes : now) >= bytes;
+  }
+
+  /** For what is held already. It may overdraw the budget. */
+  public void charge(long bytes) {
+    left.addAndGet(-bytes);
   }
 
   public void giveBack(long bytes) {

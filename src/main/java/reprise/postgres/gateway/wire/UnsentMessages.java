@@ -47,8 +47,13 @@ public final class UnsentMessages {
                 new Backend.CopyData(
                     Arrays.copyOfRange(frame.bytes(), from, frame.offset() + frame.length())))
             : frame.copy();
-    frames.addLast(kept);
-    bytes += kept.length();
+    keep(kept);
+  }
+
+  /** Takes a frame whose array nobody will change. */
+  public void keep(Frame frame) {
+    frames.addLast(frame);
+    bytes += frame.length();
   }
 
   /** Whether this, the latest from the client, is a whole message with nothing ahead of it. */

@@ -8,8 +8,8 @@ import reprise.capture.Uncertainty.Cause;
 import reprise.model.Call;
 
 /**
- * Requests that failed before their transaction had a snapshot, while the gateway knew of no
- * capture. One may have started, and the next snapshot tells.
+ * Requests that failed before their transaction had a snapshot. A capture may have started that the
+ * gateway has not heard of, and the next snapshot tells.
  */
 public final class Unplaced {
   private static final long MAX_BYTES = 16 << 20;

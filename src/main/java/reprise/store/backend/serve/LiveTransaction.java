@@ -42,6 +42,11 @@ final class LiveTransaction {
   private @Nullable StoreRecording snapshotsRecording;
   private boolean placed;
 
+  /**
+   * Whether it was placed with no snapshot. That capture may have been aborted, and the next begun.
+   */
+  private boolean guessed;
+
   /** Whether any of its requests has been left to {@link Unplaced}. */
   private boolean waited;
 
@@ -117,9 +122,8 @@ final class LiveTransaction {
 
   void rollback(boolean afterImplicitFailure) {
     open.end();
-    if (stamper != null) {
-      stampRollback(afterImplicitFailure);
-    } else if (waited) {
+    stampRollback(afterImplicitFailure);
+    if (waited) {
       gateway.recordOncePlaced(null, _ -> stampRollback(afterImplicitFailure));
     }
   }
@@ -170,12 +174,13 @@ final class LiveTransaction {
     }
     StoreRecording current = gateway.recordings.current();
     if (current != null) {
+      guessed = true;
       join(current);
     }
   }
 
   private TransactionStamper join(StoreRecording recording) {
-    if (stamper == null) {
+    if (stamper == null || stamper.recording != recording) {
       placed = true;
       stamper = recording.begin(session, recording.latest());
     }
@@ -295,7 +300,8 @@ final class LiveTransaction {
       var call = new Call(statement, arguments, context);
       if (stamper != null) {
         stamp(stamper, as, call, read, outcome, check);
-      } else {
+      }
+      if (stamper == null || guessed) {
         waited = true;
         gateway.recordOncePlaced(
             call, recording -> stamp(join(recording), as, call, read, outcome, check));

@@ -33,6 +33,7 @@ import reprise.postgres.gateway.record.Recording;
 import reprise.postgres.gateway.record.SessionMemory;
 import reprise.postgres.gateway.redact.PasswordExposures;
 import reprise.postgres.gateway.statement.Deallocation;
+import reprise.postgres.gateway.statement.StatementPool;
 import reprise.postgres.gateway.wire.MemoryBudget;
 import reprise.postgres.gateway.wire.OutgoingMessage;
 import reprise.postgres.raw.SessionState;
@@ -124,7 +125,7 @@ class ProxySessionTest {
     "DISCARD ALL, DISCARD ALL, false"
   })
   void aDeallocatedStatementIsForgotten(String sql, String tag, boolean kept) {
-    var memory = new SessionMemory();
+    var memory = new SessionMemory(commons().statements());
     memory
         .listener(
             OutgoingMessage.frameOf(new Frontend.Parse("pdo_1", "SELECT 1", List.of())), _ -> {})
@@ -182,7 +183,8 @@ class ProxySessionTest {
                     worker,
                     new FrontDoor.Client(client.wire, hello, true, 1, () -> {}),
                     server.wire,
-                    new SessionState("", Map.of(), Map.of(), List.of(), false));
+                    new SessionState("", Map.of(), Map.of(), List.of(), false),
+                    true);
             session.start(hello);
             server.say(new Backend.Ready('I'));
             worker.hold();
@@ -203,7 +205,9 @@ class ProxySessionTest {
         new Deallocation(Futures::done),
         new ProbeVeto(_ -> Futures.done(), Futures::done),
         new PasswordExposures(_ -> Futures.done()),
-        new MemoryBudget(1 << 20));
+        new MemoryBudget(1 << 20),
+        new StatementPool(1 << 20, _ -> {}),
+        new CapturedDatabase(null, URL));
   }
 
   private static Peer logIn(Peer client) {
@@ -222,7 +226,7 @@ class ProxySessionTest {
     var server = new Peer(true);
     var hello = new Startup.Hello(Startup.VERSION_3, Map.of("user", "postgres"));
     var arrival = new FrontDoor.Client(client.wire, hello, true, 1, () -> {});
-    new ProxySession(worker, arrival, server.wire, login).start(hello);
+    new ProxySession(worker, arrival, server.wire, login, true).start(hello);
     return server;
   }
 

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reprise.postgres.gateway.proxy.ProxyTest;
 import reprise.postgres.gateway.redact.PasswordExposures;
+import reprise.postgres.gateway.statement.StatementPool;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.runtime.Futures;
 
@@ -54,7 +55,7 @@ class SessionOpeningTest {
         new SessionSecrets(
             new StatementShapes(ProxyTest.SURVEY),
             new PasswordExposures(_ -> Futures.done()),
-            new SessionMemory());
+            new SessionMemory(new StatementPool(0, _ -> {})));
     return SessionOpening.prepares(Map.of(query, List.of(names)), secrets);
   }
 }
