@@ -1,6 +1,5 @@
 # A drained gateway's whole disk is rolled back. It serves without the recorders, is killed, and stays away until the capture has stopped.
 # Right: it turns the clients away, or the capture has a gap. Promises B1, B5, C1, X12.
-# Cause: the gateway sees what it would after a crash, and the stop what it would after a drain. See journal/rolled-back-gateway.md.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_rolled-back-gateway.sh"
 r capture stop c >/dev/null 2>&1
 whole_or_refused "$served"

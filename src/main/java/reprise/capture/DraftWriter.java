@@ -1,5 +1,6 @@
 package reprise.capture;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -20,6 +21,8 @@ public final class DraftWriter {
   /** Starts the name of such a stream. It is part of the capture only if the source names it. */
   static final String DRAFT = "draft.";
 
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
   private final Env env;
   private final Vault vault;
   private final String folder;
@@ -33,7 +36,7 @@ public final class DraftWriter {
 
   /**
    * Encodes the requests on the caller's thread, as one block unless they are large. Any thread may
-   * call it. Completes once they are durable, however long the recorders are away.
+   * call it. Completes once they are durable, and fails if two recorders do not take them.
    */
   public CompletableFuture<?> add(List<Request> sorted) {
     var stored = new ArrayList<CompletableFuture<?>>();
@@ -69,7 +72,7 @@ public final class DraftWriter {
   private CompletableFuture<?> put(String key, byte[] blob) {
     return Futures.done()
         .thenComposeAsync(
-            _ -> Futures.retry(env, StreamUpload.FOREVER, () -> vault.put(folder, key, blob)), env);
+            _ -> Futures.retry(env, PATIENCE, () -> vault.put(folder, key, blob)), env);
   }
 
   private static String hash(byte[] blob) {

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,9 @@ final class LastSnapshot {
 
   /** The same, where the tries take long. */
   private static final int SLOW_STRICT_TRIES = 3;
+
+  static final String HAS_CLOSED_LARGE_OBJECTS =
+      Database.script(LastSnapshot.class, "closed-large-objects.sql");
 
   private final OffLoop loop;
   private final ServerUrl url;
@@ -108,7 +112,7 @@ final class LastSnapshot {
             .map(StartNotes::surroundings)
             .map(it -> Surroundings.of(present).since(it))
             .orElse(null);
-    Inventory last = reader.read(it -> Inventory.of(it, logged));
+    Inventory last = reader.read(it -> scannable(it, reader.isOnAStandby()));
     inventory = last;
     if (!lenient) {
       reader.requireUnchanged(change -> !change.ofFile());
@@ -133,6 +137,22 @@ final class LastSnapshot {
         gained(opening, digests),
         around,
         altered);
+  }
+
+  /** What cannot be read is left out of the final state. A standby means a gap anyway. */
+  private Inventory scannable(Database database, boolean standby) {
+    Inventory all = Inventory.of(database, logged);
+    boolean closed = database.text(HAS_CLOSED_LARGE_OBJECTS).equals("t");
+    var unscanned = new TreeMap<>(all.unscanned());
+    var sources = new ArrayList<ContentDigests.Source>();
+    for (ContentDigests.Source source : all.sources()) {
+      if (standby || (closed && source.name().equals(ContentDigests.LARGE))) {
+        unscanned.put(source.name(), ContentDigests.UNKNOWN);
+      } else {
+        sources.add(source);
+      }
+    }
+    return new Inventory(all.catalog(), sources, unscanned);
   }
 
   private static Map<String, Long> gained(TableDigests opening, TableDigests closing) {

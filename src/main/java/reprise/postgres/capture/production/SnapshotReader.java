@@ -56,9 +56,6 @@ public final class SnapshotReader implements AutoCloseable {
           WHERE NOT waiting.granted AND NOT starts_with(application_name, 'reprise '))
       """;
 
-  /** A scan may make temporary objects. Every transaction is rolled back. */
-  private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ WRITE";
-
   private static final List<Long> WHOLE_DATABASE = List.of(0L);
 
   /** Production keeps half of its parallel workers' cores to itself. */
@@ -84,6 +81,8 @@ public final class SnapshotReader implements AutoCloseable {
   /** Whether it is one of another reader's crew. */
   private final boolean hired;
 
+  private final boolean standby;
+
   /** Whether the worker is in the transaction that {@link #lock} began. */
   private boolean locked;
 
@@ -98,6 +97,7 @@ public final class SnapshotReader implements AutoCloseable {
     hired = false;
     guard = new LockGuard(url, folder, patience);
     try {
+      standby = guard.database.text("SELECT pg_is_in_recovery()").equals("t");
       worker(Duration.ZERO);
       holder = new Database(guard.readerUrl(Duration.ZERO));
     } catch (RuntimeException error) {
@@ -114,6 +114,7 @@ public final class SnapshotReader implements AutoCloseable {
     holder = leader.holder;
     exported = leader.exported;
     hired = true;
+    standby = leader.standby;
     worker(Duration.ZERO);
   }
 
@@ -135,7 +136,7 @@ public final class SnapshotReader implements AutoCloseable {
     if (!names.isEmpty()) {
       worker(GRACES.get(Math.min(failures, GRACES.size() - 1)));
       locked = true;
-      whileLocked(BEGIN + "; LOCK " + String.join(", ", names) + " IN ACCESS SHARE MODE");
+      whileLocked(begin() + "; LOCK " + String.join(", ", names) + " IN ACCESS SHARE MODE");
     }
   }
 
@@ -144,6 +145,11 @@ public final class SnapshotReader implements AutoCloseable {
       whileLocked("ROLLBACK");
       locked = false;
     }
+  }
+
+  /** There it can read the catalog, and cannot scan. */
+  public boolean isOnAStandby() {
+    return standby;
   }
 
   /** Takes the snapshot. */
@@ -278,7 +284,7 @@ public final class SnapshotReader implements AutoCloseable {
         return work.apply(requireNonNull(worker));
       }
       Database database = worker(grace);
-      database.execute(BEGIN + "; " + importSnapshot());
+      database.execute(begin() + "; " + importSnapshot());
       T result = work.apply(database);
       database.execute("ROLLBACK");
       return result;
@@ -295,6 +301,11 @@ public final class SnapshotReader implements AutoCloseable {
     } catch (Failure _) {
       dropWorker();
     }
+  }
+
+  /** A scan may make temporary objects. Every transaction is rolled back. */
+  private String begin() {
+    return "BEGIN ISOLATION LEVEL REPEATABLE READ" + (standby ? "" : " READ WRITE");
   }
 
   private String importSnapshot() {

@@ -2,6 +2,8 @@ package reprise.postgres.capture.roster;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -44,6 +46,10 @@ public final class Enrolment implements FrontDoor.Service {
   static final Method<Done, Boolean> UNREPORTED =
       Method.of("postgres.unreported", Codec.DONE, Codec.json(Boolean.class));
 
+  /** From another gateway: it has served for that many nanoseconds, and has not left word. */
+  private static final Method<Long, Done> SERVING_UNRECORDED =
+      Method.of("postgres.serving-unrecorded", Codec.json(Long.class));
+
   /** No request goes on without word sooner than this. */
   static final Duration BRIEFLY = Duration.ofSeconds(1);
 
@@ -58,6 +64,7 @@ public final class Enrolment implements FrontDoor.Service {
   private static final String UNCLEARED =
       "this gateway is new or was drained, and serves once it reaches two recorders";
 
+  private static final Duration FOR_PEERS = Duration.ofMillis(250);
   private static final Duration TO_JOIN = Duration.ofSeconds(5);
   private static final Duration IF_UNKNOWN = Duration.ofSeconds(15);
 
@@ -66,6 +73,7 @@ public final class Enrolment implements FrontDoor.Service {
   private final GatewayIncarnations.Life life;
   private final Proxy proxy;
   private final Joining joining;
+  private final Supplier<List<RpcClient>> peers;
 
   /** The folders of the captures that began before this life. */
   private final CompletableFuture<List<String>> earlier;
@@ -88,6 +96,7 @@ public final class Enrolment implements FrontDoor.Service {
       ServerUrl url) {
     this.env = env;
     this.proxy = proxy;
+    this.peers = peers;
     lives = new GatewayIncarnations(vault);
     life = new GatewayIncarnations.Life(incarnation.name(), node.control());
     joining = new Joining(env, vault, url, life, proxy, peers);
@@ -109,6 +118,7 @@ public final class Enrolment implements FrontDoor.Service {
     proxy.requireClearance(cleared::isDone, () -> new OffLoop(env).start(this::leaveWord));
     control
         .answer(Incarnation.METHOD, _ -> incarnation.name())
+        .answer(SERVING_UNRECORDED, this::hearOfUnrecorded)
         .answer(UNREPORTED, _ -> word != null && !Futures.succeeded(word));
     if (env.disk().list("").contains(OWED)) {
       beginWord(earlier);
@@ -160,8 +170,33 @@ public final class Enrolment implements FrontDoor.Service {
     if (!cleared.isDone()) {
       noteOwed(true);
       joining.noteServing();
-      clear();
+      Futures.detach(
+          env,
+          keepTellingPeers(env.nanoTime())
+              .runAfterEither(Futures.sleep(env, FOR_PEERS), this::clear));
     }
+  }
+
+  /** One that records can mark the gap, should this life end before it has left word. */
+  private CompletableFuture<Done> keepTellingPeers(long servingSince) {
+    if (proxy.isRecording() || (word != null && Futures.succeeded(word))) {
+      return Futures.done();
+    }
+    env.schedule(BRIEFLY, () -> Futures.detach(env, keepTellingPeers(servingSince)));
+    long nanos = env.nanoTime() - servingSince;
+    return Futures.all(
+            peers.get().stream()
+                .map(
+                    peer ->
+                        peer.call(SERVING_UNRECORDED, nanos, BRIEFLY).exceptionally(_ -> Done.DONE))
+                .toList())
+        .thenApply(_ -> Done.DONE);
+  }
+
+  private Done hearOfUnrecorded(long nanos) {
+    proxy.servedElsewhere(
+        Instant.EPOCH.plus(env.wallMicros(), ChronoUnit.MICROS).minusNanos(nanos));
+    return Done.DONE;
   }
 
   /** A full disk must not keep production's clients out. */

@@ -22,6 +22,7 @@ import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.Login;
 import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.Ping;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.raw.GatewayControl;
 import reprise.runtime.Env;
@@ -47,7 +48,7 @@ public final class Slot {
   private static final int MOST_VAIN_TRIES = 5;
   private static final Duration FOR_THE_SERVER = Duration.ofSeconds(45);
   private static final Duration LOOK = Duration.ofSeconds(1);
-  private static final Duration FOR_THE_RECORDERS = Duration.ofMinutes(2);
+  private static final Duration FOR_THE_RECORDERS = Duration.ofSeconds(30);
   private static final Duration TO_CATCH_UP = Duration.ofMinutes(10);
   private static final String SILENCE = "30s";
 
@@ -91,6 +92,7 @@ public final class Slot {
   private String whyLost = GONE;
   private long triedFrom = -1;
   private int vainTries;
+  private CompletableFuture<Boolean> shuttingDown = CompletableFuture.completedFuture(false);
 
   /** Ends the row changes for good, where other failures end one gateway's reading. */
   private static final class Forfeit extends RuntimeException {
@@ -308,8 +310,9 @@ public final class Slot {
   private RowLog.Seal read(SlotCatalog server, Subscription stream, RowKeys keys) {
     Database database = server.database();
     int guardProcess = server.guard();
+    server.endIfIdleFor(SILENCE);
     while (!sealing && !stream.ended.isDone()) {
-      look(server, guardProcess);
+      look(server, stream, guardProcess);
       requireCapture();
       // A wait for a future may have used up the wake-up.
       if (!sealing) {
@@ -326,7 +329,7 @@ public final class Slot {
       if (System.nanoTime() - began > TO_CATCH_UP.toNanos()) {
         throw new Forfeit("the server's decoding was too far behind");
       }
-      look(server, guardProcess);
+      look(server, stream, guardProcess);
     }
     Bookmark last = OffLoop.await(stream.ended).asLast(keys.and(RowKeys.read(database)));
     OffLoop.await(store(GatewayControl.rawFolder(folder), last.key(), Bookmark.CODEC.encode(last)));
@@ -358,13 +361,26 @@ public final class Slot {
     return committing.isEmpty();
   }
 
-  private void look(SlotCatalog server, int guardProcess) {
+  private void look(SlotCatalog server, Subscription stream, int guardProcess) {
+    giveWayToAShutdown(server, stream);
     if (!server.isRunning(guardProcess)) {
       throw new Forfeit("the slot's guard has ended");
     }
     requireSafety(server);
     spared = server.spare().isPresent();
     readAt = System.nanoTime();
+  }
+
+  /** A smart shutdown waits for every session, and tells only new ones. */
+  private void giveWayToAShutdown(SlotCatalog server, Subscription stream) {
+    if (shuttingDown.getNow(false)) {
+      leave(stream);
+      server.dismissGuard();
+      throw new Forfeit("the server was shut down");
+    }
+    if (shuttingDown.isDone() && !server.hasClients()) {
+      shuttingDown = own.start(() -> Ping.isRejected(own.env(), url, stream.wire));
+    }
   }
 
   private static void requireSafety(SlotCatalog server) {
@@ -391,7 +407,22 @@ public final class Slot {
 
   private CompletableFuture<Done> store(String into, String key, byte[] blob) {
     return main.start(
-        () -> Futures.retry(main.env(), FOR_THE_RECORDERS, () -> vault.put(into, key, blob)));
+        () -> {
+          CompletableFuture<Done> stored =
+              Futures.retry(main.env(), FOR_THE_RECORDERS, () -> vault.put(into, key, blob));
+          // The last try could take as long again.
+          Env.Timer deadline =
+              main.env()
+                  .schedule(
+                      FOR_THE_RECORDERS,
+                      () ->
+                          stored.completeExceptionally(
+                              Failure.unreachable(
+                                  "two recorders were away for "
+                                      + FOR_THE_RECORDERS.toSeconds()
+                                      + " s")));
+          return stored.whenComplete((_, _) -> deadline.cancel());
+        });
   }
 
   private Map<String, String> settings(Database database, Duration patience) {

@@ -46,6 +46,21 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
     return !database.rows("SELECT FROM pg_replication_slots WHERE slot_name = ?", name()).isEmpty();
   }
 
+  /** Whether a smart shutdown would wait for others than Reprise, as far as its user may see. */
+  boolean hasClients() {
+    return !database
+        .rows(
+            "SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'client backend' AND NOT"
+                + " application_name ^@ ? LIMIT 1",
+            ServerUrl.APPLICATION)
+        .isEmpty();
+  }
+
+  /** So a gateway that stands still holds up no smart shutdown for ever. */
+  void endIfIdleFor(String time) {
+    database.rows("SELECT set_config('idle_session_timeout', ?, false)", time);
+  }
+
   /** The guard's process, or 0. */
   int guard() {
     return (int)

@@ -36,8 +36,10 @@ final class Subscription implements Wire.Handler {
   /** The server's process. */
   final int sender;
 
+  final Wire wire;
+
   private final Env env;
-  private final Wire wire;
+
   private final String slot;
   private final SuspectCommitFinder suspectFinder;
   private final PartWriter parts;

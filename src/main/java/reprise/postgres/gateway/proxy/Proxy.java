@@ -405,6 +405,13 @@ public final class Proxy implements FrontDoor.Service {
         });
   }
 
+  /** Gives its recording a gap, for what another gateway has served since then. */
+  public void servedElsewhere(Instant since) {
+    if (recording != null) {
+      recording.beganLate(since);
+    }
+  }
+
   private Done recordEarly(GatewayControl.Start start) {
     return begin(start, seat);
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,14 +36,46 @@ final class ClientProgram implements AutoCloseable {
     name = command.getFirst();
     var builder = new ProcessBuilder(command);
     builder.environment().keySet().removeIf(variable -> variable.startsWith("PG"));
-    builder.environment().putAll(url.environment());
-    builder.environment().putAll(variables);
+    var all = new TreeMap<>(url.environment());
+    all.putAll(variables);
+    setInUtf8(builder, all);
     try {
       process = builder.start();
     } catch (IOException error) {
       throw Failure.failed("cannot run " + name + ": put PostgreSQL's client programs on the PATH");
     }
     Thread.startVirtualThread(() -> readErrors(goesOn));
+  }
+
+  /**
+   * Java encodes variables by the locale, and cron has none. So a shell decodes what is not ASCII.
+   */
+  private static void setInUtf8(ProcessBuilder builder, Map<String, String> variables) {
+    var script = new StringBuilder();
+    variables.forEach(
+        (variable, value) -> {
+          boolean ascii = value.chars().allMatch(c -> c < 0x80);
+          builder.environment().put(variable, ascii ? value : inOctal(value));
+          if (!ascii) {
+            // The dot keeps a last newline.
+            script.append("V=$(printf \"$V.\"); V=${V%.}; ".replace("V", variable));
+          }
+        });
+    if (!script.isEmpty()) {
+      builder.command(
+          Stream.concat(
+                  Stream.of("/bin/sh", "-c", script + "exec \"$@\"", "sh"),
+                  builder.command().stream())
+              .toList());
+    }
+  }
+
+  private static String inOctal(String text) {
+    var escapes = new StringBuilder();
+    for (byte each : text.getBytes(UTF_8)) {
+      escapes.append('\\').append(Integer.toOctalString(each & 0xFF));
+    }
+    return escapes.toString();
   }
 
   /** The processor time that it and its children have used, which stands still while they wait. */

@@ -22,7 +22,9 @@ DECLARE
   their_end pg_lsn;
 BEGIN
   LOOP
-    SELECT active_pid, restart_lsn, catalog_xmin, confirmed_flush_lsn, spill_bytes INTO slot
+    -- Each subtransaction spills to a file of its own, which takes a whole block.
+    SELECT active_pid, restart_lsn, catalog_xmin, confirmed_flush_lsn,
+      spill_bytes + 4096 * spill_txns AS spill_bytes INTO slot
     FROM pg_replication_slots LEFT JOIN pg_stat_replication_slots USING (slot_name)
     WHERE slot_name = original;
     IF slot.active_pid <> sender THEN
