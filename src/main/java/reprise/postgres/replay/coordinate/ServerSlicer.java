@@ -275,13 +275,16 @@ final class ServerSlicer implements Slicer.Resuming {
     reused = false;
     return server
         .restoreIf(stillWanted, capture, progress)
-        .thenCompose(_ -> server.markSpent(capture))
         .thenCompose(
             _ -> {
               progress.update(
                   "applying production's rows up to request " + cut.position(), 0, 0, "");
               return server.inNewest(
                   database -> {
+                    // Only now is it sure that the newest database is not a successor's.
+                    loop.call(stillWanted);
+                    database.execute("SET default_transaction_read_only = off");
+                    new Restored(cluster).markSpent(database, capture.name());
                     var ready =
                         new Ready(
                             cut,

@@ -27,6 +27,36 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
         WHERE setrole = 0 AND (setdatabase = 0 OR datname = current_database()) ORDER BY 1)::text
       """;
 
+  private static final String UNGUARDED =
+      """
+      SELECT FROM pg_class c WHERE relkind = 'r' AND relpersistence <> 't' AND oid >= 16384
+        AND relnamespace <> 'reprise'::regnamespace
+        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'reprise_guard') LIMIT 1
+      """;
+
+  /**
+   * Where no guard would stop them, it ends all that may be an earlier attempt's: nobody can see
+   * another session's token. A successor has this session's name.
+   */
+  private static final String END_EARLIER_SESSIONS =
+      """
+      DO $$BEGIN
+        FOR try IN 1..6000 LOOP
+          PERFORM pg_stat_clear_snapshot();
+          PERFORM pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
+          WHERE datname = current_database() AND backend_start > (TABLE reprise.first_attempt)
+            AND backend_start < now() AND pid <> pg_backend_pid()
+            AND application_name <> current_setting('application_name')
+            AND pg_has_role(r.oid, 'USAGE') AND rolsuper <= current_setting('is_superuser')::bool;
+          IF NOT FOUND THEN
+            RETURN;
+          END IF;
+          PERFORM pg_sleep(0.01);
+        END LOOP;
+        RAISE 'a session of an earlier replay does not end: restore again';
+      END$$
+      """;
+
   /**
    * Begins to note them. Guarding a table waits for the writes that are under way, such as those
    * that an earlier run left behind. This session's own schema changes do not count.
@@ -38,7 +68,10 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
     database.execute(
         Database.script(Disturbances.class, "guards.sql")
             .replace("{token}", Database.literal(token)));
-    database.execute("COMMIT; BEGIN READ WRITE");
+    // No session of an earlier attempt can begin after this.
+    database.execute(
+        "CREATE TABLE IF NOT EXISTS reprise.first_attempt AS SELECT clock_timestamp() AS began;"
+            + " COMMENT ON SCHEMA reprise IS NULL; COMMIT; BEGIN READ WRITE");
     database
         .column(
             "SELECT format('CALL reprise.guard(%s)', c.oid) FROM pg_class c JOIN pg_namespace n"
@@ -48,6 +81,9 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
         .forEach(database::execute);
     database.execute(
         "TRUNCATE reprise.foreign_writes, reprise.foreign_commands, reprise.begun; COMMIT");
+    if (!isWatched(database) || !database.rows(UNGUARDED).isEmpty()) {
+      database.execute(END_EARLIER_SESSIONS);
+    }
   }
 
   /** Keeps the definitions and settings with which the run begins. */
