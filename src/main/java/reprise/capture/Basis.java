@@ -1,5 +1,7 @@
 package reprise.capture;
 
+import java.time.format.DateTimeFormatter;
+import java.time.ZoneOffset;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -10,5 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Basis(boolean rowChanges, @Nullable Target recoverTo) {
   /** Either will do. */
-  public record Target(Instant time, String lsn) {}
+  public record Target(Instant time, String lsn) {
+    /** PostgreSQL's recovery_target_time does not take a Z. */
+    public String printedTime() {
+      return DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ssxxx")
+          .withZone(ZoneOffset.UTC)
+          .format(time);
+    }
+  }
 }

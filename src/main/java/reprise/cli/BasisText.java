@@ -1,7 +1,5 @@
 package reprise.cli;
 
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Basis;
@@ -14,9 +12,6 @@ import tools.jackson.databind.node.ObjectNode;
  * clone to.
  */
 final class BasisText {
-  /** PostgreSQL's recovery_target_time does not take a Z. */
-  private static final DateTimeFormatter TIME =
-      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ssxxx").withZone(ZoneOffset.UTC);
 
   private BasisText() {}
 
@@ -36,7 +31,7 @@ final class BasisText {
               if (target == null) {
                 return new BaseCommand.Reply(0, json, text);
               }
-              String time = TIME.format(target.time());
+              String time = target.printedTime();
               json.putObject("recover_to").put("time", time).put("lsn", target.lsn());
               String advice =
                   json.get("row_changes").asBoolean()

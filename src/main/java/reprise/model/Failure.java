@@ -38,7 +38,9 @@ public final class Failure extends RuntimeException {
     /** A store node has no room for more rows. */
     STORE_FULL,
     /** A node has no room for a replayed transaction's changes and sorts. */
-    OUT_OF_MEMORY
+    OUT_OF_MEMORY,
+    /** PostgreSQL failed by a shortage, a lost link or an administrator, and not by the request. */
+    SERVER_FAULT
   }
 
   public final Kind kind;

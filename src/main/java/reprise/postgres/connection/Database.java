@@ -70,6 +70,7 @@ public final class Database implements AutoCloseable {
   private static final String DEADLOCK = "40P01";
   private static final String LOCK_TIMEOUT = "55P03";
   private static final String SHORTAGE = "53";
+  private static final String SERVER_FAULT = "(08|53|57|58|XX)...";
   private static final int LOGIN_TRIES = 3;
   private static final int LOGIN_SECONDS = 5;
 
@@ -363,6 +364,7 @@ public final class Database implements AutoCloseable {
         switch (error instanceof SQLException it ? String.valueOf(it.getSQLState()) : "") {
           case DEADLOCK -> Failure.Code.DEADLOCK;
           case LOCK_TIMEOUT -> Failure.Code.LOCK_TIMEOUT;
+          case String state when state.matches(SERVER_FAULT) -> Failure.Code.SERVER_FAULT;
           default -> Failure.Code.NONE;
         };
     return Failure.failed(code, url + ": " + ServerUrl.explain(error) + remedy(error));

@@ -1,5 +1,6 @@
 package reprise.postgres.replay.coordinate;
 
+import reprise.postgres.state.scan.ContentDigests;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -20,7 +21,8 @@ import reprise.replay.TestDatabase;
  * needs no such proof, so it is only looked for once one differs.
  *
  * @param flaw why no cut can be trusted, or empty
- * @param unverified the tables that were written before an obstacle, which has then changed them
+ * @param unverified the tables that were written on the way, and whose last rows an obstacle has
+ *     changed or nobody knows
  */
 record CutProof(String flaw, List<String> unverified) {
   static final CutProof SOUND = new CutProof("", List.of());
@@ -33,15 +35,25 @@ record CutProof(String flaw, List<String> unverified) {
           "the capture's requests do not account for all of its row changes", List.of());
     }
     boolean obstructed = cuts.reach() < cuts.end;
+    List<String> unknown =
+        base.last().tables().keySet().stream()
+            .filter(it -> ContentDigests.UNKNOWN.equals(base.last().tables().get(it)))
+            .toList();
     List<String> written =
-        obstructed ? base.first().differences(approach.digests(database)) : List.of();
+        obstructed || !unknown.isEmpty() ? base.first().differences(approach.digests(database)) : List.of();
     if (obstructed) {
       approach.passObstacle(database);
     }
     var layout = new TableMapping(end.moment().catalog(), Catalog.read(database));
     List<String> differing = new Contents(database, base.last(), layout, Set.of()).differingRows();
+    var unflawed =
+        new CutProof(
+            "",
+            written.stream()
+                .filter(it -> unknown.contains(it) || (obstructed && differing.contains(it)))
+                .toList());
     if (obstructed) {
-      return new CutProof("", written.stream().filter(differing::contains).toList());
+      return unflawed;
     }
     // A schema change that is run again draws other random values.
     CaptureSource.Closing closing = Objects.requireNonNull(cuts.capture.closing());
@@ -52,7 +64,7 @@ record CutProof(String flaw, List<String> unverified) {
                     cuts.index.redefinitions().isEmpty() || !closing.taints(it, 1, Uncertainty.END))
             .toList();
     return wrong.isEmpty()
-        ? SOUND
+        ? unflawed
         : new CutProof(
             "on this server the capture's row changes do not lead to production's last rows in "
                 + TableDigests.some(wrong),

@@ -1,5 +1,6 @@
 package reprise.postgres.state.advance;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,8 @@ import reprise.vault.Vault;
  */
 public final class Adoption {
   private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
+  private static final String WRITING =
+ "SET default_transaction_read_only = off; SET session_replication_role = replica";
 
   private final OffLoop loop;
   private final Vault vault;
@@ -58,10 +61,11 @@ public final class Adoption {
   /**
    * Proves that the server is a clone from the capture's time, and at once makes it harmless.
    *
+   * @param database the clone's name, or null for production's
    * @param progress takes the name of each stage
    */
   public static Adoption begin(
-      OffLoop loop, Vault vault, Database server, Manifest capture, Consumer<String> progress) {
+      OffLoop loop, Vault vault, Database server, Manifest capture, @Nullable String database, Consumer<String> progress) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     RecoveryPoint point = beginning.recovery();
     if (point == null) {
@@ -70,7 +74,7 @@ public final class Adoption {
               + " was started without --no-copy, and so has its own rows: just replay it");
     }
     CloneCheck.requireOrigin(server, point, RecoveryLimit.read(loop, vault, capture.folder()));
-    CloneCheck.requireUnused(server, point);
+    CloneCheck.requireUnused(server, point, Objects.requireNonNullElse(database, point.database()));
     var unwatched = UnwatchedCommits.upToNow(server);
     progress.accept("making the clone harmless");
     new CloneQuarantine(server).impose();
@@ -105,7 +109,8 @@ public final class Adoption {
                             capture.name()
                                 + " has lost its row changes, so no clone can be brought to its"
                                 + " start: capture again")),
-            beginning.moment().snapshot());
+            beginning.moment().snapshot(),
+ point.files().keySet());
     topUp =
         new TopUp(
             history,
@@ -131,9 +136,8 @@ public final class Adoption {
     var target = new NewDatabase(server, name, beginning.shell());
     BaseState state;
     try (var clone = new Database(target.url)) {
-      clone.execute(
-          "SET default_transaction_read_only = off; SET session_replication_role = replica");
-      state = toppedUp(clone).orElseGet(() -> verifyAndTopUp(clone, target, trusted));
+      clone.execute(WRITING);
+      state = toppedUp(clone).map(it -> takeUp(clone, it, trusted)).orElseGet(() -> verifyAndTopUp(clone, target, trusted));
       if (state.first().equals(TableDigests.NONE)) {
         progress.accept("digesting the clone's tables");
         state = state.withDigests(digestsOf(clone), TableDigests.NONE);
@@ -145,7 +149,7 @@ public final class Adoption {
       state =
           state.withDigests(state.first(), mayCopy ? lastByCopy(name, state) : last(target, state));
       try (var clone = new Database(target.url)) {
-        state.saveIn(clone);
+        mendAndSave(clone, state);
       }
     }
     templates.adopt(server, name, capture);
@@ -170,21 +174,17 @@ public final class Adoption {
   }
 
   private void requireOwned(String name) {
-    List<String> owner =
-        server.column("SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = ?", name);
-    if (owner.isEmpty()) {
-      throw Failure.refused(
-          "the test server has no database " + name + ": name the clone with --database");
-    }
+    String owner =
+        server.text("SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = ?", name);
     if (name.equals(server.url().database())) {
       throw Failure.refused(
           "the test URL must name another database than the clone, such as postgres: change it with"
               + " `reprise up --test`");
     }
-    if (!server.mayActAs(owner.getFirst())) {
+    if (!server.mayActAs(owner)) {
       throw Failure.refused(
           "the test URL's user needs the role of the clone's owner: GRANT %s TO %s"
-              .formatted(Database.quote(owner.getFirst()), Database.quote(server.url().user())));
+              .formatted(Database.quote(owner), Database.quote(server.url().user())));
     }
   }
 
@@ -200,22 +200,37 @@ public final class Adoption {
     return state;
   }
 
+  /** An earlier command may have trusted more. */
+  private BaseState takeUp(Database clone, BaseState saved, Set<String> trusted) {
+    mendAndSave(clone, saved);
+    clone.execute("BEGIN");
+    BaseState state = saved.lacking(Remotes.cutInClone(clone, point.database(), trusted));
+    state.saveIn(clone);
+    return state;
+  }
+
+  /** Saving erases the trace of a crash. */
+  private void mendAndSave(Database clone, BaseState state) {
+    if (BaseState.lostUnloggedRows(clone)) {
+      clone.execute(WRITING);
+      Unlogged.restore(clone, beginning, Archive.of(loop, vault, capture));
+    }
+    state.saveIn(clone);
+  }
+
   private BaseState verifyAndTopUp(Database clone, NewDatabase target, Set<String> trusted) {
     progress.accept("verifying the clone");
     var check = new CloneCheck(clone, point);
     check.requireReadable();
     String system = clone.text("SELECT system_identifier || '/' FROM pg_control_system()");
     boolean upgraded = !capture.opening().database().startsWith(system);
-    check.requireUntouched(upgraded);
+    check.requireSameSchema(beginning.moment().catalog(), upgraded);
+    boolean counted = check.requireNoCountedWrites();
     ClonePosition.Found found = new ClonePosition(clone, history, point).find();
     int count = found.count();
+    long end = End.read(loop, vault, capture.folder()).moment().snapshot().clock();
     boolean unverified =
-        unwatched
-            .butCountedIn(
-                clone,
-                upgraded,
-                point,
-                End.read(loop, vault, capture.folder()).moment().snapshot().clock())
+        (counted ? unwatched.butCountedIn(clone, upgraded, point, end) : unwatched)
             .anyAfter(clone, found.genuine());
     check.requireSameFiles(history, count);
     long position = topUp.positionAfter(count);
@@ -227,9 +242,14 @@ public final class Adoption {
     var leftOut = new ArrayList<>(Remotes.cutInClone(clone, point.database(), trusted));
     clone.execute("COMMIT");
     leftOut.addAll(point.omissions());
+    leftOut.addAll(CloneQuarantine.stoppedJobs(clone));
+    // The row changes have those that production went on to commit.
+    clone
+        .column("SELECT format('ROLLBACK PREPARED %L', gid) FROM pg_prepared_xacts WHERE database = current_database()")
+        .forEach(clone::execute);
     target.admitOnlyOwnUser();
     try {
-      new RollForward(clone, history.keys).apply(missing.stream(), history::changes);
+      leftOut.addAll(apply(clone, missing));
     } catch (Failure failure) {
       throw failure.kind == Failure.Kind.FAILED ? point.refuse(Failure.describe(failure)) : failure;
     }
@@ -249,10 +269,20 @@ public final class Adoption {
     return state;
   }
 
+  /** Returns, in words, the generated values that the clone has computed unlike production. */
+  private List<String> apply(Database clone, List<Long> commits) {
+    var roll = new RollForward(clone, history.keys);
+    TableDigests there =
+        clone.rows("SELECT FROM pg_attribute WHERE attgenerated = 's' LIMIT 1").isEmpty()
+            ? null
+            : roll.forecast(commits.stream(), history::changes);
+    TableDigests here = roll.apply(commits.stream(), history::changes);
+    return here.differences(Objects.requireNonNullElse(there, here)).stream()
+        .map(table -> "the generated values of the newest rows of " + table)
+        .toList();
+  }
+
   private TableDigests digestsOf(Database clone) {
-    if (BaseState.lostUnloggedRows(clone)) {
-      Unlogged.restore(clone, beginning, Archive.of(loop, vault, capture));
-    }
     var digests = new ConcurrentSkipListMap<>(ContentDigests.ofSequences(clone));
     List<ContentDigests.Source> sources = ContentDigests.sources(clone);
     sources.forEach(it -> digests.put(it.name(), ContentDigests.EMPTY));
@@ -283,12 +313,29 @@ public final class Adoption {
 
   private TableDigests last(NewDatabase at, BaseState state) {
     try (var database = new Database(at.url)) {
-      return new FinalDigests(database, history, point, limit)
-          .of(
-              state.first(),
-              topUp.from(state.position()),
-              Objects.requireNonNull(capture.closing()).digests(),
-              Needs.read(loop, vault, capture.folder()).changesSchema());
+      boolean changesSchema = Needs.read(loop, vault, capture.folder()).changesSchema();
+      var digests = new FinalDigests(database, history, point, limit);
+      if (changesSchema && !isCutThroughout()) {
+        digests.loseRewritten(limit);
+      }
+      return digests.of(
+          state.first(),
+          topUp.from(state.position()),
+          Objects.requireNonNull(capture.closing()).digests(),
+          changesSchema);
+    }
+  }
+
+  /** Making a table unlogged is an obstacle to cuts. */
+  private boolean isCutThroughout() {
+    try {
+      Cuts cuts = topUp.cuts().get();
+      return cuts.reach() >= cuts.end;
+    } catch (Failure failure) {
+      if (failure.kind != Failure.Kind.REFUSED) {
+        throw failure;
+      }
+      return false;
     }
   }
 }

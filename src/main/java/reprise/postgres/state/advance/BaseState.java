@@ -1,5 +1,8 @@
 package reprise.postgres.state.advance;
 
+import reprise.postgres.state.describe.SchemaOutline;
+import java.util.stream.Stream;
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,6 +36,11 @@ public record BaseState(
     TableDigests last,
     List<String> leftOut,
     @Nullable String unverified) {
+  private static final String STORAGE =
+      """
+      SELECT oid, (relfilenode, relpartbound, reloftype)::text FROM pg_class
+      WHERE relkind NOT IN ('i', 'I') AND relnamespace::regnamespace::text !~ '^(pg_|(reprise|information_schema)$)'
+      """;
 
   /** That of a base which the capture has itself. */
   public static BaseState copied(Manifest capture, List<String> leftOut) {
@@ -59,6 +67,11 @@ public record BaseState(
 
   BaseState withDigests(TableDigests atBase, TableDigests atEnd) {
     return new BaseState(capture, position, commits, atBase, atEnd, leftOut, unverified);
+  }
+
+  BaseState lacking(List<String> more) {
+    List<String> all = Stream.concat(leftOut.stream(), more.stream()).distinct().toList();
+    return new BaseState(capture, position, commits, first, last, all, unverified);
   }
 
   /** Empty if the database is no base of this capture. */
@@ -102,15 +115,23 @@ public record BaseState(
 
   /** After pg_upgrade, which writes every definition anew, it cannot tell. */
   static boolean hasOtherDefinitions(Database database) {
-    return !database
-        .rows(
-            "SELECT FROM reprise.base JOIN pg_control_system() USING (system_identifier) WHERE"
-                + " definitions <> ?",
-            definitionsOf(database))
-        .isEmpty();
+    return database
+        .column(
+            "SELECT definitions FROM reprise.base JOIN pg_control_system() USING (system_identifier)")
+        .stream()
+        .anyMatch(
+            saved ->
+                !saved.equals(definitionsOf(database))
+                    // As earlier releases saved them.
+                    && !saved.equals(Templates.hash(CatalogVersions.of(database).toString())));
   }
 
-  private static String definitionsOf(Database database) {
-    return Templates.hash(CatalogVersions.of(database).toString());
+  /** ANALYZE may write a table's own catalog row anew, so that counts by what it holds. */
+  public static String definitionsOf(Database database) {
+    var versions = new TreeMap<>(CatalogVersions.of(database).objects());
+    versions.replaceAll(
+        (name, aspects) -> name.startsWith("the table ") ? aspects.split(" ", 2)[1] : aspects);
+    return Templates.hash(
+        List.of(versions, database.pairs(STORAGE), SchemaOutline.othersOf(database)).toString());
   }
 }

@@ -1,5 +1,6 @@
 package reprise.postgres.state.advance;
 
+import reprise.postgres.state.base.Remotes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -8,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -105,20 +105,20 @@ public final class Bases {
                 () ->
                     Failure.refused(
                         "%s has no copy of the rows, and %s has no adopted clone to copy. Recover one to %s, and run `reprise adopt %1$s`. After --in-place, replay with --no-restore"
-                            .formatted(capture.name(), server.url(), point.time())));
+                            .formatted(capture.name(), server.url(), point.printedTime())));
     Templates.endWorkers(server, clone);
     return clone;
   }
 
   private BaseState copyClone(NewDatabase target, Set<String> trusted) {
+    RecoveryPoint point = Objects.requireNonNull(beginning.recovery());
     String clone = freeClone();
     target.copy(clone);
     return within(
         target,
         database -> {
           if (BaseState.hasOtherDefinitions(database)) {
-            throw Objects.requireNonNull(beginning.recovery())
-                .refuse(
+            throw point.refuse(
                     "someone has changed the schema of the adopted clone "
                         + clone
                         + ", and not that of a restore");
@@ -127,13 +127,8 @@ public final class Bases {
             database.execute("SET session_replication_role = replica");
             Unlogged.restore(database, beginning, archive);
           }
-          if (trusted.contains("logins")) {
-            // A publication of all tables would refuse the update otherwise.
-            database.execute(
-                "ALTER TABLE reprise.production REPLICA IDENTITY FULL; UPDATE reprise.production"
-                    + " SET trusts_logins = true");
-          }
-          return BaseState.of(database, capture, beginning);
+          return BaseState.of(database, capture, beginning)
+              .lacking(Remotes.cutInClone(database, point.database(), trusted));
         });
   }
 
@@ -188,7 +183,7 @@ public final class Bases {
     try (var database = new Database(target.url)) {
       state.saveIn(database);
     }
-    String name = "template_reprise_" + Templates.hash(UUID.randomUUID().toString());
+    String name = Templates.newName();
     try {
       var template = new NewDatabase(server, name, beginning.shell());
       template.copy(target.url.database());

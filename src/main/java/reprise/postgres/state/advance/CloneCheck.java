@@ -1,7 +1,8 @@
 package reprise.postgres.state.advance;
 
+import reprise.postgres.analysis.catalog.Catalog;
+import java.util.Optional;
 import java.util.List;
-import java.util.TreeMap;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.connection.Database;
@@ -9,7 +10,6 @@ import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.RecoveryPoint;
 import reprise.postgres.state.describe.SchemaOutline;
-import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.PlannedCode;
 
 /** Refuses a database that is no clone of production from a capture's time. It only reads. */
@@ -17,25 +17,36 @@ record CloneCheck(Database database, RecoveryPoint point) {
   private static final String LEFT_LIVE =
       ". Its subscriptions, jobs and archiving were left running, so stop it if it is your clone";
 
+  /** Only a member of a session's role sees its type. */
   private static final String CLIENTS =
       """
-      SELECT usename FROM pg_stat_activity WHERE datname = ? AND backend_type = 'client backend'
-        AND application_name !~ '^(reprise|pg_cron|pgAgent|pg_timetable)'
+      SELECT a.datname, usename FROM pg_stat_activity a JOIN pg_database d ON d.oid = datid
+      WHERE coalesce(backend_type, 'client backend') = 'client backend' AND usename IS NOT NULL
+        AND NOT EXISTS (SELECT FROM pg_stat_subscription s WHERE s.pid = a.pid)
+        AND application_name !~ '^(reprise|pg_cron|pgAgent|pg_timetable|TimescaleDB)' AND
       """;
+
+  /** A managed service has sessions in a database of its own, whose owner no customer may be. */
+  private static final String ANY_APPLICATIONS =
+      "(a.datname IN (?, ?) OR pg_has_role(datdba, 'USAGE') AND a.datname <> current_database()"
+          + " AND a.datname !~ '^(postgres$|reprise_)')";
 
   /** Only a superuser may read that column. */
   private static final String LATER_SUBSCRIPTIONS =
       "SELECT subname FROM pg_subscription WHERE subenabled AND age(xmin) BETWEEN 0 AND"
           + " age(?::text::xid8::xid)";
 
-  /** A recovery begins these counts anew. An extension's own jobs may have run since. */
+  /** A recovery begins these counts anew, unless its files are a cleanly stopped server's. */
   private static final String WRITTEN =
       """
       SELECT c.oid::regclass FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid
         JOIN pg_namespace n ON n.oid = relnamespace
       WHERE n_tup_ins + n_tup_upd + n_tup_del > 0 AND relpersistence = 'p' AND
       """
-          + ContentDigests.USERS_OWN;
+          + CloneQuarantine.LEFT_ALONE;
+
+  private static final String COUNTS_FROM_BEFORE =
+      "SELECT FROM pg_stat_bgwriter WHERE extract(epoch FROM stats_reset) < ?";
 
   /**
    * Production has the stop's signature, and so has any server that followed it until then. One
@@ -76,14 +87,18 @@ record CloneCheck(Database database, RecoveryPoint point) {
                       + " "
                       + code);
             });
-    requireNoClients(database, database.url().database());
+    requireNoClients(database, "a.datname = current_database()");
   }
 
   /**
    * A standby that was promoted inside the window, or made a logical replica, is a clone in use.
    */
-  static void requireUnused(Database server, RecoveryPoint point) {
-    requireNoClients(server, point.database());
+  static void requireUnused(Database server, RecoveryPoint point, String name) {
+    if (server.rows("SELECT FROM pg_database WHERE datname = ?", name).isEmpty()) {
+      throw Failure.refused(
+          "the test server has no database " + name + ": name the clone with --database" + LEFT_LIVE);
+    }
+    requireNoClients(server, ANY_APPLICATIONS, name, point.database());
     List<String> later =
         server.isSuperuser()
             ? server.column(LATER_SUBSCRIPTIONS, point.signature().lastXid())
@@ -95,39 +110,47 @@ record CloneCheck(Database database, RecoveryPoint point) {
     }
   }
 
-  private static void requireNoClients(Database server, String name) {
-    List<String> users = server.column(CLIENTS, name);
-    if (!users.isEmpty()) {
+  private static void requireNoClients(Database server, String where, Object... arguments) {
+    List<List<String>> clients = server.rows(CLIENTS + where, arguments);
+    if (!clients.isEmpty()) {
+      List<String> client = clients.getFirst();
       throw Failure.refused(
           "%s has a session of %s. If it is your clone, end that, and keep others off it"
-              .formatted(server.url().withDatabase(name), users.getFirst()));
+              .formatted(server.url().withDatabase(client.getFirst()), client.getLast()));
     }
   }
 
-  void requireUntouched(boolean upgraded) {
-    List<String> objects = point.outline().differences(SchemaOutline.of(database), upgraded);
-    if (!objects.isEmpty()) {
-      throw point.refuse(
-          "the clone does not have " + objects.getFirst() + " as the capture's start had it");
-    }
+  void requireSameSchema(Catalog production, boolean upgraded) {
+    point.outline().differences(point.outline().ofCopy(database), upgraded).stream()
+        .findFirst()
+        .or(() -> upgraded ? ReprintedDefinitions.difference(production, database) : Optional.empty())
+        .ifPresent(
+            object -> {
+              throw point.refuse(
+                  "the clone does not have %s as the capture's start had it%s"
+                      .formatted(object, upgraded ? ". Run pg_upgrade after `adopt`" : ""));
+            });
+  }
+
+  /** Returns false if the statistics cannot tell, since their writes may be production's. */
+  boolean requireNoCountedWrites() {
     List<String> written = database.column(WRITTEN);
-    if (!written.isEmpty()) {
+    if (!written.isEmpty()
+        && database.rows(COUNTS_FROM_BEFORE, point.time().getEpochSecond()).isEmpty()) {
       throw point.refuse("someone has written to " + TableDigests.some(written) + " in the clone");
     }
+    return written.isEmpty();
   }
 
   /**
    * A table may have another file only if one of the clone's {@code count} commits truncated it.
    */
   void requireSameFiles(History history, int count) {
-    var replaced = new TreeMap<>(RecoveryPoint.filesOf(database));
-    replaced.entrySet().removeAll(point.files().entrySet());
-    for (int place = 0; place < count && !replaced.isEmpty(); place++) {
-      history.changes(history.xid(place)).forEach(it -> it.truncated().forEach(replaced::remove));
-    }
-    if (!replaced.isEmpty()) {
-      throw point.refuse(
-          "someone has truncated or rewritten " + replaced.firstKey() + " in the clone");
-    }
+    new Truncations(database, history, point)
+        .unexplainedBy(count)
+        .ifPresent(
+            table -> {
+              throw point.refuse("someone has truncated or rewritten " + table + " in the clone");
+            });
   }
 }

@@ -53,7 +53,7 @@ final class ClonePosition {
     int most = unbrokenRun();
     long lowest = Math.min(history.lowestXid, point.signature().lastXid());
     long from = Math.max(lowest, highestXid(most) - REACH);
-    var rows = new NewestRows(clone, keys, from);
+    var rows = new NewestRows(clone, history, from);
     int least = most;
     while (least > 0 && leftBy(rows, least - 1).findAny().isEmpty()) {
       least--;
@@ -94,11 +94,14 @@ final class ClonePosition {
   /**
    * None of these commits has left a row in the clone. So it can stand only where they have deleted
    * again all that they wrote, and it does if the older rows that they replaced are gone.
+   * Commits that leave no trace at all do not count, since the rows are the same without them.
    */
   private int pastDeletes(int from, int to) {
     var written = new HashMap<Key, Integer>();
     int count = from;
     boolean unsure = false;
+    boolean traced = false;
+    var truncations = new Truncations(clone, history, point);
     for (int place = from; place < to; place++) {
       boolean proved = false;
       for (RowChange change : history.changes(history.xid(place))) {
@@ -107,6 +110,9 @@ final class ClonePosition {
           written.keySet().removeIf(it -> change.truncated().contains(it.table));
           if (change.truncated().stream().anyMatch(it -> has(new Key(it, Map.of())))) {
             return count;
+          }
+          for (String emptied : change.truncated()) {
+            traced |= truncations.showsAfter(count, emptied);
           }
           continue;
         }
@@ -121,6 +127,7 @@ final class ClonePosition {
             }
             // It may be another row with the same values.
             unsure = !proved;
+            traced |= proved;
           }
         }
         if (change.kind() != RowChange.Kind.DELETE) {
@@ -133,7 +140,8 @@ final class ClonePosition {
               "nothing tells whether the clone has transaction %d, which deleted rows that have no key: recover a new one to a later time"
                   .formatted(history.xid(place)));
         }
-        count = place + 1;
+        count = traced ? place + 1 : count;
+        traced = false;
       }
     }
     return count;

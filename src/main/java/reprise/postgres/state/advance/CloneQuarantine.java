@@ -1,5 +1,6 @@
 package reprise.postgres.state.advance;
 
+import reprise.postgres.state.scan.ContentDigests;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -32,14 +33,24 @@ record CloneQuarantine(Database server) {
       """;
 
   /** The tables in which pg_cron, pgAgent, TimescaleDB and pg_timetable list their jobs. */
-  private static final String JOBS =
+  private static final String LISTS =
       """
-      SELECT format('UPDATE %s SET %I = false WHERE %2$I', c.oid::regclass, switch), pg_get_userbyid(relowner)
-      FROM (VALUES ('cron', 'job', 'active'), ('pgagent', 'pga_job', 'jobenabled'),
+      (VALUES ('cron', 'job', 'active'), ('pgagent', 'pga_job', 'jobenabled'),
           ('_timescaledb_config', 'bgw_job', 'scheduled'), ('timetable', 'chain', 'live')) AS lists (space, list, switch)
         JOIN pg_namespace n ON nspname = space JOIN pg_class c ON relnamespace = n.oid AND relname = list
         JOIN pg_attribute ON attrelid = c.oid AND attname = switch
           AND (space <> 'cron' OR EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_cron'))
+      """;
+
+  /** True of a table {@code c} to which neither this nor an extension's own job writes. */
+  static final String LEFT_ALONE =
+      ContentDigests.USERS_OWN + " AND c.oid NOT IN (SELECT c.oid FROM " + LISTS + ")";
+
+  private static final String JOBS =
+      "SELECT format('UPDATE %s SET %I = false WHERE %2$I', c.oid::regclass, switch),"
+          + " pg_get_userbyid(relowner) FROM "
+          + LISTS
+          + """
       WHERE space <> 'cron' OR pg_has_role(relowner, 'USAGE')
         OR EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_cron scheduler')
           AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'cron.launch_active_jobs' AND setting = 'off')
@@ -69,7 +80,7 @@ record CloneQuarantine(Database server) {
               .orElse(null)) {
         if (database != null) {
           database.execute("SET default_transaction_read_only = off");
-          run(database, database.column(SUBSCRIPTIONS));
+          dropSubscriptions(database);
           stopJobs(database);
         }
       }
@@ -82,15 +93,49 @@ record CloneQuarantine(Database server) {
     }
   }
 
+  private static void dropSubscriptions(Database database) {
+    List<String> commands = database.column(SUBSCRIPTIONS);
+    if (!commands.isEmpty()) {
+      unaudited(database, () -> run(database, commands));
+    }
+  }
+
   /** A scheduler's trigger tells it of the change, unless that has been cut off by now. */
   private static void stopJobs(Database database) {
     Map<String, String> owners = database.pairs(JOBS);
     if (!owners.isEmpty() && !database.text("SELECT to_regnamespace('reprise')").isEmpty()) {
       database.execute("SET session_replication_role = replica");
     }
-    // Any user could have made such a table, and given it a trigger.
     owners.forEach(
-        (command, owner) -> run(command, it -> OwnersRights.execute(database, owner, it)));
+        (command, owner) -> {
+          // Any user could have made such a table, and given it a trigger.
+          Runnable stop = () -> run(command, it -> OwnersRights.execute(database, owner, it));
+          if (command.startsWith("UPDATE cron.")) {
+            stop.run();
+          } else {
+            unaudited(database, stop);
+          }
+        });
+  }
+
+  /** A user who may not mute event triggers is refused later, once the clone is harmless. */
+  private static void unaudited(Database database, Runnable work) {
+    String role = database.text("SHOW session_replication_role");
+    try {
+      database.muteEventTriggers();
+    } catch (Failure denied) {
+      LOG.warn("event triggers will see what follows: {}", Failure.describe(denied));
+    }
+    work.run();
+    if (!database.text("SHOW session_replication_role").equals(role)) {
+      database.execute("SET session_replication_role = " + role);
+    }
+  }
+
+  /** In words, the rows that it may have made unlike production's. */
+  static List<String> stoppedJobs(Database database) {
+    return database.column(
+        "SELECT 'the live jobs of ' || c.oid::regclass FROM " + LISTS + " WHERE pg_relation_size(c.oid) > 0");
   }
 
   /** Drops the logins to foreign servers, with their passwords. */

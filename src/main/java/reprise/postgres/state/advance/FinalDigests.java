@@ -32,7 +32,7 @@ final class FinalDigests {
   private final Database base;
   private final History history;
   private final RecoveryPoint point;
-  private final Map<String, String> roots;
+  private final Map<String, String> roots = new HashMap<>();
 
   /** The OIDs of the tables whose digests still follow. */
   private final Set<String> followed = ConcurrentHashMap.newKeySet();
@@ -42,10 +42,17 @@ final class FinalDigests {
     this.base = base;
     this.history = history;
     this.point = point;
-    roots = base.pairs(ROOTS);
+    base.pairs(ROOTS).forEach((table, root) -> roots.put(history.spelt(table), root));
     var unaltered = new HashMap<>(point.rowForms());
     unaltered.entrySet().retainAll(limit.rowForms().entrySet());
     followed.addAll(unaltered.keySet());
+  }
+
+  /** A table that got another file may have been unlogged for a while, with no row changes. */
+  void loseRewritten(RecoveryLimit limit) {
+    var rewritten = new HashMap<>(limit.files());
+    rewritten.entrySet().removeAll(point.files().entrySet());
+    rewritten.keySet().forEach(this::lose);
   }
 
   /**
@@ -72,14 +79,14 @@ final class FinalDigests {
     for (ContentDigests.Source source : ContentDigests.sources(base)) {
       if (followed.contains(Long.toString(source.oid()))) {
         known.put(
-            unquoted(source.name()),
+            History.unquoted(source.name()),
             ContentDigests.sum(
                 first.tables().getOrDefault(source.name(), ContentDigests.UNKNOWN),
                 added.tables().getOrDefault(source.name(), ContentDigests.EMPTY)));
       }
     }
     var last = new TreeMap<>(closing.tables());
-    last.replaceAll((name, digest) -> known.getOrDefault(unquoted(name), digest));
+    last.replaceAll((name, digest) -> known.getOrDefault(History.unquoted(name), digest));
     return new TableDigests(last);
   }
 
@@ -102,10 +109,5 @@ final class FinalDigests {
 
   private void lose(String table) {
     followed.remove(roots.getOrDefault(table, ""));
-  }
-
-  /** Each version quotes its own keywords. */
-  private static String unquoted(String name) {
-    return name.replace("\"", "");
   }
 }

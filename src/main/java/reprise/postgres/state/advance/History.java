@@ -1,5 +1,9 @@
 package reprise.postgres.state.advance;
 
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Optional;
@@ -19,12 +23,25 @@ final class History {
   final long lowestXid;
   private final LongList xids;
   private final RowIndex index;
+  private final Map<String, String> tables = new HashMap<>();
 
-  History(RowLog log, Snapshot first) {
+  History(RowLog log, Snapshot first, Set<String> tableNames) {
     keys = log.keys;
+    Stream.concat(tableNames.stream(), keys.tables().keySet().stream())
+        .forEach(name -> tables.put(unquoted(name), name));
     xids = log.commits(first);
     lowestXid = xids.longStream().min().orElse(first.xmax());
     index = new RowIndex(log, new Snapshot(lowestXid, new long[0], 0));
+  }
+
+  /** A clone's name for a table, as the row changes spell it. */
+  String spelt(String table) {
+    return tables.getOrDefault(unquoted(table), table);
+  }
+
+  /** Each version quotes its own keywords. */
+  static String unquoted(String name) {
+    return name.replace("\"", "");
   }
 
   int size() {

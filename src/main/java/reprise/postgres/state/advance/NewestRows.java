@@ -17,7 +17,6 @@ import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.SessionPool;
-import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.ScanSession;
 import tools.jackson.core.type.TypeReference;
 
@@ -38,49 +37,60 @@ final class NewestRows {
         AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT') AND NOT row_security_active(c.oid)
       ORDER BY relpages DESC
       """
-          .formatted(ContentDigests.USERS_OWN);
+          .formatted(CloneQuarantine.LEFT_ALONE);
 
   private static final TypeReference<Map<String, @Nullable String>> CELLS =
       new TypeReference<>() {};
 
   /**
    * @param xid its writer's, which may be a subtransaction
-   * @param ofUsers false in an extension's table
+   * @param ofUsers false in an extension's table, or a scheduler's list of jobs
    * @param cells the start of each value
    */
   record Row(String table, long xid, boolean ofUsers, Map<String, @Nullable String> cells) {
-    boolean isLeftBy(RowChange change) {
-      return !change.after().isEmpty()
-          && cells.entrySet().stream()
-              .filter(it -> change.after().containsKey(it.getKey()))
-              .allMatch(
-                  it -> Objects.equals(it.getValue(), start(change.after().get(it.getKey()))));
+    boolean hasAll(Map<String, @Nullable String> values) {
+      return cells.entrySet().stream()
+          .filter(it -> values.containsKey(it.getKey()))
+          .allMatch(it -> Objects.equals(it.getValue(), start(values.get(it.getKey()))));
     }
   }
 
   private final RowKeys keys;
   private final Map<List<Object>, List<Row>> byKey = new HashMap<>();
+  private final Map<String, List<Row>> byTable = new HashMap<>();
 
   /** It scans each table once, for the IDs from {@code from} on. */
-  NewestRows(Database clone, RowKeys keys, long from) {
-    this.keys = keys;
+  NewestRows(Database clone, History history, long from) {
+    keys = history.keys;
     long count = clone.number("SELECT pg_snapshot_xmax(pg_current_snapshot())") - from;
     SessionPool.of(clone)
-        .map(clone.rows(TABLES), (session, table) -> scan(session, table, from, count))
+        .map(clone.rows(TABLES), (session, table) -> scan(session, history.spelt(table.getFirst()), table, from, count))
         .stream()
         .flatMap(List::stream)
         .forEach(
-            row ->
-                byKey.computeIfAbsent(key(row.table, row.cells), _ -> new ArrayList<>(1)).add(row));
+            row -> {
+              byKey.computeIfAbsent(key(row.table, row.cells), _ -> new ArrayList<>(1)).add(row);
+              byTable.computeIfAbsent(row.table, _ -> new ArrayList<>()).add(row);
+            });
   }
 
   /** Those that look as if this transaction had written them. */
   Stream<Row> leftBy(long xid, List<RowChange> changes) {
-    return changes.stream()
-        .flatMap(
-            change ->
-                byKey.getOrDefault(key(change.table(), change.after()), List.of()).stream()
-                    .filter(row -> row.xid >= xid && row.isLeftBy(change)));
+    return changes.stream().flatMap(this::like).filter(row -> row.xid >= xid);
+  }
+
+  /** An update leaves out the large values that it kept, unless its old row has them. */
+  private Stream<Row> like(RowChange change) {
+    List<Row> all = byTable.getOrDefault(change.table(), List.of());
+    var values = new HashMap<String, @Nullable String>(change.before());
+    values.putAll(change.after());
+    if (change.kind() == RowChange.Kind.DELETE || values.isEmpty() || all.isEmpty()) {
+      return Stream.empty();
+    }
+    boolean hasKey =
+        keys.isUnique(change.table()) || values.keySet().containsAll(all.getFirst().cells.keySet());
+    return (hasKey ? byKey.getOrDefault(key(change.table(), values), List.of()) : all)
+        .stream().filter(row -> row.hasAll(values));
   }
 
   /** Those in users' tables with a higher ID. */
@@ -105,7 +115,7 @@ final class NewestRows {
         : value.substring(0, value.offsetByCodePoints(0, CHARACTERS));
   }
 
-  private static List<Row> scan(Database session, List<String> table, long from, long count) {
+  private static List<Row> scan(Database session, String spelt, List<String> table, long from, long count) {
     String name = table.get(0);
     List<String> columns = List.of(Json.MAPPER.readValue(table.get(2), String[].class));
     String query =
@@ -125,7 +135,7 @@ final class NewestRows {
         .map(
             row ->
                 new Row(
-                    name,
+                    spelt,
                     from + Long.parseLong(row.get(0)),
                     table.get(1).equals("true"),
                     Json.MAPPER.readValue(row.get(1), CELLS)))

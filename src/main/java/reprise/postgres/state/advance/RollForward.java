@@ -69,7 +69,7 @@ public final class RollForward {
     this.digestedColumns = digestedColumns;
   }
 
-  /** Has it leave a table alone once it cannot apply a change to it. */
+  /** Has it leave a table alone once a change does not fit it. A fault still ends the work. */
   public RollForward skippingWhatFails() {
     skipsWhatFails = true;
     return this;
@@ -96,7 +96,7 @@ public final class RollForward {
     return roll(commits, changes, true);
   }
 
-  /** Tells what {@link #apply} would return, and leaves the rows as they are. */
+  /** Tells what the commits added to production's digests, and leaves the rows as they are. */
   public <T> TableDigests forecast(Stream<T> commits, Function<T, List<RowChange>> changes) {
     return roll(commits, changes, false);
   }
@@ -134,7 +134,7 @@ public final class RollForward {
   }
 
   private void failed(String table, Failure failure) {
-    if (!skipsWhatFails) {
+    if (!skipsWhatFails || failure.code != Failure.Code.NONE) {
       throw failure;
     }
     givenUp.add(table);
@@ -190,6 +190,12 @@ public final class RollForward {
         continue;
       }
       Optional<RowObstacle> obstacle = keys.obstacle(change.table(), change.kind());
+      if (change.kind() == RowChange.Kind.DELETE
+          && change.before().isEmpty()
+          && keys.isUnique(change.table())) {
+        // It had no key just then.
+        obstacle = Optional.of(RowObstacle.Kind.NO_REPLICA_IDENTITY.on(change.table()));
+      }
       Optional<TableLoad> table = table(change.table());
       if (obstacle.isEmpty() && table.isPresent()) {
         edits.add(table.get().editOf(change));

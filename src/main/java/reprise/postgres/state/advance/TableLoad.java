@@ -65,6 +65,13 @@ final class TableLoad {
         (SELECT count(*), %6$s FROM made WHERE (TABLE path) IS NOT NULL) AS written
       """;
 
+  private static final String MOVE =
+      """
+      WITH moved AS (
+        DELETE FROM ONLY %1$s AS t WHERE EXISTS (SELECT FROM %2$s AS s WHERE s.replaces AND %3$s) RETURNING t.*)
+      INSERT INTO %4$s (%5$s) SELECT %5$s FROM moved
+      """;
+
   /** Of equal rows it finds as many as are to go. */
   private static final String BY_WHOLE_ROWS =
       """
@@ -77,8 +84,8 @@ final class TableLoad {
         WHERE n <= wanted)
       """;
 
-  /** {@code equality} is the schema of the operator that the type's indexes use. */
-  private record Column(int number, String name, String type, String equality, boolean stored) {
+  /** {@code equality} is the schema of the operator that the type's indexes use, and {@code generated} is as in {@code pg_attribute}. */
+  private record Column(int number, String name, String type, String equality, String generated) {
     String fill(String template) {
       return template.formatted(number, Database.quote(name), type, equality);
     }
@@ -100,6 +107,7 @@ final class TableLoad {
   private final List<Column> columns = new ArrayList<>();
   private final List<Column> digested;
   private final List<Column> stored;
+  private final List<Column> plain;
   private final List<Column> key;
   private final List<String> storedNames;
   private final List<String> keyNames;
@@ -123,11 +131,12 @@ final class TableLoad {
     hasIndependentRows = unique && found.get(4).equals("1");
     for (List<String> row : database.rows(COLUMNS, digestName)) {
       columns.add(
-          new Column(columns.size(), row.get(0), row.get(1), row.get(2), row.get(3).isEmpty()));
+          new Column(columns.size(), row.get(0), row.get(1), row.get(2), row.get(3)));
     }
     digested =
         columns.stream().sorted(Comparator.comparingInt(it -> order.indexOf(it.name))).toList();
-    stored = columns.stream().filter(Column::stored).toList();
+    stored = columns.stream().filter(it -> !it.generated.equals("v")).toList();
+    plain = columns.stream().filter(it -> it.generated.isEmpty()).toList();
     key = columns.stream().filter(it -> keys.of(name, Map.of()).containsKey(it.name)).toList();
     storedNames = stored.stream().map(Column::name).toList();
     keyNames = key.stream().map(Column::name).toList();
@@ -157,7 +166,7 @@ final class TableLoad {
   void mark(Database session, List<RowEdit> edits) {
     session.execute(
         "CREATE TEMPORARY TABLE IF NOT EXISTS %s (unused text %s)"
-            .formatted(stage, each(telling(), ", k%1$d %3$s", "")));
+            .formatted(stage, each(key.isEmpty() ? stored : key, ", k%1$d %3$s", "")));
     session.copyIn(
         "COPY " + stage + " FROM STDIN",
         edits.stream()
@@ -172,21 +181,23 @@ final class TableLoad {
   }
 
   Digest digestOfMarked(Database session) {
-    String match =
-        unique
-            ? sameKey()
-            : "ROW(%s)::text COLLATE \"C\" = ROW(%s)::text"
-                .formatted(each(telling(), "t.%2$s", ", "), each(telling(), "s.k%1$d", ", "));
     return ContentDigests.ofColumns(
         session,
         "(SELECT * FROM ONLY %s AS t WHERE EXISTS (SELECT FROM %s AS s WHERE %s))"
-            .formatted(table, stage, match),
+            .formatted(table, stage, sameRow()),
         digested.stream().map(Column::name).toList());
   }
 
   /** The columns that tell its rows apart. */
   private List<Column> telling() {
-    return key.isEmpty() ? stored : key;
+    return key.isEmpty() ? plain : key;
+  }
+
+  private String sameRow() {
+    return unique
+        ? sameKey()
+        : "ROW(%s)::text COLLATE \"C\" = ROW(%s)::text"
+            .formatted(each(telling(), "t.%2$s", ", "), each(telling(), "s.k%1$d", ", "));
   }
 
   private String sameKey() {
@@ -195,13 +206,39 @@ final class TableLoad {
 
   /** Returns what that adds to the digest. The session must have triggers and foreign keys off. */
   Digest write(Database session, NetChanges changes) {
+    return write(session, changes, table, plain);
+  }
+
+  /**
+   * The same for a transaction that will be rolled back. The server would compute stored generated
+   * columns itself, so such rows move to a temporary table that takes production's values.
+   */
+  Digest forecast(Database session, NetChanges changes) {
+    if (plain.size() == stored.size()) {
+      return write(session, changes);
+    }
+    String shadow = stage + "_shadow";
+    List<Column> generated = stored.stream().filter(it -> !plain.contains(it)).toList();
+    session.execute(
+        "CREATE TEMPORARY TABLE IF NOT EXISTS %1$s (LIKE %2$s INCLUDING GENERATED); ALTER TABLE %1$s %3$s"
+            .formatted(shadow, table, each(generated, "ALTER %2$s DROP EXPRESSION IF EXISTS", ", ")));
+    return write(session, changes, shadow, stored);
+  }
+
+  private Digest write(Database session, NetChanges changes, String target, List<Column> given) {
     session.execute(
         "CREATE TEMPORARY TABLE IF NOT EXISTS %1$s (replaces bool, leaves bool, kept text %2$s%3$s); TRUNCATE %1$s"
             .formatted(stage, each(key, ", k%1$d %3$s", ""), each(stored, ", c%1$d %3$s", "")));
-    Digest emptied = changes.empties ? empty(session) : ContentDigests.EMPTY;
+    Digest emptied = changes.empties ? empty(session, table) : ContentDigests.EMPTY;
+    if (changes.empties && !target.equals(table)) {
+      emptied = emptied.plus(empty(session, target));
+    }
     SearchPaths.widen(session);
     session.copyIn("COPY " + stage + " FROM STDIN", changes.lines(key.size(), stored.size()));
-    List<String> sums = session.rows(statement(changes)).getFirst();
+    if (changes.replaced > 0 && !target.equals(table)) {
+      session.execute(MOVE.formatted(table, stage, sameRow(), target, each(given, "%2$s", ", ")));
+    }
+    List<String> sums = session.rows(statement(changes, target, given)).getFirst();
     Digest gone = ContentDigests.parse(sums.subList(0, 2));
     if (gone.rows() != changes.replaced) {
       throw Failure.failed("the capture's row changes are of rows that " + table + " lacks");
@@ -211,27 +248,27 @@ final class TableLoad {
   }
 
   /** A published table with no replica identity refuses a delete. */
-  private Digest empty(Database session) {
+  private Digest empty(Database session, String target) {
     Digest all =
         ContentDigests.ofColumns(
-            session, "ONLY " + table, digested.stream().map(Column::name).toList());
+            session, "ONLY " + target, digested.stream().map(Column::name).toList());
     SearchPaths.widen(session);
-    session.execute((referenced ? "DELETE FROM ONLY " : "TRUNCATE ONLY ") + table);
+    session.execute((referenced ? "DELETE FROM ONLY " : "TRUNCATE ONLY ") + target);
     session.execute("SET search_path = pg_catalog");
     return all;
   }
 
-  private String statement(NetChanges changes) {
+  private String statement(NetChanges changes, String target, List<Column> given) {
     String returned = each(columns, ", t.%2$s AS c%1$d", "");
     String values =
         changes.lacksValues()
-            ? stored.stream().map(this::newOrKept).collect(Collectors.joining(", "))
+            ? given.stream().map(this::newOrKept).collect(Collectors.joining(", "))
                 + " FROM %s AS s LEFT JOIN gone ON place = s.ctid".formatted(stage)
-            : each(stored, "s.c%1$d", ", ") + " FROM %s AS s".formatted(stage);
+            : each(given, "s.c%1$d", ", ") + " FROM %s AS s".formatted(stage);
     return WRITE.formatted(
-        delete(changes, returned),
-        table,
-        stored.isEmpty() ? "" : "(" + each(stored, "%2$s", ", ") + ")",
+        delete(changes, target, returned),
+        target,
+        given.isEmpty() ? "" : "(" + each(given, "%2$s", ", ") + ")",
         values,
         "true" + returned,
         ContentDigests.sumOf("ROW(" + each(digested, "c%1$d", ", ") + ")::text"));
@@ -242,18 +279,18 @@ final class TableLoad {
         + column.fill(" WHEN 'k'::text THEN gone.c%1$d ELSE s.c%1$d END");
   }
 
-  private String delete(NetChanges changes, String returned) {
+  private String delete(NetChanges changes, String target, String returned) {
     if (changes.replaced == 0) {
-      return "SELECT t.ctid AS place%s FROM ONLY %s AS t WHERE false".formatted(returned, table);
+      return "SELECT t.ctid AS place%s FROM ONLY %s AS t WHERE false".formatted(returned, target);
     } else if (unique) {
       return "DELETE FROM ONLY %s AS t USING %s AS s WHERE s.replaces AND %s RETURNING s.ctid AS place%s"
-          .formatted(table, stage, sameKey(), returned);
+          .formatted(target, stage, sameKey(), returned);
     }
     return "DELETE FROM ONLY %s AS t %s RETURNING t.ctid AS place%s"
         .formatted(
-            table,
+            target,
             BY_WHOLE_ROWS.formatted(
-                table, each(key, "%2$s", ", "), each(key, "k%1$d", ", "), stage),
+                target, each(key, "%2$s", ", "), each(key, "k%1$d", ", "), stage),
             returned);
   }
 

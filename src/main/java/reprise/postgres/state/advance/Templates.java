@@ -1,5 +1,7 @@
 package reprise.postgres.state.advance;
 
+import java.util.stream.Stream;
+import java.util.UUID;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -12,11 +14,18 @@ import reprise.runtime.Cluster;
 
 /**
  * The databases on a test server that a cluster keeps at a capture's base, and copies for each run.
- * It knows them by their comments.
+ * It knows them by their comments. One that the user has renamed is the user's.
  */
 public final class Templates {
   private static final String RESTORED = " restored ";
   private static final String ADOPTED = " adopted";
+  private static final String PREFIX = "template_reprise_";
+
+  /** Comes before the name under which a template was sealed. Earlier releases noted none. */
+  private static final String NAMED = ", as ";
+
+  /** {@code isOwn} is false if it may have been renamed. */
+  private record Template(String name, String mark, boolean isOwn) {}
 
   private final String mark;
 
@@ -27,6 +36,10 @@ public final class Templates {
   /** Tells a capture from others of its name. Its folder is a secret. */
   static String idOf(Manifest capture) {
     return capture.name() + " " + hash(capture.folder());
+  }
+
+  static String newName() {
+    return PREFIX + hash(UUID.randomUUID().toString());
   }
 
   static String hash(String text) {
@@ -73,28 +86,40 @@ public final class Templates {
   }
 
   Optional<String> find(Database server, String comment) {
-    return matching(server, comment::equals).stream().findFirst();
+    return all(server).filter(it -> it.mark.equals(comment)).map(Template::name).findFirst();
   }
 
   /** Those that a restore can make again. */
   List<String> restored(Database server) {
-    return matching(server, comment -> !comment.endsWith(ADOPTED));
+    return own(server, comment -> !comment.endsWith(ADOPTED));
   }
 
   /** All but the clones that were adopted for these captures. */
   public List<String> dispensable(Database server, List<Manifest> captures) {
     List<String> needed = captures.stream().map(this::adoptedMark).toList();
-    return matching(server, comment -> !needed.contains(comment));
+    return own(server, comment -> !needed.contains(comment));
   }
 
   /** It must still allow connections, or pg_upgrade would refuse the whole server. */
   static void seal(Database server, String name, String comment) {
     server.execute(
         "ALTER DATABASE %s SET default_transaction_read_only = on".formatted(Database.quote(name)));
-    NewDatabase.comment(server, name, comment);
+    NewDatabase.comment(server, name, comment + NAMED + name);
   }
 
-  private List<String> matching(Database server, Predicate<String> comments) {
+  private List<String> own(Database server, Predicate<String> marks) {
+    return all(server).filter(it -> it.isOwn && marks.test(it.mark)).map(Template::name).toList();
+  }
+
+  private static Stream<Template> unlessRenamed(String name, String comment) {
+    String[] parts = comment.split(NAMED, 2);
+    if (parts.length == 1) {
+      return Stream.of(new Template(name, comment, name.matches(PREFIX + "\\p{XDigit}{16}")));
+    }
+    return parts[1].equals(name) ? Stream.of(new Template(name, parts[0], true)) : Stream.empty();
+  }
+
+  private Stream<Template> all(Database server) {
     return server
         .rows(
             """
@@ -103,8 +128,6 @@ public final class Templates {
             """,
             mark)
         .stream()
-        .filter(row -> comments.test(row.getLast()))
-        .map(List::getFirst)
-        .toList();
+        .flatMap(row -> unlessRenamed(row.getFirst(), row.getLast()));
   }
 }

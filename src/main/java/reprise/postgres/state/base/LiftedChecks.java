@@ -1,5 +1,6 @@
 package reprise.postgres.state.base;
 
+import reprise.model.Done;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,6 +26,7 @@ public final class LiftedChecks {
           SELECT 'DOMAIN', contypid::regtype::text, typowner FROM pg_type WHERE oid = contypid
         ) AS checked (kind, target, owner)
       WHERE contype = 'c' AND k.oid >= 16384 AND coninhcount = 0 AND pg_has_role(owner, 'USAGE')
+        AND NOT pg_is_other_temp_schema(connamespace)
       """;
   private static final String CHANGEABLE =
       """
@@ -66,7 +68,20 @@ public final class LiftedChecks {
 
   /** Does work without those that a stored row may fail, unless that condition waives them. */
   public static <T> T during(Database database, String waiver, Supplier<T> work) {
-    Predicate<String> inForce = it -> !it.contains(waiver);
+    return during(database, it -> !it.contains(waiver), work);
+  }
+
+  static void during(Database database, Runnable work) {
+    during(
+        database,
+        _ -> true,
+        () -> {
+          work.run();
+          return Done.DONE;
+        });
+  }
+
+  private static <T> T during(Database database, Predicate<String> inForce, Supplier<T> work) {
     var unproved = new LiftedChecks(database, CHECKS + " AND NOT convalidated", inForce);
     var changeable = new LiftedChecks(database, CHECKS + " AND " + CHANGEABLE, inForce);
     T result = work.get();

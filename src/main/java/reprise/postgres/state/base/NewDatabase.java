@@ -84,6 +84,7 @@ public final class NewDatabase {
         """
         SELECT datname FROM pg_database, shobj_description(oid, 'pg_database') AS comment
         WHERE starts_with(comment, ?) AND pg_has_role(datdba, 'USAGE')
+          AND datname ~ '^(reprise_.*_[0-9]{8}_[0-9]{6}_[0-9]{3}|(reprise_rehearsal|template_reprise)_[0-9a-f]{16,})$'
           AND comment NOT IN (SELECT ? || pid FROM pg_stat_activity)
         """,
         UNFINISHED,

@@ -1,5 +1,6 @@
 package reprise.postgres.state.base;
 
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,17 +28,28 @@ public final class Remotes {
       "SELECT format('ALTER FOREIGN DATA WRAPPER %I NO HANDLER', fdwname)"
           + " FROM pg_foreign_data_wrapper WHERE fdwhandler <> 0";
 
+  private static final String FIRING_ON_REPLICAS =
+      """
+      SELECT format('the event trigger %I under session_replication_role = replica', evtname),
+        format('ALTER EVENT TRIGGER %I %s', evtname, CASE evtenabled WHEN 'A' THEN 'ENABLE' ELSE 'DISABLE' END)
+      FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND evtevent <> 'login' AND pg_has_role(evtowner, 'USAGE')
+      """;
+
   private final Database database;
   private final Set<String> trusted;
   private final Set<String> immutable = new TreeSet<>();
 
   /** {@code trusted} names functions, languages and extensions that the user lets run. */
   Remotes(Database database, Set<String> trusted) {
+    this(database, trusted, true);
+  }
+
+  private Remotes(Database database, Set<String> trusted, boolean isNew) {
     this.database = database;
     this.trusted = trusted;
     database.execute(
-        "CREATE SCHEMA reprise;"
-            + " CREATE TABLE reprise.cut_off (routine text PRIMARY KEY, definition text)");
+        "CREATE SCHEMA " + (isNew ? "" : "IF NOT EXISTS ") + "reprise;"
+            + " CREATE TABLE IF NOT EXISTS reprise.cut_off (routine text PRIMARY KEY, definition text)");
   }
 
   /**
@@ -52,10 +64,13 @@ public final class Remotes {
 
   /**
    * Does the same to a clone that has no user mappings any more, and returns, in words, what that
-   * leaves out. Only a superuser may alter a wrapper, and most do not work without a mapping.
+   * leaves out. Only a superuser may alter a wrapper, and most do not work without a mapping. It may
+   * be repeated, and then cuts off what is no longer trusted.
    */
   public static List<String> cutInClone(Database clone, String production, Set<String> trusted) {
-    var remotes = new Remotes(clone, trusted);
+    List<String> muted = muteAllEventTriggers(clone);
+    var remotes = new Remotes(clone, trusted, false);
+    clone.execute("DROP TABLE IF EXISTS reprise.production");
     remotes.noteProduction(production);
     try {
       clone
@@ -71,8 +86,15 @@ public final class Remotes {
     if (!remotes.neededByRows().isEmpty()) {
       throw Failure.refused(remotes.needsTrust());
     }
-    return Stream.concat(remotes.dropIndexes().stream(), remotes.unforeseen(true).stream())
-        .toList();
+    return Stream.of(muted, remotes.dropIndexes(), remotes.unforeseen(true)).flatMap(List::stream).toList();
+  }
+
+  /** From now on they fire only on an origin. It returns, in words, what that leaves out. */
+  private static List<String> muteAllEventTriggers(Database clone) {
+    clone.muteEventTriggers();
+    Map<String, String> commands = clone.pairs(FIRING_ON_REPLICAS);
+    commands.values().forEach(clone::execute);
+    return List.copyOf(commands.keySet());
   }
 
   /** Notes the name of production's database, and whether the user trusts its logins. */

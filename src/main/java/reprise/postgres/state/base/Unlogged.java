@@ -27,7 +27,8 @@ public final class Unlogged {
       paths.lendForIndexes();
       owners.lend();
       clone.execute("TRUNCATE " + String.join(", ", tables));
-      parts.loads().forEach(load -> RowCopy.load(clone, load, base, encoding));
+      LiftedChecks.during(
+          clone, () -> parts.loads().forEach(load -> RowCopy.load(clone, load, base, encoding)));
       owners.takeBack();
       paths.takeBack();
     }

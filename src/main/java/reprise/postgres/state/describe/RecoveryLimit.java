@@ -1,5 +1,6 @@
 package reprise.postgres.state.describe;
 
+import java.util.Objects;
 import java.util.Map;
 import reprise.model.Codec;
 import reprise.postgres.connection.Database;
@@ -12,8 +13,9 @@ import reprise.vault.Vault;
  *
  * @param signature a clone that has it is too late, or is production itself
  * @param rowForms as {@link #rowFormsOf} gives them
+ * @param files as {@link RecoveryPoint#filesOf} gives them. Captures before format 9 have none.
  */
-public record RecoveryLimit(XidSignature signature, Map<String, String> rowForms) {
+public record RecoveryLimit(XidSignature signature, Map<String, String> rowForms, Map<String, String> files) {
   public static final String KEY = "postgres/recovery-limit";
   public static final Codec<RecoveryLimit> CODEC = Codec.json(RecoveryLimit.class);
 
@@ -21,6 +23,7 @@ public record RecoveryLimit(XidSignature signature, Map<String, String> rowForms
       """
       SELECT coalesce(pg_partition_root(c.oid)::oid, c.oid), to_hex(hashtextextended(string_agg(concat_ws(' ', c.oid, c.oid::regclass,
           CASE relkind WHEN 'm' THEN relfilenode END,
+          (SELECT oid FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p'),
           ARRAY(SELECT xmin FROM pg_attribute
             WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
           (SELECT ARRAY(SELECT concat(oid, enumlabel) FROM pg_enum
@@ -32,17 +35,21 @@ public record RecoveryLimit(XidSignature signature, Map<String, String> rowForms
       HAVING bool_and(relpersistence = 'p' AND relam IN (0, 2))
       """;
 
+  public RecoveryLimit {
+    files = Objects.requireNonNullElse(files, Map.of());
+  }
+
   public static RecoveryLimit read(OffLoop loop, Vault vault, String folder) {
     return CODEC.decode(loop.require(vault, folder, KEY));
   }
 
   public static RecoveryLimit write(Database production) {
-    return new RecoveryLimit(XidSignature.write(production), rowFormsOf(production));
+    return new RecoveryLimit(XidSignature.write(production), rowFormsOf(production), RecoveryPoint.filesOf(production));
   }
 
   /**
    * By the OID of each table whose changes are decoded, a hash of what else decides its digest: its
-   * partitions, its columns and their types.
+   * partitions, its key, its columns and their types.
    */
   public static Map<String, String> rowFormsOf(Database database) {
     return database.pairs(ROW_FORMS);

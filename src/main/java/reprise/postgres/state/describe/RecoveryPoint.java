@@ -1,5 +1,6 @@
 package reprise.postgres.state.describe;
 
+import reprise.capture.Basis;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -37,10 +38,14 @@ public record RecoveryPoint(
             + ContentDigests.USERS_OWN);
   }
 
+  public String printedTime() {
+    return new Basis.Target(time, lsn).printedTime();
+  }
+
   /** Says what is wrong with a clone, and what to do. */
   public Failure refuse(String why) {
     return Failure.refused(
         "%s. Recover a new clone of production to %s or to the LSN %s, and adopt it before anything else changes it"
-            .formatted(why, time, lsn));
+            .formatted(why, printedTime(), lsn));
   }
 }

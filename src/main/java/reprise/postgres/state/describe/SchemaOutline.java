@@ -1,5 +1,6 @@
 package reprise.postgres.state.describe;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,16 +13,34 @@ import reprise.postgres.connection.Database;
  *
  * @param objects by their names in words, what even pg_upgrade keeps of them
  * @param versions what else shows a change to them, as long as there has been no pg_upgrade
+ * @param others as {@link #othersOf} gives them. Captures before format 9 have null.
  */
-public record SchemaOutline(Map<String, String> objects, Map<String, String> versions) {
+public record SchemaOutline(
+    Map<String, String> objects, Map<String, String> versions, @Nullable Map<String, String> others) {
   public static SchemaOutline of(Database database) {
+    return of(database, "", othersOf(database));
+  }
+
+  /** A copy's, in the form of this one. */
+  public SchemaOutline ofCopy(Database copy) {
+    return others == null ? of(copy, ", atthasdef", null) : of(copy);
+  }
+
+  /** By their names in words, a hash of all that is neither a routine nor a part of a relation. */
+  public static Map<String, String> othersOf(Database database) {
+    return database.pairs(database.text(Database.script(SchemaOutline.class, "other-objects.sql")));
+  }
+
+  private static SchemaOutline of(
+      Database database, String moreOfColumns, @Nullable Map<String, String> others) {
     Map<String, String> objects =
-        database.pairs(Database.script(SchemaOutline.class, "outline.sql"));
+        database.pairs(
+            Database.script(SchemaOutline.class, "outline.sql").replace("{more}", moreOfColumns));
     var versions = new TreeMap<>(CatalogVersions.of(database).objects());
     versions.keySet().retainAll(objects.keySet());
     // The first aspect also changes with a TRUNCATE.
     versions.replaceAll((_, aspects) -> aspects.substring(aspects.indexOf(' ') + 1));
-    return new SchemaOutline(objects, versions);
+    return new SchemaOutline(objects, versions, others);
   }
 
   /** The objects that differ, or that only one has. */
@@ -32,6 +51,22 @@ public record SchemaOutline(Map<String, String> objects, Map<String, String> ver
         it ->
             Objects.equals(objects.get(it), other.objects.get(it))
                 && (upgraded || Objects.equals(versions.get(it), other.versions.get(it))));
+    if (others != null && other.others != null) {
+      var rest = new TreeSet<>(others.keySet());
+      rest.addAll(other.others.keySet());
+      for (String name : rest) {
+        if (upgraded
+            ? outlastsUpgrades(name) && others.containsKey(name) != other.others.containsKey(name)
+            : !Objects.equals(others.get(name), other.others.get(name))) {
+          all.add(name);
+        }
+      }
+    }
     return List.copyOf(all);
+  }
+
+  /** An extension that the new version lacks must be dropped first. */
+  private static boolean outlastsUpgrades(String name) {
+    return name.matches("(?s)the (?!extension )(?!.* pg_catalog\\.).*");
   }
 }
