@@ -20,6 +20,7 @@ import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.node.Roles;
 import reprise.plan.build.Planning;
@@ -28,6 +29,7 @@ import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
 import reprise.postgres.replay.coordinate.TestServer;
+import reprise.postgres.replay.database.UntestedChange;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Control;
 import reprise.replay.coordinator.Replays;
@@ -154,9 +156,22 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now) {
-    return in.replays
-        .firstCut(in.capture, !options.noRestore)
+    return requireNoUntestedChange(in)
+        .thenCompose(_ -> in.replays.firstCut(in.capture, !options.noRestore))
         .thenCompose(first -> begin(in, run, now, first));
+  }
+
+  private CompletableFuture<Done> requireNoUntestedChange(Session in) {
+    Cluster cluster = in.context.cluster();
+    return options.noRestore || !cluster.usesPostgres()
+        ? Futures.done()
+        : in.context
+            .env()
+            .offload(
+                () -> {
+                  UntestedChange.requireNone(cluster, in.capture);
+                  return Done.DONE;
+                });
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now, long first) {

@@ -54,7 +54,7 @@ public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster
                   vault,
                   server,
                   capture,
- database,
+                  database,
                   stage -> loop.env().execute(() -> progress.update(stage, 0, 0, "")));
           String name = Objects.requireNonNullElse(database, adoption.usualName());
           BaseState state = adoption.run(templates, name, trusted, !inPlace);

@@ -1,6 +1,5 @@
 package reprise.postgres.replay.coordinate;
 
-import reprise.postgres.state.scan.ContentDigests;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -14,6 +13,7 @@ import reprise.postgres.replay.database.TableMapping;
 import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.cut.Cuts;
 import reprise.postgres.state.describe.End;
+import reprise.postgres.state.scan.ContentDigests;
 import reprise.replay.TestDatabase;
 
 /**
@@ -40,7 +40,9 @@ record CutProof(String flaw, List<String> unverified) {
             .filter(it -> ContentDigests.UNKNOWN.equals(base.last().tables().get(it)))
             .toList();
     List<String> written =
-        obstructed || !unknown.isEmpty() ? base.first().differences(approach.digests(database)) : List.of();
+        obstructed || !unknown.isEmpty()
+            ? base.first().differences(approach.digests(database))
+            : List.of();
     if (obstructed) {
       approach.passObstacle(database);
     }

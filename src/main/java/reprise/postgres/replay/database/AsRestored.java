@@ -94,6 +94,7 @@ public final class AsRestored {
         what -> database.rows("INSERT INTO reprise.left_out VALUES (?) RETURNING 1", what));
     RestoredSequences.keep(database);
     Authentication.keep(database);
+    UntestedChange.keep(database);
     database.execute("COMMIT");
   }
 

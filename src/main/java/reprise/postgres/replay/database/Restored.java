@@ -45,6 +45,11 @@ public final class Restored {
     return all(server).stream().findFirst().filter(name -> !replaced.contains(name));
   }
 
+  /** The same, unless a replay restored it for itself. */
+  Optional<String> newestByHand(Database server) {
+    return newest(server).filter(name -> !commented(server, mark, SPENT).contains(name));
+  }
+
   /** Those that any of the cluster's slices have left on seats. */
   static List<String> onSeats(Database server, Cluster cluster) {
     return server.column(

@@ -1,6 +1,5 @@
 package reprise.postgres.state.advance;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
@@ -44,7 +44,7 @@ import reprise.vault.Vault;
 public final class Adoption {
   private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
   private static final String WRITING =
- "SET default_transaction_read_only = off; SET session_replication_role = replica";
+      "SET default_transaction_read_only = off; SET session_replication_role = replica";
 
   private final OffLoop loop;
   private final Vault vault;
@@ -65,7 +65,12 @@ public final class Adoption {
    * @param progress takes the name of each stage
    */
   public static Adoption begin(
-      OffLoop loop, Vault vault, Database server, Manifest capture, @Nullable String database, Consumer<String> progress) {
+      OffLoop loop,
+      Vault vault,
+      Database server,
+      Manifest capture,
+      @Nullable String database,
+      Consumer<String> progress) {
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
     RecoveryPoint point = beginning.recovery();
     if (point == null) {
@@ -110,7 +115,7 @@ public final class Adoption {
                                 + " has lost its row changes, so no clone can be brought to its"
                                 + " start: capture again")),
             beginning.moment().snapshot(),
- point.files().keySet());
+            point.files().keySet());
     topUp =
         new TopUp(
             history,
@@ -137,7 +142,10 @@ public final class Adoption {
     BaseState state;
     try (var clone = new Database(target.url)) {
       clone.execute(WRITING);
-      state = toppedUp(clone).map(it -> takeUp(clone, it, trusted)).orElseGet(() -> verifyAndTopUp(clone, target, trusted));
+      state =
+          toppedUp(clone)
+              .map(it -> takeUp(clone, it, trusted))
+              .orElseGet(() -> verifyAndTopUp(clone, target, trusted));
       if (state.first().equals(TableDigests.NONE)) {
         progress.accept("digesting the clone's tables");
         state = state.withDigests(digestsOf(clone), TableDigests.NONE);
@@ -245,7 +253,9 @@ public final class Adoption {
     leftOut.addAll(CloneQuarantine.stoppedJobs(clone));
     // The row changes have those that production went on to commit.
     clone
-        .column("SELECT format('ROLLBACK PREPARED %L', gid) FROM pg_prepared_xacts WHERE database = current_database()")
+        .column(
+            "SELECT format('ROLLBACK PREPARED %L', gid) FROM pg_prepared_xacts WHERE database ="
+                + " current_database()")
         .forEach(clone::execute);
     target.admitOnlyOwnUser();
     try {

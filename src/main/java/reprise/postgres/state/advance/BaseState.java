@@ -1,11 +1,10 @@
 package reprise.postgres.state.advance;
 
-import reprise.postgres.state.describe.SchemaOutline;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
@@ -14,6 +13,7 @@ import reprise.model.TableDigests;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CatalogVersions;
+import reprise.postgres.state.describe.SchemaOutline;
 
 /**
  * What a database holds as a capture's base. It is kept in the database itself, so each copy has
@@ -117,7 +117,8 @@ public record BaseState(
   static boolean hasOtherDefinitions(Database database) {
     return database
         .column(
-            "SELECT definitions FROM reprise.base JOIN pg_control_system() USING (system_identifier)")
+            "SELECT definitions FROM reprise.base JOIN pg_control_system() USING"
+                + " (system_identifier)")
         .stream()
         .anyMatch(
             saved ->

@@ -1,6 +1,5 @@
 package reprise.postgres.state.advance;
 
-import reprise.postgres.state.base.Remotes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +22,7 @@ import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.base.NewDatabase;
+import reprise.postgres.state.base.Remotes;
 import reprise.postgres.state.base.Restore;
 import reprise.postgres.state.base.Unlogged;
 import reprise.postgres.state.describe.Beginning;
@@ -119,9 +119,9 @@ public final class Bases {
         database -> {
           if (BaseState.hasOtherDefinitions(database)) {
             throw point.refuse(
-                    "someone has changed the schema of the adopted clone "
-                        + clone
-                        + ", and not that of a restore");
+                "someone has changed the schema of the adopted clone "
+                    + clone
+                    + ", and not that of a restore");
           }
           if (BaseState.lostUnloggedRows(database)) {
             database.execute("SET session_replication_role = replica");

@@ -1,15 +1,14 @@
 package reprise.postgres.state.advance;
 
-import reprise.postgres.analysis.catalog.Catalog;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.RecoveryPoint;
-import reprise.postgres.state.describe.SchemaOutline;
 import reprise.postgres.state.scan.PlannedCode;
 
 /** Refuses a database that is no clone of production from a capture's time. It only reads. */
@@ -96,7 +95,10 @@ record CloneCheck(Database database, RecoveryPoint point) {
   static void requireUnused(Database server, RecoveryPoint point, String name) {
     if (server.rows("SELECT FROM pg_database WHERE datname = ?", name).isEmpty()) {
       throw Failure.refused(
-          "the test server has no database " + name + ": name the clone with --database" + LEFT_LIVE);
+          "the test server has no database "
+              + name
+              + ": name the clone with --database"
+              + LEFT_LIVE);
     }
     requireNoClients(server, ANY_APPLICATIONS, name, point.database());
     List<String> later =
@@ -123,7 +125,9 @@ record CloneCheck(Database database, RecoveryPoint point) {
   void requireSameSchema(Catalog production, boolean upgraded) {
     point.outline().differences(point.outline().ofCopy(database), upgraded).stream()
         .findFirst()
-        .or(() -> upgraded ? ReprintedDefinitions.difference(production, database) : Optional.empty())
+        .or(
+            () ->
+                upgraded ? ReprintedDefinitions.difference(production, database) : Optional.empty())
         .ifPresent(
             object -> {
               throw point.refuse(

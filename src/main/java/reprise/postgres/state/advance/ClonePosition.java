@@ -93,8 +93,8 @@ final class ClonePosition {
 
   /**
    * None of these commits has left a row in the clone. So it can stand only where they have deleted
-   * again all that they wrote, and it does if the older rows that they replaced are gone.
-   * Commits that leave no trace at all do not count, since the rows are the same without them.
+   * again all that they wrote, and it does if the older rows that they replaced are gone. Commits
+   * that leave no trace at all do not count, since the rows are the same without them.
    */
   private int pastDeletes(int from, int to) {
     var written = new HashMap<Key, Integer>();

@@ -1,6 +1,5 @@
 package reprise.postgres.state.advance;
 
-import reprise.postgres.state.scan.ContentDigests;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -9,6 +8,7 @@ import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.OwnersRights;
+import reprise.postgres.state.scan.ContentDigests;
 
 /**
  * Stops what a clone's server does by itself on production's behalf, in all its databases. What
@@ -51,10 +51,10 @@ record CloneQuarantine(Database server) {
           + " pg_get_userbyid(relowner) FROM "
           + LISTS
           + """
-      WHERE space <> 'cron' OR pg_has_role(relowner, 'USAGE')
-        OR EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_cron scheduler')
-          AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'cron.launch_active_jobs' AND setting = 'off')
-      """;
+          WHERE space <> 'cron' OR pg_has_role(relowner, 'USAGE')
+            OR EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'pg_cron scheduler')
+              AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'cron.launch_active_jobs' AND setting = 'off')
+          """;
 
   private static final String ARCHIVING =
       """
@@ -135,7 +135,9 @@ record CloneQuarantine(Database server) {
   /** In words, the rows that it may have made unlike production's. */
   static List<String> stoppedJobs(Database database) {
     return database.column(
-        "SELECT 'the live jobs of ' || c.oid::regclass FROM " + LISTS + " WHERE pg_relation_size(c.oid) > 0");
+        "SELECT 'the live jobs of ' || c.oid::regclass FROM "
+            + LISTS
+            + " WHERE pg_relation_size(c.oid) > 0");
   }
 
   /** Drops the logins to foreign servers, with their passwords. */

@@ -1,13 +1,13 @@
 package reprise.postgres.state.advance;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import reprise.model.Failure;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowIndex;

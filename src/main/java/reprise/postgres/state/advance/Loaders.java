@@ -60,7 +60,10 @@ final class Loaders implements AutoCloseable {
       }
       session.execute(keep ? "BEGIN" : "SAVEPOINT load");
       try {
-        added.merge(table.digestName, keep ? table.write(session, changes) : table.forecast(session, changes), Digest::plus);
+        added.merge(
+            table.digestName,
+            keep ? table.write(session, changes) : table.forecast(session, changes),
+            Digest::plus);
         session.execute(keep ? "COMMIT" : "RELEASE load");
       } catch (Failure failure) {
         failed.accept(table.name, failure);

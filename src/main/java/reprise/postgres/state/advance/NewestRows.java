@@ -64,7 +64,9 @@ final class NewestRows {
     keys = history.keys;
     long count = clone.number("SELECT pg_snapshot_xmax(pg_current_snapshot())") - from;
     SessionPool.of(clone)
-        .map(clone.rows(TABLES), (session, table) -> scan(session, history.spelt(table.getFirst()), table, from, count))
+        .map(
+            clone.rows(TABLES),
+            (session, table) -> scan(session, history.spelt(table.getFirst()), table, from, count))
         .stream()
         .flatMap(List::stream)
         .forEach(
@@ -115,7 +117,8 @@ final class NewestRows {
         : value.substring(0, value.offsetByCodePoints(0, CHARACTERS));
   }
 
-  private static List<Row> scan(Database session, String spelt, List<String> table, long from, long count) {
+  private static List<Row> scan(
+      Database session, String spelt, List<String> table, long from, long count) {
     String name = table.get(0);
     List<String> columns = List.of(Json.MAPPER.readValue(table.get(2), String[].class));
     String query =

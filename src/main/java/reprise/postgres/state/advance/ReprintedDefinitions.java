@@ -11,8 +11,8 @@ import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
 
 /**
- * Compares an upgraded clone's expressions with production's. pg_upgrade has printed and parsed each
- * again, so only what neither that nor another version's printing changes counts.
+ * Compares an upgraded clone's expressions with production's. pg_upgrade has printed and parsed
+ * each again, so only what neither that nor another version's printing changes counts.
  */
 final class ReprintedDefinitions {
   private static final String NAME = "(?:\"[^\"]*+\"|\\b[a-z_][a-z0-9_$]*+)";
@@ -66,7 +66,10 @@ final class ReprintedDefinitions {
       add(all, "the table " + table.qualified(), parts.stream());
     }
     for (Catalog.Routine it : catalog.routines()) {
-      add(all, "the routine " + it.name(), Stream.concat(Stream.of(it.body()), it.settings().stream()));
+      add(
+          all,
+          "the routine " + it.name(),
+          Stream.concat(Stream.of(it.body()), it.settings().stream()));
     }
     for (Catalog.Sequence it : catalog.sequences()) {
       add(all, "the sequence " + it.qualified(), Stream.of(it.increment() + " " + it.cached()));

@@ -84,7 +84,10 @@ final class TableLoad {
         WHERE n <= wanted)
       """;
 
-  /** {@code equality} is the schema of the operator that the type's indexes use, and {@code generated} is as in {@code pg_attribute}. */
+  /**
+   * {@code equality} is the schema of the operator that the type's indexes use, and {@code
+   * generated} is as in {@code pg_attribute}.
+   */
   private record Column(int number, String name, String type, String equality, String generated) {
     String fill(String template) {
       return template.formatted(number, Database.quote(name), type, equality);
@@ -130,8 +133,7 @@ final class TableLoad {
     unique = keys.isUnique(name);
     hasIndependentRows = unique && found.get(4).equals("1");
     for (List<String> row : database.rows(COLUMNS, digestName)) {
-      columns.add(
-          new Column(columns.size(), row.get(0), row.get(1), row.get(2), row.get(3)));
+      columns.add(new Column(columns.size(), row.get(0), row.get(1), row.get(2), row.get(3)));
     }
     digested =
         columns.stream().sorted(Comparator.comparingInt(it -> order.indexOf(it.name))).toList();
@@ -221,7 +223,8 @@ final class TableLoad {
     List<Column> generated = stored.stream().filter(it -> !plain.contains(it)).toList();
     session.execute(
         "CREATE TEMPORARY TABLE IF NOT EXISTS %1$s (LIKE %2$s INCLUDING GENERATED); ALTER TABLE %1$s %3$s"
-            .formatted(shadow, table, each(generated, "ALTER %2$s DROP EXPRESSION IF EXISTS", ", ")));
+            .formatted(
+                shadow, table, each(generated, "ALTER %2$s DROP EXPRESSION IF EXISTS", ", ")));
     return write(session, changes, shadow, stored);
   }
 

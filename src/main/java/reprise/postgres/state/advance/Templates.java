@@ -1,11 +1,11 @@
 package reprise.postgres.state.advance;
 
-import java.util.stream.Stream;
-import java.util.UUID;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import reprise.capture.Manifest;
 import reprise.model.Hashes;
 import reprise.postgres.connection.Database;

@@ -9,7 +9,9 @@ import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.describe.RecoveryPoint;
 
-/** Matches a clone's new files with a history's truncations. Its counts of commits must not fall. */
+/**
+ * Matches a clone's new files with a history's truncations. Its counts of commits must not fall.
+ */
 final class Truncations {
   private final History history;
   private final Set<String> withNewFile = new TreeSet<>();

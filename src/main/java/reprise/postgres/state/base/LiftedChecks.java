@@ -1,6 +1,5 @@
 package reprise.postgres.state.base;
 
-import reprise.model.Done;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -8,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.scan.SearchPaths;

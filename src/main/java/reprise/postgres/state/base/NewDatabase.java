@@ -87,8 +87,7 @@ public final class NewDatabase {
           AND datname ~ '^(reprise_.*_[0-9]{8}_[0-9]{6}_[0-9]{3}|(reprise_rehearsal|template_reprise)_[0-9a-f]{16,})$'
           AND comment NOT IN (SELECT ? || pid FROM pg_stat_activity)
         """,
-        UNFINISHED,
-        UNFINISHED);
+        UNFINISHED, UNFINISHED);
   }
 
   public void drop() {

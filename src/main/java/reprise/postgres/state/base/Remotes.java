@@ -1,9 +1,9 @@
 package reprise.postgres.state.base;
 
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -48,8 +48,10 @@ public final class Remotes {
     this.database = database;
     this.trusted = trusted;
     database.execute(
-        "CREATE SCHEMA " + (isNew ? "" : "IF NOT EXISTS ") + "reprise;"
-            + " CREATE TABLE IF NOT EXISTS reprise.cut_off (routine text PRIMARY KEY, definition text)");
+        "CREATE SCHEMA "
+            + (isNew ? "" : "IF NOT EXISTS ")
+            + "reprise; CREATE TABLE IF NOT EXISTS reprise.cut_off (routine text PRIMARY KEY,"
+            + " definition text)");
   }
 
   /**
@@ -64,8 +66,8 @@ public final class Remotes {
 
   /**
    * Does the same to a clone that has no user mappings any more, and returns, in words, what that
-   * leaves out. Only a superuser may alter a wrapper, and most do not work without a mapping. It may
-   * be repeated, and then cuts off what is no longer trusted.
+   * leaves out. Only a superuser may alter a wrapper, and most do not work without a mapping. It
+   * may be repeated, and then cuts off what is no longer trusted.
    */
   public static List<String> cutInClone(Database clone, String production, Set<String> trusted) {
     List<String> muted = muteAllEventTriggers(clone);
@@ -86,7 +88,9 @@ public final class Remotes {
     if (!remotes.neededByRows().isEmpty()) {
       throw Failure.refused(remotes.needsTrust());
     }
-    return Stream.of(muted, remotes.dropIndexes(), remotes.unforeseen(true)).flatMap(List::stream).toList();
+    return Stream.of(muted, remotes.dropIndexes(), remotes.unforeseen(true))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** From now on they fire only on an origin. It returns, in words, what that leaves out. */

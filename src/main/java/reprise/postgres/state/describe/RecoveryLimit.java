@@ -1,7 +1,7 @@
 package reprise.postgres.state.describe;
 
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import reprise.model.Codec;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
@@ -15,7 +15,8 @@ import reprise.vault.Vault;
  * @param rowForms as {@link #rowFormsOf} gives them
  * @param files as {@link RecoveryPoint#filesOf} gives them. Captures before format 9 have none.
  */
-public record RecoveryLimit(XidSignature signature, Map<String, String> rowForms, Map<String, String> files) {
+public record RecoveryLimit(
+    XidSignature signature, Map<String, String> rowForms, Map<String, String> files) {
   public static final String KEY = "postgres/recovery-limit";
   public static final Codec<RecoveryLimit> CODEC = Codec.json(RecoveryLimit.class);
 
@@ -44,7 +45,8 @@ public record RecoveryLimit(XidSignature signature, Map<String, String> rowForms
   }
 
   public static RecoveryLimit write(Database production) {
-    return new RecoveryLimit(XidSignature.write(production), rowFormsOf(production), RecoveryPoint.filesOf(production));
+    return new RecoveryLimit(
+        XidSignature.write(production), rowFormsOf(production), RecoveryPoint.filesOf(production));
   }
 
   /**

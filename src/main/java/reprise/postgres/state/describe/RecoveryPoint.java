@@ -1,9 +1,9 @@
 package reprise.postgres.state.describe;
 
-import reprise.capture.Basis;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import reprise.capture.Basis;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.scan.ContentDigests;

@@ -1,11 +1,11 @@
 package reprise.postgres.state.describe;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.connection.Database;
 
 /**
@@ -16,7 +16,9 @@ import reprise.postgres.connection.Database;
  * @param others as {@link #othersOf} gives them. Captures before format 9 have null.
  */
 public record SchemaOutline(
-    Map<String, String> objects, Map<String, String> versions, @Nullable Map<String, String> others) {
+    Map<String, String> objects,
+    Map<String, String> versions,
+    @Nullable Map<String, String> others) {
   public static SchemaOutline of(Database database) {
     return of(database, "", othersOf(database));
   }

@@ -1,0 +1,13 @@
+# A plain replay passes over a change
+
+Found by a model-run review of the defaults.
+
+**How it shows.** After `restore` and a change by hand, `replay` without `--no-restore` began from a new copy and said `consistent`.
+
+**Cause.** Nothing looked at the test database that the replay replaced.
+
+**Fix.** A restore keeps a hash of its definitions, rights and settings. A replay that restores is refused if the test database is of that capture, has another hash, and has had no replay. The message names both ways on.
+
+**Cost.** Each restore reads the catalog once more. A change to rows alone is not noticed, but `--no-restore` would refuse that anyway.
+
+**Tests.** `restore/plain-replay-passes-over-a-change`.

@@ -1,0 +1,17 @@
+# After `restore` and a change by hand, a replay that would begin from a new copy is refused, and names both ways on.
+. "$CASES_LIB"
+servers
+setup -c 'CREATE TABLE t (id int PRIMARY KEY)' -c "CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1'"
+capture -c 'INSERT INTO t VALUES (1)' -c 'SELECT fee()'
+plain() { restored=; expect "$@"; }
+change -c "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'"
+plain refused
+jq -e '.reason | contains("replay c --no-restore") and contains("reprise restore c")' "$W/run.json" >/dev/null || fail "no way on: $(jq .reason "$W/run.json")"
+expect regressions --no-restore
+plain consistent
+change -c 'ALTER TABLE t SET (fillfactor = 50)'
+plain refused
+change <<<"SELECT format('ALTER DATABASE %I SET work_mem = 100', current_database()) \gexec"
+plain refused
+change -c 'VACUUM ANALYZE' -c 'CREATE TEMP TABLE look AS TABLE t'
+plain consistent
