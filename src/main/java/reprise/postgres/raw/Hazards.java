@@ -13,7 +13,9 @@ import reprise.sqltext.Token;
  *
  * @param stateful the names that may lead to a lasting change of a session's state
  * @param rereading those that may lead to a change of {@link #READING_SETTINGS}
- * @param columns those of each table that has {@link Hints#keys}
+ * @param changing those that may lead to one of {@link Hints#changing}
+ * @param quotingAtCommit the tables whose writes may fire a deferred trigger that reads its
+ *     session's query, and the routines that may write to those
  * @param answering the tables and views whose rules may add a query's rows to a write
  * @param exposing the names that may lead to a catalog which holds passwords.
  * @param passwords those for other servers, with a character for each byte. They are never stored.
@@ -27,7 +29,8 @@ import reprise.sqltext.Token;
 public record Hazards(
     Set<String> stateful,
     Set<String> rereading,
-    Map<String, Set<String>> columns,
+    Set<String> changing,
+    Set<String> quotingAtCommit,
     Sequences sequences,
     Set<String> answering,
     Map<String, Exposure> exposing,
@@ -37,6 +40,12 @@ public record Hazards(
     boolean pooled,
     long planned,
     long committing) {
+  /**
+   * No sequence has this OID. Among a statement's draws, it says that the {@link
+   * Sequences#namesakes} which are left out gave nothing.
+   */
+  public static final long NO_NAMESAKE = 0;
+
   /** The settings by which a server reads a query's text. */
   public static final Pattern READING_SETTINGS =
       Pattern.compile(
@@ -67,14 +76,14 @@ public record Hazards(
           """
           SELECT xmin FROM pg_catalog.pg_proc
           WHERE oid OPERATOR(pg_catalog.>=) '16384' AND prokind OPERATOR(pg_catalog.=) 'p'
-            AND prosrc OPERATOR(pg_catalog.~*) 'commit|rollback|[[:<:]]call[[:>:]]'
+            AND (probin IS NOT NULL OR prosrc OPERATOR(pg_catalog.~*) 'commit|rollback|[[:<:]]call[[:>:]]')
           """);
 
   /**
    * The relations whose own rules add a query's rows to a write. It reads the stored trees, since
    * printing a rule would lock its table.
    */
-  private static final String RULES_THAT_ANSWER =
+  public static final String RULES_THAT_ANSWER =
       """
       SELECT ev_class FROM pg_catalog.pg_rewrite
       WHERE oid OPERATOR(pg_catalog.>=) '16384' AND ev_type OPERATOR(pg_catalog.<>) '1'
@@ -100,6 +109,8 @@ public record Hazards(
    * @param unsettling the names that may lead to code which {@link #unsettles} a sequence
    * @param drawOnInsert the tables that reach sequences only through the defaults of these columns
    * @param serials by their table's name
+   * @param namesakes by a name that many tables have, as in a schema for each tenant, the serial
+   *     sequences that a write to one of those reaches only if they are that table's own
    * @param positions by their sequence's OID
    */
   public record Sequences(
@@ -107,6 +118,7 @@ public record Hazards(
       Set<String> unsettling,
       Map<String, List<Drawing>> drawOnInsert,
       Map<String, List<Serial>> serials,
+      Map<String, Set<Long>> namesakes,
       Map<Long, Position> positions) {}
 
   /** A column whose default may draw from a sequence. The first has position 1. */

@@ -18,7 +18,7 @@ import reprise.postgres.sql.text.Tokens;
  * @param atomic the routines that never end their caller's transaction
  * @param outgoing the routines that may reach outside the database, and are not replayed
  * @param plainText false if a column's collation counts different strings as equal
- * @param keys the unique keys of each table that can be read without running any code
+ * @param plainTables those that can be read without running any code
  * @param changing the routines and operators that are volatile
  * @param deallocating the routines that may drop the session's prepared statements
  */
@@ -29,7 +29,7 @@ public record Hints(
     Set<String> atomic,
     Set<String> outgoing,
     boolean plainText,
-    Map<String, List<List<String>>> keys,
+    Set<String> plainTables,
     Set<String> changing,
     Set<String> deallocating) {
   /** These touch a sequence without drawing from it, after which {@code currval} may fail. */

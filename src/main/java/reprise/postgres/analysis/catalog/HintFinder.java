@@ -2,7 +2,6 @@ package reprise.postgres.analysis.catalog;
 
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -80,7 +79,7 @@ final class HintFinder {
         atomicRoutines(),
         outgoing,
         plainText,
-        plainKeys(),
+        plainTables(),
         catalog.routines().stream()
             .filter(routine -> routine.volatility().equals("v"))
             .map(Catalog.Routine::name)
@@ -110,21 +109,21 @@ final class HintFinder {
         : !Set.of("c", "unknown c", "internal").contains(routine.language());
   }
 
-  private Map<String, List<List<String>>> plainKeys() {
-    var keys = new TreeMap<String, List<List<String>>>();
+  private Set<String> plainTables() {
+    var plain = new TreeSet<String>();
     for (Table table : new LinkedHashSet<>(schema.tables.values())) {
       if (table.parts.stream()
           .allMatch(part -> part.kind().matches("[rp]") && part.onAccess().isEmpty())) {
-        keys.put(table.name, table.uniqueKeys());
+        plain.add(table.name);
       }
     }
-    return keys;
+    return plain;
   }
 
   private Set<String> atomicRoutines() {
     var atomic = new TreeSet<>(schema.routines.keySet());
     Predicate<Catalog.Routine> commits =
-        routine -> Hints.mayCommit(Tokens.of(routine.body()), atomic);
+        routine -> !routine.isReadable() || Hints.mayCommit(Tokens.of(routine.body()), atomic);
     while (atomic.removeIf(name -> schema.routines(name).stream().anyMatch(commits))) {
       // A routine that calls one which was just removed goes in the next round.
     }

@@ -34,6 +34,7 @@ import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
 
@@ -241,7 +242,7 @@ public final class ExecutionValues {
         call.draws.stream()
             .filter(probed -> probed.sequence() == sequence.oid() && !sequence.cached())
             .findFirst()
-            .orElse(new Exchange.Draw(sequence.oid(), Long.MIN_VALUE, -1, 0));
+            .orElseGet(() -> unprobed(sequence));
     long step = sequence.increment();
     long first = draw.last() - (draw.count() - 1) * step;
     long before = draw.before() == Long.MIN_VALUE ? 0 : draw.before();
@@ -282,6 +283,15 @@ public final class ExecutionValues {
     writer.noteGiven(value);
     give(sequence, value, values);
     return !values.isEmpty() && keepsOrder();
+  }
+
+  private Exchange.Draw unprobed(Catalog.Sequence sequence) {
+    boolean ofAnotherTable =
+        !sequence.cached()
+            && schema.sequences(sequence.name()).size() > 1
+            && call.draws.stream()
+                .anyMatch(it -> it.sequence() == Hazards.NO_NAMESAKE && it.count() == 0);
+    return new Exchange.Draw(sequence.oid(), Long.MIN_VALUE, ofAnotherTable ? 0 : -1, 0);
   }
 
   /** A short run is spelled out, since a replay takes listed values faster than it counts on. */

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.production;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reprise.model.Failure;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
@@ -19,6 +21,7 @@ import reprise.postgres.raw.Exposure;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
 import reprise.postgres.state.base.Passwords;
 
 /** Works out a database's {@link Hazards}. It goes by names alone, and errs towards more. */
@@ -47,7 +50,6 @@ public final class HazardFinder {
       SELECT (has_table_privilege('public', 'pg_inherits', 'SELECT')
         AND has_table_privilege('public', 'pg_class', 'SELECT')
         AND has_table_privilege('public', 'pg_proc', 'SELECT')
-        AND has_table_privilege('public', 'pg_operator', 'SELECT')
         AND EXISTS (SELECT FROM pg_language
           WHERE lanname = 'plpgsql' AND lanpltrusted AND has_language_privilege('public', oid, 'USAGE')))::text
       """;
@@ -84,21 +86,19 @@ public final class HazardFinder {
       FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid WHERE relpersistence <> 't'
       """;
 
+  private static final int FEW_NAMESAKES = 8;
+
   private HazardFinder() {}
 
   public static Hazards find(Database database, Catalog catalog, Hints hints) {
     requireRights(database);
     Map<String, Set<String>> users = users(catalog);
     boolean anyoneMayAsk = database.text(ANYONE_MAY_ASK).equals("true");
-    var columns = new HashMap<String, Set<String>>();
+
     var drawOnInsert = new HashSet<>(hints.sequences().keySet());
     drawOnInsert.retainAll(catalog.relations().stream().map(it -> it.name()).collect(toSet()));
     catalog.routines().forEach(routine -> drawOnInsert.remove(routine.name()));
     for (Catalog.Relation table : catalog.relations()) {
-      var names = new HashSet<>(table.columns().stream().map(Catalog.Column::name).toList());
-      if (hints.keys().containsKey(table.name())) {
-        columns.computeIfAbsent(table.name(), _ -> names).retainAll(names);
-      }
       if (!table.triggers().isEmpty()
           || table.hasRules()
           || !table.onAccess().isEmpty()
@@ -110,15 +110,18 @@ public final class HazardFinder {
           .filter(Catalog.ForeignKey::acts)
           .forEach(key -> drawOnInsert.remove(key.parent()));
     }
+    Map<String, List<Hazards.Serial>> serials = serials(database);
     return new Hazards(
         stateful(catalog, users),
         leadingTo(users, routines(catalog, HazardFinder::namesReadingSetting)),
-        columns,
+        leadingTo(users, List.copyOf(hints.changing())),
+        quotingAtCommit(catalog, users),
         new Hazards.Sequences(
             revoked(database, ProbeQuery.functions(true)).isEmpty(),
             leadingTo(users, routines(catalog, body -> Hazards.unsettles(Tokens.of(body)))),
             drawingColumns(catalog, hints, drawOnInsert),
-            serials(database),
+            serials,
+            namesakes(catalog, users, serials),
             positions(database)),
         Set.copyOf(database.column(ANSWERING)),
         exposing(catalog, users),
@@ -152,6 +155,43 @@ public final class HazardFinder {
           .computeIfAbsent(row.get(0), _ -> new ArrayList<>())
           .add(new Hazards.Serial(Long.parseLong(row.get(1)), column, Long.parseLong(row.get(4))));
     }
+    return found;
+  }
+
+  private static Map<String, Set<Long>> namesakes(
+      Catalog catalog, Map<String, Set<String>> users, Map<String, List<Hazards.Serial>> serials) {
+    var names = new HashMap<Long, String>();
+    catalog.sequences().stream()
+        .filter(it -> !it.cached())
+        .forEach(it -> names.put(it.oid(), it.name()));
+    var code = new HashSet<>(routines(catalog, _ -> true));
+    catalog.relations().stream()
+        .filter(it -> it.hasRules() || !it.kind().matches("[rp]"))
+        .forEach(it -> code.add(it.name()));
+    Set<String> dynamic =
+        leadingTo(users, routines(catalog, body -> Tokens.of(body).has("execute")));
+    var found = new HashMap<String, Set<Long>>();
+    serials.forEach(
+        (table, all) ->
+            all.stream()
+                .map(Hazards.Serial::sequence)
+                .filter(names::containsKey)
+                .collect(groupingBy(names::get, toSet()))
+                .forEach(
+                    (name, group) -> {
+                      if (group.size() > FEW_NAMESAKES
+                          && !code.contains(table)
+                          && !dynamic.contains(table)) {
+                        List<String> naming =
+                            Stream.of(table, name)
+                                .flatMap(it -> users.getOrDefault(it, Set.of()).stream())
+                                .filter(code::contains)
+                                .toList();
+                        if (!leadingTo(users, naming).contains(table)) {
+                          found.computeIfAbsent(table, _ -> new HashSet<>()).addAll(group);
+                        }
+                      }
+                    }));
     return found;
   }
 
@@ -208,6 +248,41 @@ public final class HazardFinder {
         .filter(Catalog.Relation::hasRules)
         .forEach(table -> sources.add(table.name()));
     return leadingTo(users, sources);
+  }
+
+  private static Set<String> quotingAtCommit(Catalog catalog, Map<String, Set<String>> users) {
+    Set<String> quoting = leadingTo(users, routines(catalog, HazardFinder::readsItsQuery));
+    List<String> tables =
+        catalog.relations().stream()
+            .filter(
+                table ->
+                    table.triggers().stream()
+                        .anyMatch(it -> quoting.contains(it.routine()) && isDeferrable(it)))
+            .map(Catalog.Relation::name)
+            .toList();
+    if (tables.isEmpty()) {
+      return Set.of();
+    }
+    // A routine that only reads a table fires none of its triggers.
+    var readers = new HashSet<>(routines(catalog, _ -> true));
+    routines(catalog, body -> Tokens.of(body).hasAny(Verb.CHANGES)).forEach(readers::remove);
+    var writers = new HashMap<>(users);
+    for (Catalog.Relation table : catalog.relations()) {
+      writers.computeIfPresent(
+          table.name(),
+          (_, all) -> all.stream().filter(it -> !readers.contains(it)).collect(toSet()));
+    }
+    return leadingTo(writers, tables);
+  }
+
+  private static boolean readsItsQuery(String body) {
+    Tokens code = Tokens.of(body);
+    return code.has("current_query") || (code.has("pg_stat_activity") && code.has("query"));
+  }
+
+  private static boolean isDeferrable(Catalog.Trigger trigger) {
+    Tokens definition = Tokens.of(trigger.definition());
+    return definition.has("deferrable") && !definition.has("not", "deferrable");
   }
 
   private static Map<String, Exposure> exposing(Catalog catalog, Map<String, Set<String>> users) {

@@ -4,10 +4,8 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import reprise.postgres.gateway.statement.PlainQuery;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.SessionState;
 
@@ -21,37 +19,42 @@ import reprise.postgres.raw.SessionState;
  */
 public enum ProbeQuery {
   PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
-  PLANNED(Texts.withoutLocks(Hazards.PLANNED, "bigint")),
-  /**
-   * The names that a {@link PlainQuery} takes for built-in code, and that may now stand for more.
-   */
-  OVERLOADED(Texts.OVERLOADED),
-  OVERLOADED_IN_A_BLOCK(Texts.withoutLocks(Texts.OVERLOADED, "pg_catalog.text")),
+  PLANNED(Texts.withoutLocks(Hazards.PLANNED + " INTO total", "bigint")),
   ANSWER("FETCH " + Probes.ANSWER),
   COMMITTING(Hazards.COMMITTING),
 
-  /** Its constant is the start of the transaction in which it was parsed. */
-  SAME_TRANSACTION("SELECT 'now'::pg_catalog.timestamptz = pg_catalog.now()"),
+  /** Gives the transaction an ID, if it has none. */
+  ASSIGN_XID(
+      "SELECT CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_current_xact_id()"
+          + " END"),
+
+  /** Its portal holds no snapshot, and ends with the transaction in which it was bound. */
+  MARK(""),
+  SAME_TRANSACTION(
+      "SELECT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE name = '%s')"
+          .formatted(Probes.MARK)),
+
   /** It locks each sequence of the table that the name stands for. */
   POSITIONS(
       """
       SELECT s::bigint, pg_catalog.pg_sequence_last_value(s)
-      FROM ROWS FROM (pg_catalog.unnest($2::pg_catalog.oid[]),
-        pg_catalog.unnest($3::pg_catalog.oid[])) AS serials (t, s)
-      WHERE CASE WHEN t = pg_catalog.to_regclass($1)::pg_catalog.oid
-        THEN pg_catalog.has_sequence_privilege(s, 'SELECT, USAGE') END
-      """),
+      FROM pg_catalog.unnest(%s) AS s WHERE pg_catalog.has_sequence_privilege(s, 'SELECT, USAGE')
+      """
+          .formatted(Texts.OF_THE_TABLE)),
+
   /**
    * A session's count of a sequence's block reads goes up by one with each {@code nextval}, and
-   * asking for it takes no lock. The last two parameters name settings that keep it and the file.
+   * asking for it takes no lock. The last two parameters name settings that keep it and the
+   * {@linkplain Texts#standing standing}.
    */
   BEFORE_DRAW(
       """
       SELECT pg_catalog.clock_timestamp(), pg_catalog.current_setting('statement_timeout'),
         pg_catalog.current_setting('track_counts'),
         pg_catalog.set_config($2, pg_catalog.pg_stat_get_xact_blocks_fetched($1)::pg_catalog.text, true),
-        pg_catalog.set_config($3, pg_catalog.pg_relation_filenode($1)::pg_catalog.text, true)
-      """),
+        pg_catalog.set_config($3, %s, true)
+      """
+          .formatted(Texts.standing("$1"))),
   /**
    * It looks only at a sequence that the statement has read, and so locked. {@code currval} would
    * fail if no read was a draw: the sequence was altered, was set back, or has run out.
@@ -59,45 +62,87 @@ public enum ProbeQuery {
   AFTER_DRAW(
       """
       SELECT pg_catalog.current_setting('track_counts'), pg_catalog.pg_stat_get_xact_blocks_fetched($1),
-        CASE WHEN pg_catalog.pg_stat_get_xact_blocks_fetched($1)::pg_catalog.text <> pg_catalog.current_setting($2, true)
-          AND pg_catalog.pg_relation_filenode($1)::pg_catalog.text = pg_catalog.current_setting($3, true)
-          AND pg_catalog.has_sequence_privilege($1, 'SELECT, USAGE')
+        CASE WHEN %3$s
         THEN CASE WHEN %1$s::numeric + %2$s.increment::numeric
             <@ pg_catalog.numrange(%2$s.minimum_value::numeric, %2$s.maximum_value::numeric, '[]')
           OR (%2$s.cycle_option AND %1$s IS NOT NULL)
         THEN pg_catalog.currval($1) END END
       """
           .formatted(
-              "pg_catalog.pg_sequence_last_value($1)", "(pg_catalog.pg_sequence_parameters($1))")),
-  /** These two do the same for many sequences. Their arrays cost as much as four such pairs. */
+              "pg_catalog.pg_sequence_last_value($1)",
+              "(pg_catalog.pg_sequence_parameters($1))",
+              Texts.MAY_HAVE_DRAWN)),
+  /** These three do the same for many sequences. Their arrays cost as much as four such pairs. */
+  PICK_DRAWS(
+      """
+      SELECT pg_catalog.set_config('reprise.sequences',
+        pg_catalog.array_cat(%s, $3::pg_catalog.oid[])::pg_catalog.text, true) IS NULL
+      """
+          .formatted(Texts.OF_THE_TABLE)),
   BEFORE_DRAWS(
       """
       SELECT pg_catalog.clock_timestamp(), pg_catalog.current_setting('statement_timeout'),
         pg_catalog.set_config('reprise.reads', ARRAY(
           SELECT CASE WHEN pg_catalog.current_setting('track_counts') = 'on'
             THEN pg_catalog.pg_stat_get_xact_blocks_fetched(s) END
-          FROM pg_catalog.unnest($1::pg_catalog.oid[]) AS s)::pg_catalog.text, true) IS NULL,
-        pg_catalog.set_config('reprise.files', ARRAY(SELECT pg_catalog.pg_relation_filenode(s)
-          FROM pg_catalog.unnest($1::pg_catalog.oid[]) AS s)::pg_catalog.text, true) IS NULL
-      """),
+          FROM pg_catalog.unnest(%2$s::pg_catalog.oid[]) AS s)::pg_catalog.text, true) IS NULL,
+        pg_catalog.set_config('reprise.files', ARRAY(SELECT %1$s
+          FROM pg_catalog.unnest(%2$s::pg_catalog.oid[]) AS s)::pg_catalog.text, true) IS NULL
+      """
+          .formatted(Texts.standing("s"), Texts.noted("sequences"))),
   AFTER_DRAWS(
       """
-      SELECT n, CASE WHEN n > 0 AND file = pg_catalog.pg_relation_filenode(s)
-          AND pg_catalog.has_sequence_privilege(s, 'SELECT, USAGE')
+      SELECT pg_catalog.array_to_string(ARRAY(SELECT pg_catalog.concat(s, ' ', n, ' ', CASE WHEN %s
         THEN (SELECT CASE WHEN (cycle_option AND last IS NOT NULL)
               OR (last::numeric + increment::numeric >= minimum_value::numeric
                 AND last::numeric + increment::numeric <= maximum_value::numeric)
             THEN pg_catalog.currval(s) END
           FROM ROWS FROM (pg_catalog.pg_sequence_parameters(s), pg_catalog.pg_sequence_last_value(s))
-            AS p (first, minimum_value, maximum_value, increment, cycle_option, cache, type, last)) END
-      FROM (SELECT s, file, CASE WHEN pg_catalog.current_setting('track_counts') = 'on'
-          THEN pg_catalog.pg_stat_get_xact_blocks_fetched(s) - reads END AS n
-        FROM ROWS FROM (pg_catalog.unnest($1::pg_catalog.oid[]),
-          pg_catalog.unnest(%s::bigint[]), pg_catalog.unnest(%s::pg_catalog.oid[]))
-          AS noted (s, reads, file)
-        WHERE s IS NOT NULL) AS drawn
+            AS p (first, minimum_value, maximum_value, increment, cycle_option, cache, type, last)) END)
+      FROM %s), E'\\n')
       """
-          .formatted(Texts.noted("reads"), Texts.noted("files"))),
+          .formatted(Texts.MAY_BE_DRAWN, Texts.READS)),
+
+  /**
+   * These two list the sequences for {@link #TRY_DRAWS}, and name the setting of their standing.
+   */
+  LIST_DRAW(Texts.listing("SELECT $1::pg_catalog.oid WHERE " + Texts.MAY_HAVE_DRAWN, "$3")),
+  LIST_DRAWS(
+      Texts.listing(
+          "SELECT s FROM %s WHERE %s".formatted(Texts.READS, Texts.MAY_BE_DRAWN),
+          "'reprise.files'")),
+
+  /**
+   * Code can read a sequence in many ways that are no draw. If {@code currval} fails, this empties
+   * the standing, so that the probe behind it does not ask.
+   */
+  TRY_DRAWS(
+      """
+      DO $$ BEGIN
+        PERFORM pg_catalog.currval(s)
+          FROM pg_catalog.unnest(pg_catalog.current_setting('reprise.tried')::pg_catalog.oid[]) AS s;
+      EXCEPTION WHEN object_not_in_prerequisite_state THEN
+        PERFORM pg_catalog.set_config(pg_catalog.current_setting('reprise.standing'), '', true);
+      END $$
+      """),
+
+  /**
+   * The names of {@link Hazards#ANSWERING} in hexadecimal, or null if the user may not see them.
+   */
+  ANSWERING(
+      Texts.withoutLocks(
+          """
+          BEGIN
+            total := '';
+            IF EXISTS (%s) THEN
+              total := (SELECT pg_catalog.string_agg(pg_catalog.encode(name, 'hex'), ',') FROM (%s) AS names);
+            END IF;
+          EXCEPTION WHEN insufficient_privilege THEN total := NULL;
+          END
+          """
+              .formatted(Hazards.RULES_THAT_ANSWER, Hazards.ANSWERING),
+          "pg_catalog.text")),
+
   BEGIN("BEGIN"),
   COMMIT("COMMIT"),
   /** Under a session's own default, a question could wait for a safe snapshot. */
@@ -142,7 +187,7 @@ public enum ProbeQuery {
   final ProbeStatement statement;
 
   ProbeQuery(String text) {
-    statement = new ProbeStatement("reprise_" + ordinal(), text);
+    statement = new ProbeStatement(ProbeStatement.PREFIX + ordinal(), text);
   }
 
   /**
@@ -153,17 +198,16 @@ public enum ProbeQuery {
   public static Set<String> functions(boolean ofDraws) {
     Stream<ProbeStatement> probes =
         ofDraws
-            ? range(POSITIONS, AFTER_DRAWS)
+            ? range(POSITIONS, TRY_DRAWS)
             : Stream.concat(
-                range(PROCESS, SAME_TRANSACTION),
-                Stream.of(SnapshotProbe.of(SnapshotProbe.ALL, 1)));
+                range(PROCESS, SAME_TRANSACTION), Stream.of(SnapshotProbe.of(SnapshotProbe.ALL)));
     return probes
         .flatMap(probe -> FUNCTION.matcher(probe.text()).results())
         .map(match -> match.group(1))
         .collect(toSet());
   }
 
-  private static Stream<ProbeStatement> range(ProbeQuery first, ProbeQuery last) {
+  static Stream<ProbeStatement> range(ProbeQuery first, ProbeQuery last) {
     return EnumSet.range(first, last).stream().map(query -> query.statement);
   }
 
@@ -234,28 +278,63 @@ public enum ProbeQuery {
                 AND refobjid = pg_catalog.pg_my_temp_schema()))::pg_catalog.text, 'UTF8')
         """;
 
-    static final String OVERLOADED =
+    /** The sequences of table $1, from the {@code byTable} in $2. */
+    static final String OF_THE_TABLE =
         """
-        SELECT pg_catalog.array_to_string(ARRAY(
-          SELECT proname FROM pg_catalog.pg_proc WHERE proname = ANY ('{%s}') AND oid >= '16384'
-          UNION ALL SELECT oprname FROM pg_catalog.pg_operator WHERE oid >= '16384'
-            AND (SELECT provolatile FROM pg_catalog.pg_proc p
-              WHERE p.oid = oprcode::pg_catalog.oid) = 'v'), ',')
+        pg_catalog.string_to_array(pg_catalog.split_part(pg_catalog.split_part($2,
+          pg_catalog.concat(',', pg_catalog.to_regclass($1)::pg_catalog.oid, ':'), 2), ',', 1), ' ')::pg_catalog.oid[]
+        """;
+
+    static final String MAY_HAVE_DRAWN =
         """
-            .formatted(String.join(",", new TreeSet<>(PlainQuery.FUNCTIONS)));
+        pg_catalog.pg_stat_get_xact_blocks_fetched($1)::pg_catalog.text <> pg_catalog.current_setting($2, true)
+          AND %s = pg_catalog.current_setting($3, true)
+          AND pg_catalog.has_sequence_privilege($1, 'SELECT, USAGE')
+        """
+            .formatted(standing("$1"));
+
+    /** The same for a row of {@link #READS}. */
+    static final String MAY_BE_DRAWN =
+        "n > 0 AND file = %s AND pg_catalog.has_sequence_privilege(s, 'SELECT, USAGE')"
+            .formatted(standing("s"));
+
+    static final String READS =
+        """
+        (SELECT s, file, CASE WHEN pg_catalog.current_setting('track_counts') = 'on'
+            THEN pg_catalog.pg_stat_get_xact_blocks_fetched(s) - reads END AS n
+          FROM ROWS FROM (pg_catalog.unnest(%s::pg_catalog.oid[]),
+            pg_catalog.unnest(%s::bigint[]), pg_catalog.unnest(%s::pg_catalog.text[]))
+            AS noted (s, reads, file)
+          WHERE s IS NOT NULL) AS drawn
+        """
+            .formatted(noted("sequences"), noted("reads"), noted("files"));
+
+    static String listing(String sequences, String standing) {
+      return """
+      SELECT pg_catalog.set_config('reprise.tried', ARRAY(%s)::pg_catalog.text, true),
+        pg_catalog.set_config('reprise.standing', %s, true)
+      """
+          .formatted(sequences, standing);
+    }
+
+    /** A sequence's file and its count of scans. If either changes, some read was no draw. */
+    static String standing(String sequence) {
+      return "pg_catalog.concat(pg_catalog.pg_relation_filenode(%1$s), ':', pg_catalog.pg_stat_get_xact_numscans(%1$s))"
+          .formatted(sequence);
+    }
 
     /**
-     * Leaves a query's one value in a cursor. A subtransaction that fails gives the catalogs' locks
-     * back, and outside a block only PL/pgSQL can begin one.
+     * Leaves the {@code total} that a command sets in a cursor. A subtransaction that fails gives
+     * the catalogs' locks back, and outside a block only PL/pgSQL can begin one.
      */
-    static String withoutLocks(String query, String type) {
+    static String withoutLocks(String command, String type) {
       return """
       DO $$ DECLARE total %s; answer pg_catalog.refcursor := '%s'; BEGIN
-        BEGIN %s INTO total; RAISE SQLSTATE 'RP000'; EXCEPTION WHEN SQLSTATE 'RP000' THEN END;
+        BEGIN %s; RAISE SQLSTATE 'RP000'; EXCEPTION WHEN SQLSTATE 'RP000' THEN END;
         OPEN answer FOR SELECT total;
       END $$
       """
-          .formatted(type, Probes.ANSWER, query);
+          .formatted(type, Probes.ANSWER, command);
     }
 
     /** A commit or a RESET inside the statement empties it. */

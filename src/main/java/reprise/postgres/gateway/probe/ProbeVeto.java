@@ -145,8 +145,7 @@ public final class ProbeVeto {
   }
 
   private static Set<String> probed() {
-    var names =
-        new HashSet<>(Set.of("pg_class", "pg_inherits", "pg_proc", "pg_operator", "plpgsql"));
+    var names = new HashSet<>(Set.of("pg_class", "pg_inherits", "pg_proc", "plpgsql"));
     names.addAll(ProbeQuery.functions(false));
     names.addAll(ProbeQuery.functions(true));
     return names;

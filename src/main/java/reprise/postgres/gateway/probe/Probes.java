@@ -6,16 +6,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.Json;
@@ -25,7 +25,6 @@ import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.connection.Pipe;
 import reprise.postgres.gateway.statement.Deallocation;
-import reprise.postgres.gateway.statement.PlainQuery;
 import reprise.postgres.gateway.wire.OutgoingMessage;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Snapshot;
@@ -49,17 +48,17 @@ public final class Probes {
 
   public static final String PORTAL = "reprise_probe";
   static final String ANSWER = "reprise_answer";
+  static final String MARK = "reprise_mark";
   private static final Frame EXECUTE = OutgoingMessage.frameOf(new Frontend.Execute(PORTAL, 0));
+  private static final Frame EXECUTE_ONE = OutgoingMessage.frameOf(new Frontend.Execute(PORTAL, 1));
   private static final Frame CLOSE = OutgoingMessage.frameOf(new Frontend.Close(true, PORTAL));
   private static final List<Integer> BINARY = List.of(1);
-  private static final int FEW_SEQUENCES = 4;
 
   /**
    * What a snapshot probe found.
    *
    * @param xid 0 if the transaction has none
    * @param logged where the WAL ends, if it asked, and the transaction has an ID and may be decoded
-   * @param plainTables whether it asked about tables, and reading those runs no code
    * @param style how the session writes values, if it asked
    */
   public record Reading(
@@ -69,7 +68,6 @@ public final class Probes {
       String isolation,
       long logged,
       Timing timing,
-      boolean plainTables,
       Style style) {
     public boolean readCommitted() {
       return isolation.startsWith("read ");
@@ -110,6 +108,8 @@ public final class Probes {
     }
   }
 
+  public final DrawQueries draws;
+
   private final Pipe pipe;
   private final Deallocation deallocation;
   private final Set<String> prepared = new HashSet<>();
@@ -120,52 +120,77 @@ public final class Probes {
   private String isolation = "";
   private String timeout = "0";
 
+  /** See {@link #keepCommand}. */
+  private boolean keepsCommand;
+
   public Probes(Pipe pipe, Deallocation deallocation) {
     this.pipe = pipe;
     this.deallocation = deallocation;
+    draws = new DrawQueries(this, deallocation);
   }
 
   /** After the client has deallocated the session's statements. */
   public void forget() {
     prepared.clear();
+    draws.forget();
+  }
+
+  /** Takes the name in a client's Close of a statement. */
+  public void closed(String statement) {
+    prepared.remove(statement);
+  }
+
+  /**
+   * Call it ahead of an Execute that may leave its portal suspended. The server begins no new
+   * command behind that, so the next statement does not see its writes. It does begin one at a
+   * Parse, and at the end of a portal. So until {@link #endCommand}, probes use only what is parsed
+   * here, and stop at their last row.
+   */
+  public void keepCommand(boolean countsDraws, Consumer<Frame> failed) {
+    Pipe.Listener listener = listener(failed, _ -> {});
+    prepare(SnapshotProbe.of(SnapshotProbe.ALL), listener);
+    if (countsDraws) {
+      ProbeQuery.range(ProbeQuery.BEFORE_DRAW, ProbeQuery.AFTER_DRAWS)
+          .forEach(it -> prepare(it, listener));
+    }
+    keepsCommand = true;
+  }
+
+  /** The client's own messages have begun a new command. */
+  public void endCommand() {
+    keepsCommand = false;
+  }
+
+  public boolean keepsCommand() {
+    return keepsCommand;
   }
 
   /** Parses ahead what a first recorded statement needs. */
   public void prepare(Consumer<Frame> failed) {
     prepare(
-        SnapshotProbe.of(SnapshotProbe.TRANSACTION | SnapshotProbe.TIMEOUT, 0),
+        SnapshotProbe.of(SnapshotProbe.TRANSACTION | SnapshotProbe.TIMEOUT),
         listener(failed, _ -> {}));
-    prepare(SnapshotProbe.of(0, 1), listener(failed, _ -> {}));
+    prepare(SnapshotProbe.of(0), listener(failed, _ -> {}));
   }
 
-  /**
-   * {@code parts} are those of a {@link SnapshotProbe}, and {@code query} one whose tables it asks
-   * about.
-   */
+  /** {@code parts} are those of a {@link SnapshotProbe}. */
   public void snapshot(
-      Observer observer,
-      int parts,
-      @Nullable PlainQuery query,
-      Consumer<Frame> failed,
-      Consumer<Reading> found) {
+      Observer observer, int parts, Consumer<Frame> failed, Consumer<Reading> found) {
     long floor = observer.earliestServerTime();
-    List<byte[]> tables = query == null ? List.of() : query.tables();
-    List<byte[]> schemas = query == null ? List.of() : query.schemas();
-    var names = new ArrayList<byte @Nullable []>(tables);
-    names.addAll(schemas);
+    int sent = keepsCommand ? SnapshotProbe.ALL : parts;
     run(
-        SnapshotProbe.of(parts | (schemas.isEmpty() ? 0 : SnapshotProbe.SCHEMAS), tables.size()),
-        names,
+        SnapshotProbe.of(sent),
+        List.of(),
         listener(
             failed,
             row -> {
-              Reading reading = read(parts, row.iterator());
+              Reading reading = read(sent, parts, row.iterator());
               observer.observe(reading.snapshot(), floor);
               found.accept(reading);
             }));
   }
 
-  private Reading read(int parts, Iterator<byte @Nullable []> row) {
+  private Reading read(int parts, int wanted, Iterator<byte @Nullable []> row) {
     var snapshot = new ByteReader(Objects.requireNonNull(row.next()));
     long clock = number(row.next(), 0) + EPOCH_MICROS;
     long xid = number(row.next(), 0);
@@ -178,7 +203,7 @@ public final class Probes {
     }
     long logged = (parts & SnapshotProbe.LOG) == 0 ? 0 : number(row.next(), 0);
     Style style =
-        (parts & SnapshotProbe.STYLE) == 0
+        (wanted & SnapshotProbe.STYLE) == 0
             ? Style.EXACT
             : new Style(
                 Integer.parseInt(text(row.next())) < 1, !text(row.next()).startsWith("ISO"));
@@ -187,9 +212,8 @@ public final class Probes {
         xid,
         now,
         isolation,
-        logged,
+        (wanted & SnapshotProbe.LOG) == 0 ? 0 : logged,
         new Timing(clock, timeout),
-        row.hasNext() && isTrue(row.next()),
         style);
   }
 
@@ -202,15 +226,21 @@ public final class Probes {
     askByCursor(ProbeQuery.PLANNED, failed, row -> found.accept(number(row.getFirst(), 0)));
   }
 
-  /** Asks for {@link ProbeQuery#OVERLOADED}. A block must not keep the catalogs' locks. */
-  public void overloaded(boolean inBlock, Consumer<Frame> failed, Consumer<List<String>> found) {
-    Consumer<List<byte @Nullable []>> read =
-        row -> found.accept(List.of(text(row.getFirst()).split(",", -1)));
-    if (inBlock) {
-      askByCursor(ProbeQuery.OVERLOADED_IN_A_BLOCK, failed, read);
-    } else {
-      ask(ProbeQuery.OVERLOADED, List.of(), failed, read);
-    }
+  /** Asks whether only the {@code known} tables and views have rules that return rows. */
+  public void noOtherAnswers(Set<String> known, Consumer<Frame> failed, Consumer<Boolean> found) {
+    Predicate<String> isKnown =
+        hex -> hex.isEmpty() || known.contains(text(HexFormat.of().parseHex(hex)));
+    askByCursor(
+        ProbeQuery.ANSWERING,
+        failed,
+        row ->
+            found.accept(
+                row.getFirst() != null
+                    && Stream.of(text(row.getFirst()).split(",", -1)).allMatch(isKnown)));
+  }
+
+  public void assignXid(Consumer<Frame> failed) {
+    ask(ProbeQuery.ASSIGN_XID, List.of(), failed, _ -> {});
   }
 
   private void askByCursor(
@@ -272,108 +302,20 @@ public final class Probes {
 
   /** Notes the present transaction with no Execute, which would begin a pipeline. */
   public void markTransaction(Consumer<Frame> failed) {
-    prepared.remove(ProbeQuery.SAME_TRANSACTION.statement.name());
-    prepare(ProbeQuery.SAME_TRANSACTION.statement, listener(failed, _ -> {}));
+    Pipe.Listener listener = listener(failed, _ -> {});
+    ProbeStatement mark = ProbeQuery.MARK.statement;
+    prepare(mark, listener);
+    pipe.send(new Frontend.Close(true, MARK), listener);
+    pipe.send(new Frontend.Bind(MARK, mark.name(), List.of(), List.of(), List.of()), listener);
   }
 
-  /** The answer is no if the mark may have been dropped. */
   public void isMarkedTransaction(Consumer<Frame> failed, Consumer<Boolean> found) {
-    if (deallocation.isPossible()
-        || !prepared.contains(ProbeQuery.SAME_TRANSACTION.statement.name())) {
-      found.accept(false);
-      return;
-    }
     ask(
         ProbeQuery.SAME_TRANSACTION,
         List.of(),
         failed,
         row -> found.accept(isTrue(row.getFirst())));
-  }
-
-  /** Gives the last value of each of these sequences whose table has the name. */
-  public void positions(
-      String table,
-      List<Hazards.Serial> serials,
-      Consumer<Frame> failed,
-      BiConsumer<Long, Long> found) {
-    ask(
-        ProbeQuery.POSITIONS,
-        List.of(
-            table,
-            array(serials.stream().map(Hazards.Serial::table).toList()),
-            array(serials.stream().map(Hazards.Serial::sequence).toList())),
-        failed,
-        values -> {
-          for (int i = 0; i < values.size(); i += 2) {
-            found.accept(number(values.get(i), 0), number(values.get(i + 1), Long.MIN_VALUE));
-          }
-        });
-  }
-
-  /** It fills {@code reads} for {@link #afterDraws}. */
-  public void beforeDraws(
-      List<Long> sequences, long[] reads, Consumer<Frame> failed, Consumer<Timing> found) {
-    if (sequences.size() <= FEW_SEQUENCES) {
-      askEach(
-          ProbeQuery.BEFORE_DRAW,
-          sequences,
-          failed,
-          (row, i) -> {
-            reads[i] = text(row.get(2)).equals("on") ? Long.parseLong(text(row.get(3))) : -1;
-            found.accept(timing(row));
-          });
-      return;
-    }
-    ask(
-        ProbeQuery.BEFORE_DRAWS,
-        List.of(array(sequences)),
-        failed,
-        row -> found.accept(timing(row)));
-  }
-
-  public void afterDraws(
-      List<Long> sequences, long[] reads, Consumer<Frame> failed, BiConsumer<Long, Drawn> found) {
-    if (sequences.size() <= FEW_SEQUENCES) {
-      askEach(
-          ProbeQuery.AFTER_DRAW,
-          sequences,
-          failed,
-          (row, i) -> {
-            boolean counted = reads[i] >= 0 && text(row.get(0)).equals("on");
-            found.accept(
-                sequences.get(i),
-                drawn(counted ? number(row.get(1), -1) - reads[i] : -1, row.get(2)));
-          });
-      return;
-    }
-    ask(
-        ProbeQuery.AFTER_DRAWS,
-        List.of(array(sequences)),
-        failed,
-        values -> {
-          for (int i = 0; i < sequences.size(); i++) {
-            found.accept(
-                sequences.get(i), drawn(number(values.get(2 * i), -1), values.get(2 * i + 1)));
-          }
-        });
-  }
-
-  private static Drawn drawn(long count, byte @Nullable [] last) {
-    boolean known = count == 0 || (count > 0 && last != null);
-    return new Drawn(known ? count : -1, number(last, 0));
-  }
-
-  private void askEach(
-      ProbeQuery query,
-      List<Long> sequences,
-      Consumer<Frame> failed,
-      ObjIntConsumer<List<byte @Nullable []>> found) {
-    for (int i = 0; i < sequences.size(); i++) {
-      int place = i;
-      List<String> arguments =
-          List.of(sequences.get(i).toString(), "reprise.reads" + i, "reprise.file" + i);
-      ask(query, arguments, failed, row -> found.accept(row, place));
-    }
+    pipe.send(new Frontend.Close(true, MARK), listener(failed, _ -> {}));
   }
 
   /**
@@ -398,7 +340,7 @@ public final class Probes {
     ask(ProbeQuery.CHECK_INTERVAL, List.of(), failed, row -> found.accept(text(row.getFirst())));
   }
 
-  private void ask(
+  void ask(
       ProbeQuery query,
       List<String> arguments,
       Consumer<Frame> failed,
@@ -411,7 +353,7 @@ public final class Probes {
   private void run(ProbeStatement query, List<byte @Nullable []> values, Pipe.Listener listener) {
     prepare(query, listener);
     pipe.send(new Frontend.Bind(PORTAL, query.name(), List.of(), values, BINARY), listener);
-    pipe.send(EXECUTE, listener);
+    pipe.send(keepsCommand ? EXECUTE_ONE : EXECUTE, listener);
     pipe.send(CLOSE, listener);
   }
 
@@ -475,23 +417,19 @@ public final class Probes {
     return new Snapshot(xmax, running.toLongArray(), clock);
   }
 
-  private static Timing timing(List<byte @Nullable []> row) {
+  static Timing timing(List<byte @Nullable []> row) {
     return new Timing(number(row.get(0), 0) + EPOCH_MICROS, text(row.get(1)));
-  }
-
-  private static String array(List<Long> numbers) {
-    return numbers.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
   }
 
   private static boolean isTrue(byte @Nullable [] value) {
     return value != null && value[0] != 0;
   }
 
-  private static String text(byte @Nullable [] value) {
+  static String text(byte @Nullable [] value) {
     return new String(Objects.requireNonNull(value), UTF_8);
   }
 
-  private static long number(byte @Nullable [] value, long ifNull) {
+  static long number(byte @Nullable [] value, long ifNull) {
     return value == null ? ifNull : new ByteReader(value).int64();
   }
 }

@@ -15,6 +15,15 @@ record ProbeRules(StatementShapes.Shape shape, SessionLog sessionLog, ReportedSe
         && !isMisplacedCursor();
   }
 
+  /**
+   * A cursor's query may write. Before a transaction's first probe it has only held cursors, which
+   * have run.
+   */
+  boolean isProbedBehind() {
+    ProbedTransaction transaction = sessionLog.transaction;
+    return shape.fetches() && !transaction.needsFirstProbe() && !transaction.isAborted();
+  }
+
   /** Some commands read nothing, and still fix a REPEATABLE READ transaction's snapshot. */
   boolean fixesSnapshotUnprobed() {
     ProbedTransaction transaction = sessionLog.transaction;

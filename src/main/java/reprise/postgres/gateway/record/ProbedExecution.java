@@ -12,8 +12,8 @@ import reprise.postgres.connection.Pipe;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.probe.SnapshotProbe;
 import reprise.postgres.gateway.statement.ParsedStatement;
-import reprise.postgres.gateway.statement.PlainQuery;
 import reprise.postgres.gateway.statement.StatementShapes;
+import reprise.postgres.gateway.statement.TableSequences;
 import reprise.postgres.gateway.wire.OutgoingMessage;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.result.ResultDigest;
@@ -115,13 +115,21 @@ public final class ProbedExecution {
 
   /** Whether a simple query can go as it is: it needs no probe, or is bound to fail by itself. */
   boolean needsNoProbe() {
-    boolean unboundParameter =
-        prepared.template != null
-            && !prepared.template.statement().inline()
-            && shape.wantsArguments();
     // A Parse may have given any command that name, and such an EXECUTE is a gap.
     boolean unknown = tokens().is(0, "execute") && recorder.namesWhatMessagesMade(tokens());
-    return !rules.isProbed() || unboundParameter || unknown;
+    return !(rules.isProbed() || (rules.isProbedBehind() && sessionLog.inBlock))
+        || (lacksArguments(prepared, shape) && isReadSurely())
+        || unknown;
+  }
+
+  /** Whether a part of a Query has a parameter of its own. */
+  static boolean lacksArguments(ParsedStatement part, StatementShapes.Shape shape) {
+    return part.template != null && !part.template.statement().inline() && shape.wantsArguments();
+  }
+
+  /** Whether the server is sure to end its strings where the gateway does. */
+  private boolean isReadSurely() {
+    return recorder.reported.hasPlainBackslashes() || prepared.sql.text().indexOf('\\') < 0;
   }
 
   /**
@@ -168,7 +176,7 @@ public final class ProbedExecution {
       return;
     }
     if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
-      pin = new SnapshotPin(recorder, this, exchange, piece, bind.portal(), prepared);
+      pin = new SnapshotPin(recorder, this, exchange, piece, bind.portal());
       pin.start(piece);
       return;
     }
@@ -192,25 +200,18 @@ public final class ProbedExecution {
    * nothing else, and a rule may be made at any time.
    */
   boolean isProbedAsAQuery() {
-    return (shape.mayMeetRules() || prepared.fastPath != null)
+    return (shape.mayMeetRules() || shape.fetches() || prepared.fastPath != null)
         && !needsNoProbe()
         && (sessionLog.inBlock || recorder.mayOpenBlock());
   }
 
   void describe(OutgoingMessage piece) {
     described = true;
-    if (pin != null) {
-      pin.describing(piece);
-    }
     pipe.send(
         piece.frame(),
         listener(
             piece,
             frame -> {
-              if (pin != null && pin.missed()) {
-                pin.drop(piece, frame);
-                return;
-              }
               prepared.describe(frame, recorder.recording.descriptions);
               if (shape.storesRows() && piece.audience() == OutgoingMessage.Audience.SIMPLE) {
                 heldColumns = frame.copy();
@@ -220,9 +221,7 @@ public final class ProbedExecution {
             }));
   }
 
-  void execute(OutgoingMessage piece, String portal) {
-    boolean ahead = pin != null && pin.executing(piece);
-
+  void execute(OutgoingMessage piece, Frontend.Execute execute) {
     limit.sending();
     recorder.batch.executing();
     if (recorder.running != null) {
@@ -248,7 +247,7 @@ public final class ProbedExecution {
           && !sessionLog.transaction.isAborted()) {
         describe(
             new OutgoingMessage(
-                new Frontend.Describe(true, portal), OutgoingMessage.Audience.PROXY));
+                new Frontend.Describe(true, execute.portal()), OutgoingMessage.Audience.PROXY));
       }
     }
     executed = true;
@@ -258,23 +257,20 @@ public final class ProbedExecution {
     if (rules.isProbed() && rules.mustComeFirst()) {
       recorder.probes.markTransaction(failed(piece));
     }
-    if (verb() == Verb.SCHEMA) {
-      recorder.recording.plainNames.distrust(tokens());
-    }
     boolean probed =
         rules.isProbed()
-            ? !ahead
-            : (sessionLog.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
-    if (pin != null && pin.wantsTiming()) {
-      probe(piece, pin::began);
-      limit.listen();
+            || rules.isProbedBehind()
+            || (sessionLog.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
+    if (probed && execute.maxRows() > 0 && mayReturnRows()) {
+      recorder.probes.keepCommand(
+          recorder.recording.hazards.sequences().countable(), failed(piece));
+    } else {
+      recorder.probes.endCommand();
     }
     boolean closes = piece.isOfAQuery() && verb() != Verb.COPY;
     stepsLeft = 1 + (closes ? 1 : 0) + (probed ? 1 : 0);
     pipe.send(piece.frame(), results(piece, probed));
-    if (shape.mayDeallocate()) {
-      recorder.probes.forget();
-    }
+    forgetWhatItDrops();
     if (verb() == Verb.COPY) {
       pipe.flush();
       return;
@@ -283,12 +279,27 @@ public final class ProbedExecution {
     if (closes) {
       // A finished portal keeps its snapshot, and a Query leaves none behind. The Close ends the
       // executor, which may fail.
-      pipe.send(new Frontend.Close(true, portal), listener(piece, _ -> stepDone(piece)));
+      pipe.send(new Frontend.Close(true, execute.portal()), listener(piece, _ -> stepDone(piece)));
     }
     if (probed && !closes && shape.mayCommit() && !sessionLog.inBlock) {
       recorder.undecided = harmless -> probeAfterIf(harmless, piece);
     } else if (probed) {
       probeAfter(piece);
+    }
+  }
+
+  private boolean mayReturnRows() {
+    return verb() == Verb.QUERY
+        || shape.mayReturnWrittenRows()
+        || shape.fetches()
+        || (shape.isOnRows() && !tokens().isAny(0, Verb.CHANGES));
+  }
+
+  private void forgetWhatItDrops() {
+    if (shape.mayDeallocate()) {
+      recorder.probes.forget();
+    } else if (shape.maySetBack() || tokens().is(0, "discard")) {
+      recorder.probes.draws.forget();
     }
   }
 
@@ -310,11 +321,14 @@ public final class ProbedExecution {
   }
 
   private void probeDraws(OutgoingMessage piece) {
+    boolean may = rules.isProbed() && !rules.mustComeFirst();
     List<Long> sequences =
-        rules.isProbed() && !rules.mustComeFirst()
-            ? recorder.temporaryDraws.around(shape, recorder.recording.shapes)
-            : List.of();
-    draws = sequences.isEmpty() ? null : new SequenceProbes(recorder, sequences);
+        may ? recorder.temporaryDraws.around(shape, recorder.recording.shapes) : List.of();
+    TableSequences ofTarget = may ? shape.ofTarget() : null;
+    draws =
+        sequences.isEmpty() && ofTarget == null
+            ? null
+            : new SequenceProbes(recorder, sequences, ofTarget);
     if (draws != null) {
       draws.probeBefore(shape.listed(), failed(piece), limit::note);
       limit.listen();
@@ -338,6 +352,7 @@ public final class ProbedExecution {
       probeIfFirstToTakeASnapshot(piece);
     }
     pipe.send(piece.frame(), results(piece, false));
+    forgetWhatItDrops();
   }
 
   private void queryBetweenProbes(OutgoingMessage piece) {
@@ -345,26 +360,23 @@ public final class ProbedExecution {
     sessionLog.transaction.portals.remove("");
     var block = new WriteBlock(recorder);
     block.begin(failed(piece));
-    if (!shape.sequences().isEmpty()) {
+    if (!shape.sequences().isEmpty() || shape.ofTarget() != null) {
       lockTables(piece);
     }
-    if (!sessionLog.transaction.hasOneSnapshot()) {
+    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot()) {
       probeBefore(piece);
     }
     forgetPositions();
     probeDraws(piece);
+    block.keepFromBeingSkipped();
     pipe.send(piece.frame(), results(piece, true));
-    if (shape.mayDeallocate()) {
-      recorder.probes.forget();
-    }
+    forgetWhatItDrops();
     probeAfter(piece);
     block.end();
   }
 
-  /**
-   * A Parse takes the locks that {@link SequenceProbes} needs. The Query will repeat its notices.
-   */
-  private void lockTables(OutgoingMessage piece) {
+  /** A Parse takes the locks that a probe needs. The statement itself will repeat its notices. */
+  void lockTables(OutgoingMessage piece) {
     sessionLog.transaction.parsing(exchange.start);
     recorder.holdNotices();
     pipe.send(prepared.sql.parse("", List.of()), listener(piece, _ -> recorder.dropNotices()));
@@ -423,14 +435,14 @@ public final class ProbedExecution {
           replies.accept(frame);
 
         } else {
-          fail(piece, frame);
+          failed(piece).accept(frame);
         }
       }
 
       @Override
       public boolean passesRest(Frame part) {
         transcript.addRest(part);
-        return pin == null || !pin.missed();
+        return true;
       }
 
       @Override
@@ -484,6 +496,9 @@ public final class ProbedExecution {
 
   private void probeAfter(OutgoingMessage piece) {
     List<Exchange.Draw> drawn = draws == null ? List.of() : draws.probeAfter(failed(piece));
+    if (shape.mayWriteAtCommit()) {
+      recorder.probes.assignXid(failed(piece));
+    }
     if (rules.mustComeFirst()) {
       recorder.probes.isMarkedTransaction(failed(piece), this::requireSameTransaction);
     }
@@ -492,38 +507,32 @@ public final class ProbedExecution {
         SnapshotProbe.TIMEOUT
             | SnapshotProbe.LOG
             | (shape.mayReturnWrittenRows() ? SnapshotProbe.STYLE : 0),
-        null,
         reading -> {
-          if (pin != null) {
-            pin.ended(reading);
-          }
           exchange.draws = drawn;
           if (draws != null) {
             draws.describeBounds(exchange);
           }
-          endsAt(reading);
+          if (!shape.fetches()) {
+            endsAt(reading);
+          }
           stepDone(piece);
         });
   }
 
   /** Takes a probe from after the statement had all its locks and snapshots. */
-  void endsAt(Probes.Reading reading) {
+  private void endsAt(Probes.Reading reading) {
     exchange.after = reading.readCommitted() ? reading.snapshot() : null;
     exchange.end = reading.snapshot().clock();
     exchange.set(Exchange.Flag.ROUNDS_FLOATS, reading.style().roundsFloats());
     exchange.set(Exchange.Flag.ABBREVIATES_ZONES, reading.style().abbreviatesZones());
   }
 
-  private void probe(OutgoingMessage piece, Consumer<Probes.Reading> found) {
-    probe(piece, 0, null, found);
+  void probe(OutgoingMessage piece, Consumer<Probes.Reading> found) {
+    probe(piece, 0, found);
   }
 
   /** As {@link Probes#snapshot}. It adds the parts whose last answers may be out of date. */
-  void probe(
-      OutgoingMessage piece,
-      int parts,
-      @Nullable PlainQuery query,
-      Consumer<Probes.Reading> found) {
+  private void probe(OutgoingMessage piece, int parts, Consumer<Probes.Reading> found) {
     boolean mayBeFirst = sessionLog.transaction.needsFirstProbe() || !shape.isOnRows();
     if (recorder.recording.hazards.pooled() && sessionLog.transaction.needsFirstProbe()) {
       recorder.probes.process(failed(piece), recorder::noteProcess);
@@ -534,7 +543,6 @@ public final class ProbedExecution {
         parts
             | (mayBeFirst ? SnapshotProbe.TRANSACTION : 0)
             | (mayBeFirst || recorder.mayTimeOut() ? SnapshotProbe.TIMEOUT : 0),
-        query,
         failed(piece),
         reading -> {
           requireSameTransaction(sessionLog.transaction.note(reading, start));
@@ -559,14 +567,6 @@ public final class ProbedExecution {
     return listener(
         piece,
         frame -> {
-          if (pin != null && pin.missed()) {
-            if (frame.type() == 'D') {
-              pin.drop(piece, frame);
-            } else {
-              stepDone(piece);
-            }
-            return;
-          }
           if (heldColumns != null) {
             recorder.show(piece, heldColumns);
             heldColumns = null;
@@ -610,6 +610,9 @@ public final class ProbedExecution {
     if (frame.type() == 'C') {
       recorder.tagged(shape, Fields.string(frame.body()), exchange);
     }
+    if (frame.type() != 's' && recorder.running == this) {
+      recorder.probes.endCommand();
+    }
     if (piece.shows(frame)) {
       recorder.holdTag(frame);
     }
@@ -625,14 +628,6 @@ public final class ProbedExecution {
     if (--stepsLeft > 0) {
       return;
     }
-    if (pin != null && pin.missed()) {
-      end();
-      pin.repeat(false);
-      return;
-    }
-    if (pin != null) {
-      pin.succeeded();
-    }
     if (!piece.last()) {
       recorder.showTag();
     }
@@ -646,7 +641,7 @@ public final class ProbedExecution {
   }
 
   /** The server skips nothing behind a failed Query, so the probe there fails too. */
-  private Consumer<Frame> failed(OutgoingMessage piece) {
+  Consumer<Frame> failed(OutgoingMessage piece) {
     return error -> {
       if (!(spoilt && isRestated())) {
         fail(piece, error);
@@ -656,13 +651,9 @@ public final class ProbedExecution {
 
   void fail(OutgoingMessage piece, Frame reply) {
     spoilt = true;
-    if (pin != null && !bound && pin.isOutdatedBy(reply)) {
+    if (recorder.repeatsAfter(reply)) {
       end();
-      pin.repeat(true);
       return;
-    }
-    if (pin != null) {
-      pin.showDropped();
     }
     Frame error = limit.explain(reply);
     recorder.showError(piece.placed(error));

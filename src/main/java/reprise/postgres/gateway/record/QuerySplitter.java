@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.connection.Pipe;
@@ -14,6 +14,7 @@ import reprise.postgres.gateway.statement.ParsedStatement;
 import reprise.postgres.gateway.statement.SimpleQuery;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.gateway.wire.OutgoingMessage;
+import reprise.postgres.gateway.wire.PendingCancel;
 import reprise.postgres.gateway.wire.ReportedSettings;
 import reprise.postgres.sql.text.Sql;
 import reprise.postgres.sql.text.Tokens;
@@ -26,6 +27,10 @@ import reprise.postgres.sql.text.Verb;
  * <p>The server parses all of a Query before it runs any of it, and puts its statements in an
  * implicit block. A {@link SyntaxCheck} stands in for the one, and a block of the proxy's own for
  * the other.
+ *
+ * <p>A pooler may hand the connection on at any ReadyForQuery outside a block, so none comes
+ * between the parts. One in statement mode ends the session at any inside a block. Until that mode
+ * is ruled out, all parts go as one pipeline.
  */
 final class QuerySplitter {
   private static final Frame BIND =
@@ -33,6 +38,7 @@ final class QuerySplitter {
   private static final Frame DESCRIBE = OutgoingMessage.frameOf(new Frontend.Describe(true, ""));
   private static final Frame EXECUTE = OutgoingMessage.frameOf(new Frontend.Execute("", 0));
   private static final Set<String> OPENS = Tokens.words("begin start");
+  private static final Set<String> OF_SETTINGS = Tokens.words("set reset show");
   private static final Set<String> NOTICE_A_BLOCK = Tokens.words("declare call do");
 
   /** The transaction block that stands in for the Query's implicit one. */
@@ -40,7 +46,10 @@ final class QuerySplitter {
     NONE,
     OWN,
     /** The client's BEGIN has gone into it. Unless that fails, the block is the client's. */
-    BEING_ADOPTED
+    BEING_ADOPTED,
+
+    /** Its COMMIT or ROLLBACK has gone. */
+    ENDING
   }
 
   private final SessionRecorder recorder;
@@ -48,11 +57,17 @@ final class QuerySplitter {
   private final SimpleQuery query;
   private final ReportedSettings settings;
   private final SyntaxCheck check;
+  private final RuleCheck rules;
+  private final boolean pooled;
+  private final boolean onePipeline;
   private @Nullable ParsedStatement current;
   private int next;
   private int offset;
   private boolean failed;
   private Block block = Block.NONE;
+
+  /** Whether the proxy has done the work of the last part, a COMMIT with no BEGIN. */
+  private boolean committed;
 
   /** Whether more is to be sent after what was last handed out, unless that fails. */
   private boolean goesOn;
@@ -66,6 +81,9 @@ final class QuerySplitter {
     this.settings = settings;
     pipe = recorder.pipe;
     check = new SyntaxCheck(recorder, query, settings);
+    rules = new RuleCheck(recorder, query);
+    pooled = recorder.recording.hazards.pooled();
+    onePipeline = !recorder.mayOpenBlock() && !query.isSingle();
   }
 
   /** The statement of the pieces that were last handed out. */
@@ -86,6 +104,20 @@ final class QuerySplitter {
     return failed;
   }
 
+  /** Whether its work is committed, so that a cancel comes too late. */
+  boolean hasEnded() {
+    return committed;
+  }
+
+  /** Takes an error. If that is from a cancel which came too late, the last part goes again. */
+  boolean repeatsAfter(Frame error) {
+    boolean late =
+        committed
+            && ((Backend.Report) Backend.parse(error)).sqlState().equals(PendingCancel.CANCELED);
+    next -= late ? 1 : 0;
+    return late;
+  }
+
   /**
    * Call it behind each Query and Sync. The server would count the time up to the next part as
    * idle, which a slow client makes long. Any message ends that count.
@@ -100,7 +132,8 @@ final class QuerySplitter {
   /** Whether only the last tag and the ReadyForQuery are left. Ask once all is answered. */
   boolean isOver() {
     // A cancel may fail the proxy's own BEGIN or COMMIT, so only the server can tell.
-    if ((block == Block.BEING_ADOPTED && !failed) || pipe.status() == 'I') {
+    committed |= block == Block.ENDING && !failed && isLast();
+    if ((block != Block.OWN && !failed) || pipe.status() == 'I') {
       block = Block.NONE;
     }
     return isRun() && pipe.isSettled() && block == Block.NONE && !keptBusy;
@@ -108,7 +141,7 @@ final class QuerySplitter {
 
   /** What goes next, once all before it is answered. It may be nothing yet. */
   List<OutgoingMessage> proceed() {
-    if (block == Block.BEING_ADOPTED) {
+    if (block != Block.NONE) {
       block = Block.OWN;
     }
     goesOn = !isRun() || (block == Block.OWN && !pipe.isSettled());
@@ -133,42 +166,70 @@ final class QuerySplitter {
 
     current = query.statement(next);
     var execution = new ProbedExecution(recorder, current);
+    if (rules.isDue()) {
+      return rules.send(execution);
+    }
+    if (!rules.hasPassed()) {
+      return giveUp();
+    }
     boolean probed = !execution.needsNoProbe();
-    boolean asQuery = !probed || execution.isProbedAsAQuery();
+    boolean asQuery = !onePipeline && (!probed || execution.isProbedAsAQuery());
     Tokens sql = execution.tokens();
-
     if (!sql.isAny(0, SimpleQuery.CONTROL)) {
-      boolean needsBlock = asQuery || noticesABlock(execution.shape);
-      if (needsBlock && !query.isSingle() && !recorder.sessionLog.inBlock) {
+      // Behind a pooler, a write goes only once its block is known to be open.
+      boolean needsBlock =
+          query.isSingle()
+              ? pooled && asQuery && probed && !isFastPath()
+              : asQuery || noticesABlock(execution.shape);
+      if (needsBlock && !recorder.sessionLog.inBlock) {
         return own("BEGIN");
       }
     } else if (block == Block.OWN && !sql.isAny(0, OPENS)) {
       // Outside any block, the client's statement then warns or fails as in an implicit one.
-      return own(
+      return endOwnBlock(
           execution.verb() == Verb.COMMIT && !execution.shape.chains() ? "COMMIT" : "ROLLBACK");
     }
     if (block == Block.OWN && sql.isAny(0, OPENS)) {
       block = Block.BEING_ADOPTED;
     }
-    if (asQuery) {
+    if (asQuery && !(pooled && endsABlock(execution.shape) && !isLast())) {
       FastPath call = current.fastPath;
-      return ending(List.of(call == null ? current.sql.query() : call.message()), probed);
+      return ending(
+          List.of(call == null ? current.sql.query() : call.message()),
+          probed,
+          block == Block.BEING_ADOPTED);
     }
-    List<OutgoingMessage> pieces =
-        ending(List.of(current.sql.parse("", List.of()), BIND, DESCRIBE, EXECUTE), true);
+    boolean warns = sql.is(0, "set", "local") && !recorder.sessionLog.inBlock;
+    List<OutgoingMessage> pieces = ending(extended(), true, warns);
     if (isRun()) {
       pieces.add(SessionRecorder.OWN_SYNC);
     }
     return pieces;
   }
 
-  /** Whether a block of the proxy's own may come ahead of any that the query opens itself. */
-  static boolean mayNeedOwnBlock(SimpleQuery query, StatementShapes shapes) {
-    return !query.isSingle()
-        && IntStream.range(0, query.parts.size())
-            .mapToObj(part -> shapes.of(query.readAhead(part)))
-            .takeWhile(shape -> !shape.tokens().isAny(0, OPENS))
-            .anyMatch(shape -> !shape.verb().isProbed() || noticesABlock(shape));
+  /** Whether each part does the same as extended messages, with no block of the proxy's own. */
+  static boolean fitsOnePipeline(SimpleQuery query, StatementShapes shapes) {
+    boolean inBlock = false;
+    for (int i = 0; i < query.parts.size(); i++) {
+      ParsedStatement part = query.readAhead(i);
+      StatementShapes.Shape shape = shapes.of(part);
+      Tokens sql = shape.tokens();
+      boolean fitsOutside =
+          shape.verb().isProbed()
+              || sql.isAny(0, SimpleQuery.CONTROL)
+              || (shape.verb() == Verb.SESSION && sql.isAny(0, OF_SETTINGS));
+      if (shape.fetches()
+          || ProbedExecution.lacksArguments(part, shape)
+          || (!inBlock && (!fitsOutside || noticesABlock(shape)))) {
+        return false;
+      }
+      inBlock = endsABlock(shape) ? shape.chains() : inBlock || sql.isAny(0, OPENS);
+    }
+    return true;
+  }
+
+  private static boolean endsABlock(StatementShapes.Shape shape) {
+    return shape.verb().endsTransaction() || shape.verb() == Verb.TWO_PHASE;
   }
 
   private static boolean noticesABlock(StatementShapes.Shape shape) {
@@ -181,9 +242,19 @@ final class QuerySplitter {
     return failed || next == query.parts.size();
   }
 
-  /** The current statement's last messages. */
-  private List<OutgoingMessage> ending(List<Frame> frames, boolean probed) {
-    List<OutgoingMessage> pieces = pieces(frames, probed);
+  private boolean isLast() {
+    return next == query.parts.size() - 1;
+  }
+
+  private List<Frame> extended() {
+    return List.of(current().sql.parse("", List.of()), BIND, DESCRIBE, EXECUTE);
+  }
+
+  /**
+   * The current statement's last messages. {@code muted} is for one that would warn of its block.
+   */
+  private List<OutgoingMessage> ending(List<Frame> frames, boolean probed, boolean muted) {
+    List<OutgoingMessage> pieces = pieces(frames, probed, muted);
     next++;
 
     offset += isRun() ? 0 : settings.characters(current().sql);
@@ -191,12 +262,10 @@ final class QuerySplitter {
     return pieces;
   }
 
-  private List<OutgoingMessage> pieces(List<Frame> frames, boolean probed) {
-    boolean last = next == query.parts.size() - 1;
+  private List<OutgoingMessage> pieces(List<Frame> frames, boolean probed, boolean muted) {
+    boolean last = isLast();
     OutgoingMessage.Audience audience =
-        block == Block.BEING_ADOPTED
-            ? OutgoingMessage.Audience.SIMPLE_MUTED
-            : OutgoingMessage.Audience.SIMPLE;
+        muted ? OutgoingMessage.Audience.SIMPLE_MUTED : OutgoingMessage.Audience.SIMPLE;
     var pieces = new ArrayList<OutgoingMessage>(5);
     for (Frame frame : frames) {
       pieces.add(
@@ -210,6 +279,25 @@ final class QuerySplitter {
     current = SimpleQuery.prepared(new Sql(command, false));
     return List.of(
         new OutgoingMessage(current.sql.query(), OutgoingMessage.Audience.PROXY, 0, true));
+  }
+
+  private List<OutgoingMessage> endOwnBlock(String command) {
+    List<OutgoingMessage> asQuery = own(command);
+    block = Block.ENDING;
+    return pooled
+        ? extended().stream()
+            .map(it -> new OutgoingMessage(it, OutgoingMessage.Audience.PROXY, 0, true))
+            .toList()
+        : asQuery;
+  }
+
+  /** From PostgreSQL 18 on, the check has opened an implicit block that a Query would not end. */
+  private List<OutgoingMessage> giveUp() {
+    if (settings.isAtLeast(18) && !pipe.isSettled()) {
+      return List.of(SessionRecorder.OWN_SYNC);
+    }
+    recorder.passWhole(query, RuleCheck.FAILED);
+    return List.of();
   }
 
   /** Gives the client the check's error, and fails its transaction where that error would have. */

@@ -14,7 +14,6 @@ import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.Seat;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
-import reprise.postgres.gateway.probe.CommitRate;
 import reprise.postgres.gateway.probe.Loss;
 import reprise.postgres.gateway.probe.PileUp;
 import reprise.postgres.gateway.probe.Pooler;
@@ -23,7 +22,6 @@ import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.probe.SequencePositions;
 import reprise.postgres.gateway.probe.ServerClock;
 import reprise.postgres.gateway.redact.PasswordExposures;
-import reprise.postgres.gateway.statement.PlainNames;
 import reprise.postgres.gateway.statement.ResultDescription;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.raw.Exchange;
@@ -54,7 +52,6 @@ public final class Recording implements Probes.Observer {
       GatewayControl.Survey survey,
       ServerClock clock,
       Seat seat,
-      PlainNames plainNames,
       SequencePositions positions,
       Pooler pooler,
       PileUp pileUp) {
@@ -63,7 +60,6 @@ public final class Recording implements Probes.Observer {
           survey,
           clock,
           seat,
-          new PlainNames(survey.hazards().columns().keySet()),
           new SequencePositions(survey.hazards().sequences().positions()),
           new Pooler(),
           new PileUp());
@@ -76,13 +72,13 @@ public final class Recording implements Probes.Observer {
   public final Hints hints;
   public final StatementShapes shapes;
   public final ReceivedNotifications heard;
-  final PlainNames plainNames;
+
   final SequencePositions positions;
   final Pooler pooler;
   public final Hazards hazards;
   public final PasswordExposures exposures;
   final ResultDescription.Reader descriptions = new ResultDescription.Reader();
-  final CommitRate commits = new CommitRate();
+
   Set<Integer> advisoryLockers = Set.of();
 
   /** The hashes of the recorded statements that were prepared before the capture. */
@@ -117,7 +113,7 @@ public final class Recording implements Probes.Observer {
     heard = new ReceivedNotifications(Long.toHexString(env.random().nextLong()), this::store);
     hints = shared.survey.hints();
     shapes = new StatementShapes(shared.survey);
-    plainNames = shared.plainNames;
+
     positions = shared.positions;
     pooler = shared.pooler;
     hazards = shared.survey.hazards();
@@ -142,7 +138,7 @@ public final class Recording implements Probes.Observer {
 
   @Override
   public void observe(Snapshot snapshot, long floor) {
-    commits.observe(snapshot);
+
     if (pileUp.isDeepenedBy(snapshot) && veto.inForce() == null) {
       gap(PileUp.LOSS);
       Futures.detach(env, veto.announcePileUp());

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.probe.SequencePositions;
-import reprise.postgres.gateway.statement.ListedRows;
+import reprise.postgres.gateway.statement.TableSequences;
 import reprise.postgres.raw.Exchange;
 
 /**
@@ -23,6 +23,7 @@ final class SequenceProbes {
   private final SessionRecorder recorder;
   private final SequencePositions positions;
   private final List<Long> sequences;
+  private final @Nullable TableSequences ofTarget;
   private final long setBacks;
   private final long[] reads;
 
@@ -32,7 +33,9 @@ final class SequenceProbes {
   private int probed;
   private boolean metSetBack;
 
-  SequenceProbes(SessionRecorder recorder, List<Long> sequences) {
+  SequenceProbes(
+      SessionRecorder recorder, List<Long> sequences, @Nullable TableSequences ofTarget) {
+    this.ofTarget = ofTarget;
     this.recorder = recorder;
     this.sequences = sequences;
     reads = new long[sequences.size()];
@@ -42,32 +45,39 @@ final class SequenceProbes {
 
   /** Call it once the statement has been parsed or bound, and before it runs. */
   void probeBefore(
-      @Nullable ListedRows listed, Consumer<Frame> failed, Consumer<Probes.Timing> timed) {
+      @Nullable TableSequences listed, Consumer<Frame> failed, Consumer<Probes.Timing> timed) {
     sequences.forEach(sequence -> earlier.put(sequence, positions.of(sequence)));
-    if (listed != null) {
-      recorder.probes.positions(
-          listed.table(),
-          listed.serials(),
+    if (ofTarget != null) {
+      ofTarget.bounded().forEach(sequence -> earlier.put(sequence, positions.of(sequence)));
+    }
+    if (listed != null && !recorder.probes.keepsCommand()) {
+      recorder.probes.draws.positions(
+          listed,
           failed,
           (sequence, value) -> {
             earlier.put(sequence, List.of(value));
             probed++;
           });
     }
-    recorder.probes.beforeDraws(sequences, reads, failed, timed);
+    recorder.probes.draws.beforeDraws(sequences, ofTarget, reads, failed, timed);
   }
 
   /** Returns a list that the replies will fill. */
   List<Exchange.Draw> probeAfter(Consumer<Frame> failed) {
     var found = new ArrayList<Exchange.Draw>();
-    recorder.probes.afterDraws(
-        sequences, reads, failed, (sequence, drawn) -> found.add(draw(sequence, drawn)));
+    recorder.probes.draws.afterDraws(
+        sequences,
+        ofTarget,
+        reads,
+        recorder.recording.planned != 0,
+        failed,
+        (sequence, drawn) -> found.add(draw(sequence, drawn)));
     return found;
   }
 
   /** Call it once the replies are in. */
   void describeBounds(Exchange exchange) {
-    exchange.set(Exchange.Flag.PROBED_BOUNDS, probed == earlier.size());
+    exchange.set(Exchange.Flag.PROBED_BOUNDS, ofTarget == null && probed == earlier.size());
     exchange.set(Exchange.Flag.MET_SET_BACK, metSetBack);
   }
 

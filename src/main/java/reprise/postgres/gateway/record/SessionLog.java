@@ -109,11 +109,6 @@ public final class SessionLog {
     return new CopyIn(recording, session + "-" + statements + "-" + recording.now());
   }
 
-  /** Whether a Sync after the next statement would leave all earlier ones as they are. */
-  boolean syncCommitsNothing() {
-    return inBlock || last == null;
-  }
-
   /** Learns from a command's tag what it did to the transaction. */
   void tagged(StatementShapes.Shape shape, String tag, Exchange exchange) {
     Verb verb = shape.verb();

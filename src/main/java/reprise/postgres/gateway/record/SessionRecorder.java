@@ -26,6 +26,7 @@ import reprise.postgres.gateway.wire.PendingCancel;
 import reprise.postgres.gateway.wire.Pipeline;
 import reprise.postgres.gateway.wire.ReportedSettings;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.sql.text.Repeatable;
 import reprise.postgres.sql.text.Sql;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
@@ -45,8 +46,6 @@ public final class SessionRecorder {
   private static final Set<String> USE_A_CURSOR = Tokens.words("fetch move close");
   private static final OutgoingMessage CLIENT_SYNC =
       new OutgoingMessage(Frontend.Signal.SYNC, OutgoingMessage.Audience.CLIENT);
-  private static final OutgoingMessage FLUSH =
-      new OutgoingMessage(Frontend.Signal.FLUSH, OutgoingMessage.Audience.PROXY);
 
   public final Recording recording;
 
@@ -76,9 +75,6 @@ public final class SessionRecorder {
   /** The query whose snapshot is being pinned. */
   @Nullable SnapshotPin binding;
 
-  /** The try of a query that the next Bind repeats. */
-  @Nullable SnapshotPin repeated;
-
   /** The last of the statements whose replies are due. */
   @Nullable ProbedExecution running;
 
@@ -100,7 +96,6 @@ public final class SessionRecorder {
   private @Nullable Frame heldTag;
   private @Nullable List<Frame> heldNotices;
 
-  private OutgoingMessage lastSync = CLIENT_SYNC;
   private long process;
   private boolean flushed;
 
@@ -109,6 +104,9 @@ public final class SessionRecorder {
 
   /** Whether a statement from PREPARE may write to a table whose rules return rows. */
   private boolean preparedAnswers;
+
+  /** Whether one may reach a deferred trigger that reads its session's query. */
+  private boolean preparedIsQuoted;
 
   /** The Query that is being taken, if it can be read. */
   private @Nullable SimpleQuery taking;
@@ -232,6 +230,7 @@ public final class SessionRecorder {
 
   void notePrepare(String text) {
     sequenceResets.prepared(Tokens.of(text));
+    preparedIsQuoted |= SimpleQuery.mayBeQuotedAtCommit(text, recording.hazards);
     preparedAnswers |= SimpleQuery.mayWriteTo(text, recording.hazards.answering());
   }
 
@@ -252,15 +251,22 @@ public final class SessionRecorder {
         return heldNotices.add(reply.copy());
       }
       sessionLog.noticed(reply);
+      cancel.noticed((Backend.Report) Backend.parse(reply));
     }
     return copySyncs.claims(reply)
         || (splitter != null && reply.type() == 'S' && settings.holds(reply));
   }
 
-  /** Runs a query again, with the Sync or Flush that the client may have sent behind it. */
-  void repeat(List<OutgoingMessage> pieces) {
-    restated.addFirst(pipe.awaitsReady() ? lastSync : FLUSH);
-    pieces.reversed().forEach(restated::addFirst);
+  /** Whether the part of a query that has got this error goes again, and its client is not told. */
+  boolean repeatsAfter(Frame error) {
+    return splitter != null && splitter.repeatsAfter(error);
+  }
+
+  /** Gives up a query of which nothing has run, and sends it as it came. */
+  void passWhole(SimpleQuery query, String cause) {
+    splitter = null;
+    passUnrecorded(
+        new OutgoingMessage(query.whole.query(), OutgoingMessage.Audience.CLIENT), cause);
   }
 
   public boolean probeWouldBeginPipeline() {
@@ -292,6 +298,7 @@ public final class SessionRecorder {
     if (unanswered != null) {
       unanswered.lose();
     }
+    probes.endCommand();
     sequenceResets.undone();
     sessionLog.close(ended);
   }
@@ -359,7 +366,21 @@ public final class SessionRecorder {
     if (sql.is(0, "execute")) {
       return !sql.name(1).isEmpty() && memory.statement(sql.name(1)) != null;
     }
-    String cursor = sql.isAny(0, USE_A_CURSOR) ? sql.name(sql.find(0, Set.of(";")) - 1) : "";
+    if (sql.isAny(0, USE_A_CURSOR)) {
+      return isPortal(sql.name(sql.find(0, Set.of(";")) - 1));
+    }
+    for (int i = 0; i < sql.size(); i++) {
+      if ((sql.is(i, "current", "of") && isPortal(sql.name(i + 2)))
+          || (sql.is(0, "do")
+              && Repeatable.isBody(sql, i)
+              && namesWhatMessagesMade(Tokens.of(sql.string(i))))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isPortal(String cursor) {
     ProbedTransaction open = sessionLog.transaction;
     return !cursor.isEmpty() && (open.portal(cursor) != null || open.otherPortals.contains(cursor));
   }
@@ -387,9 +408,14 @@ public final class SessionRecorder {
       sessionLog.commitFailed(frame);
       return;
     }
-    if (piece.shows(frame) && restated.isEmpty()) {
+    if (piece.shows(frame)) {
       showTag();
-      client.forward(frame);
+      if (frame.type() == 'Z') {
+        // Unlike a forwarded one, this ends the buffering of replies.
+        client.send(new Backend.Ready(pipe.status()));
+      } else {
+        client.forward(frame);
+      }
     }
     if (frame.type() == 'Z') {
       sessionLog.ready(pipe.status());
@@ -409,10 +435,9 @@ public final class SessionRecorder {
       return false;
     }
     if (binding != null) {
-      if (!binding.mayRunAhead() || type == 'D' || type == 'E') {
-        return binding.mayRunAhead();
-      }
-    } else if (running == null) {
+      return false;
+    }
+    if (running == null) {
       // An error that is still on its way would make the server skip a Query.
       if ((type != 'Q' && type != 'F') || pipe.isAnswered()) {
         return true;
@@ -431,7 +456,8 @@ public final class SessionRecorder {
 
   private void take(OutgoingMessage piece) {
     boolean asked = piece.audience() == OutgoingMessage.Audience.CLIENT;
-    if ((asked || piece.isOfAQuery()) && cancel.strikes(piece.frame())) {
+    boolean mayFail = asked || (piece.isOfAQuery() && !(splitter != null && splitter.hasEnded()));
+    if (mayFail && cancel.strikes(piece.frame())) {
       cancel.fail(placeholder().relay(OWN_SYNC, _ -> {}));
       if (piece.frame().type() == 'Q' || piece.frame().type() == 'F') {
         route(asked ? CLIENT_SYNC : OWN_SYNC);
@@ -451,6 +477,9 @@ public final class SessionRecorder {
     ProbedExecution justParsed = parsed;
     parsed = null;
     flushed = false;
+    if ("PQFS".indexOf(frame.type()) >= 0) {
+      probes.endCommand();
+    }
 
     switch (pipe.isSkipping() && frame.type() != 'S' ? 0 : frame.type()) {
       case 'Q' -> query(piece);
@@ -460,12 +489,10 @@ public final class SessionRecorder {
         describe(piece, (Frontend.Describe) Frontend.parse(frame));
         parsed = justParsed;
       }
-      case 'E' -> execute(piece, ((Frontend.Execute) Frontend.parse(frame)).portal());
+      case 'E' -> execute(piece, (Frontend.Execute) Frontend.parse(frame));
       case 'C' -> close(piece, (Frontend.Close) Frontend.parse(frame));
       case 'S' -> {
-        repeated = null;
         sessionLog.syncing();
-        lastSync = piece.audience() == OutgoingMessage.Audience.CLIENT ? CLIENT_SYNC : piece;
         pipe.send(frame, reply -> ready(piece, reply));
         if (splitter != null) {
           splitter.sentLast();
@@ -501,7 +528,14 @@ public final class SessionRecorder {
       preparedAnswers = true;
       // Only a Query gets the rows of a rule's SELECT.
       passUnrecorded(piece, RULE_ANSWERED);
-    } else if (!mayOpenBlock() && QuerySplitter.mayNeedOwnBlock(query, recording.shapes)) {
+    } else if ((query.mayBeQuotedAtCommit || (query.mayExecute && preparedIsQuoted))
+        && (!sessionLog.inBlock || query.hasCommit())) {
+      preparedIsQuoted = true;
+      passUnrecorded(
+          piece, "a simple query committed a write whose deferred trigger reads the query's text");
+    } else if (!mayOpenBlock()
+        && !query.isSingle()
+        && !(pipe.isSettled() && QuerySplitter.fitsOnePipeline(query, recording.shapes))) {
       passUnrecorded(
           piece,
           "a query of several statements needed a transaction block, which its user's pooler may"
@@ -535,19 +569,17 @@ public final class SessionRecorder {
         splitter == null ? memory.parsing(piece.frame()) : memory.parsing("", splitter.current());
     parsed = new ProbedExecution(this, parsing.prepared);
     parsed.parse(piece, parsing);
-    // A pooler may answer a Parse by itself, and only an ASCII name is sure to keep its bytes.
-    if (!recording.hazards.pooled()
-        && parsed.keepsInferredTypes()
-        && parsing.name.chars().allMatch(c -> c < 0x80)) {
-      askForTypes(parsing);
+    // A pooler may answer a Parse by itself.
+    if (!recording.hazards.pooled() && parsed.keepsInferredTypes()) {
+      askForTypes(piece.frame(), parsing);
     }
   }
 
   /** Right behind its Parse, which has taken the locks, a Describe has nothing to check again. */
-  private void askForTypes(SessionMemory.Parsing parsing) {
+  private void askForTypes(Frame parse, SessionMemory.Parsing parsing) {
     var own =
         new OutgoingMessage(
-            new Frontend.Describe(false, parsing.name), OutgoingMessage.Audience.PROXY_MUTED);
+            OutgoingMessage.describing(parse), OutgoingMessage.Audience.PROXY_MUTED);
     pipe.send(own.frame(), placeholder().relay(own, parsing.prepared::listParameters));
   }
 
@@ -593,17 +625,20 @@ public final class SessionRecorder {
     }
   }
 
-  private void execute(OutgoingMessage piece, String name) {
-    ProbedExecution portal = sessionLog.transaction.portal(name);
+  private void execute(OutgoingMessage piece, Frontend.Execute execute) {
+    ProbedExecution portal = sessionLog.transaction.portal(execute.portal());
     if (portal == null || (sessionLog.transaction.isAborted() && !portal.shape.runsWhenAborted())) {
       binding = null;
       passUnknown(piece, "a client executed a cursor that it had made with DECLARE");
     } else {
-      portal.execute(piece, name);
+      portal.execute(piece, execute);
     }
   }
 
   private void close(OutgoingMessage piece, Frontend.Close close) {
+    if (!close.portal()) {
+      probes.closed(close.name());
+    }
     ProbedExecution portal = sessionLog.transaction.portals.get(close.name());
     Pipe.Listener closed =
         placeholder()

@@ -30,6 +30,16 @@ final class WriteBlock {
   }
 
   /**
+   * Call it right ahead of the Query. A pooler waits for ever for the answer to one that the server
+   * has skipped. Behind a Sync it is refused instead, since its block has failed.
+   */
+  void keepFromBeingSkipped() {
+    if (recorder.recording.hazards.pooled() && !own) {
+      recorder.pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
+    }
+  }
+
+  /**
    * The server skips all up to a Sync behind a failed write's probe. The COMMIT behind that rolls
    * back, so the session is never idle in the block.
    */

@@ -10,15 +10,14 @@ import reprise.postgres.sql.text.Tokens;
 /**
  * An INSERT of several listed rows, which is sure to draw for each serial column that it leaves
  * out.
- *
- * @param table as the statement spells it
- * @param serials those of any table of that name
  */
-public record ListedRows(String table, List<Hazards.Serial> serials) {
+final class ListedRows {
   private static final Set<String> CUTS = Tokens.words("limit offset fetch except intersect");
 
-  static @Nullable ListedRows of(Tokens sql, Map<String, List<Hazards.Serial>> serials) {
-    int name = sql.is(3, ".") ? 4 : 2;
+  private ListedRows() {}
+
+  static @Nullable TableSequences of(Tokens sql, Map<String, List<Hazards.Serial>> serials) {
+    int name = TableSequences.target(sql);
     int list = name + (sql.is(name + 1, "as") ? 3 : 1);
     boolean named = sql.is(list, "(");
     if (!sql.is(0, "insert", "into") || !serials.containsKey(sql.name(name))) {
@@ -26,13 +25,10 @@ public record ListedRows(String table, List<Hazards.Serial> serials) {
     }
     int values = named ? list + sql.inside(list).size() + 2 : list;
     Tokens first = sql.inside(values + 1);
-    String table = name == 2 ? sql.get(2).text() : sql.get(2).text() + "." + sql.get(4).text();
     if (!sql.is(values, "values", "(")
         || !sql.is(values + first.size() + 3, ",")
         || sql.find(values, CUTS) < sql.size()
-        || (!named && first.has("*"))
-        || sql.name(2).isEmpty()
-        || !table.chars().allMatch(c -> c < 0x80)) {
+        || (!named && first.has("*"))) {
       return null;
     }
     List<String> given = sql.inside(list).split(",").stream().map(it -> it.name(0)).toList();
@@ -42,6 +38,6 @@ public record ListedRows(String table, List<Hazards.Serial> serials) {
             .filter(
                 it -> named ? !given.contains(it.column().name()) : it.column().position() > width)
             .toList();
-    return drawn.isEmpty() ? null : new ListedRows(table, drawn);
+    return TableSequences.of(sql, drawn);
   }
 }

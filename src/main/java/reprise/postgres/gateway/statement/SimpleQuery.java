@@ -25,6 +25,9 @@ public final class SimpleQuery {
   public static final Set<String> CONTROL =
       Tokens.words("begin start commit end rollback abort savepoint release");
 
+  /** What a table follows in a MERGE or a COPY. */
+  private static final Set<String> FILLS = Tokens.words("into copy");
+
   /** The server's own view whose rule returns rows. */
   private static final String SETTINGS = "pg_settings";
 
@@ -35,6 +38,9 @@ public final class SimpleQuery {
 
   /** Whether it may write to a table whose rules return rows. */
   public final boolean mayAnswer;
+
+  /** Whether it may reach one of {@link Hazards#quotingAtCommit}. */
+  public final boolean mayBeQuotedAtCommit;
 
   /** Whether it may run a statement from PREPARE. */
   public final boolean mayExecute;
@@ -67,8 +73,10 @@ public final class SimpleQuery {
     mayAnswer =
         mayWriteTo(text, answering)
             || (NAMES_SETTINGS.isIn(text) && mayWriteTo(text, Set.of(SETTINGS)));
+    mayBeQuotedAtCommit = mayBeQuotedAtCommit(text, hazards);
     mayExecute =
-        !answering.isEmpty() && parts.stream().anyMatch(it -> Tokens.of(it).is(0, "execute"));
+        !(answering.isEmpty() && hazards.quotingAtCommit().isEmpty())
+            && parts.stream().anyMatch(it -> Tokens.of(it).is(0, "execute"));
     unclear = innerSemicolon && text.contains("\\'") && !settings.hasPlainBackslashes();
     canBeSplit = !unclear && (isSingle() || readsAlike(settings, hazards.rereading()));
     outline =
@@ -88,6 +96,10 @@ public final class SimpleQuery {
   /** Whether it may neither end a {@link Pipeline}'s implicit block nor make it a real one. */
   public boolean mayLeaveABlockOpen() {
     return (isSingle() || unclear) && !Tokens.of(parts.getFirst()).isAny(0, CONTROL);
+  }
+
+  public boolean hasCommit() {
+    return parts.stream().anyMatch(part -> Verb.of(Tokens.of(part)) == Verb.COMMIT);
   }
 
   public boolean isAscii() {
@@ -118,12 +130,29 @@ public final class SimpleQuery {
     }
     Tokens sql = Tokens.of(text);
     return IntStream.range(0, sql.size())
-        .anyMatch(
-            i ->
-                tables.contains(sql.name(i))
-                    && (sql.is(sql.lead(i), "update")
-                        || sql.is(sql.lead(i) - 1, "insert", "into")
-                        || sql.is(sql.lead(i) - 1, "delete", "from")));
+        .anyMatch(i -> tables.contains(sql.name(i)) && isWritten(sql, i));
+  }
+
+  public static boolean mayBeQuotedAtCommit(String text, Hazards hazards) {
+    Set<String> names = hazards.quotingAtCommit();
+    Tokens sql = Tokens.of(names.isEmpty() ? "" : text);
+    for (int i = 0; i < sql.size(); i++) {
+      if (names.contains(sql.name(i))
+          ? isWritten(sql, i) || sql.isAny(sql.lead(i), FILLS) || sql.is(i + 1, "(")
+          : sql.is(0, "do")
+              && Repeatable.isBody(sql, i)
+              && mayBeQuotedAtCommit(sql.string(i), hazards)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isWritten(Tokens sql, int table) {
+    int lead = sql.lead(table);
+    return sql.is(lead, "update")
+        || sql.is(lead - 1, "insert", "into")
+        || sql.is(lead - 1, "delete", "from");
   }
 
   /** Only a backslash, or a character beyond ASCII, is read by the session's settings. */

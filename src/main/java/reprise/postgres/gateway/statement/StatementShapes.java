@@ -55,6 +55,7 @@ public final class StatementShapes {
    * What the proxy needs to know of a statement.
    *
    * @param sequences those to probe around it
+   * @param ofTarget further ones, if many tables have the name of its target
    * @param listed set if it is sure to draw several values from some of them
    * @param maySetBack true if it may give a sequence an earlier position
    * @param mayCommit true for a CALL or DO that may end its own transaction
@@ -66,13 +67,14 @@ public final class StatementShapes {
    * @param isOnRows true if the server analyses it as it parses it, under a snapshot
    * @param hasParameters true if its text has any
    * @param names each of its names and keywords once
-   * @param plain set if it may run twice
+   * @param mayWriteAtCommit true for a held cursor that may write, whose commit runs the rest of it
    */
   public record Shape(
       Tokens tokens,
       Verb verb,
       List<Long> sequences,
-      @Nullable ListedRows listed,
+      @Nullable TableSequences ofTarget,
+      @Nullable TableSequences listed,
       boolean maySetBack,
       boolean mayCommit,
       boolean mayDeallocate,
@@ -85,8 +87,7 @@ public final class StatementShapes {
       boolean hasParameters,
       boolean hasLimit,
       List<String> names,
-      @Nullable PlainQuery plain,
-      QueryDuration duration,
+      boolean mayWriteAtCommit,
       Sorting sorting,
       @Nullable RowVersions versions) {
     /** Whether it ends a transaction and begins the next. */
@@ -135,6 +136,11 @@ public final class StatementShapes {
       return SetCommand.isOfConstraints(tokens);
     }
 
+    /** Whether it runs a cursor's query. */
+    public boolean fetches() {
+      return tokens.is(0, "fetch") || tokens.is(0, "move");
+    }
+
     /** Whether it reads nothing, and still takes a snapshot. */
     public boolean onlyTakesASnapshot() {
       return tokens.isAny(0, DROP_STATE);
@@ -172,7 +178,7 @@ public final class StatementShapes {
 
   private final Hints hints;
   private final Hazards.Sequences sequences;
-  private final Map<String, Set<String>> columns;
+  private final Set<String> changing;
 
   /** Large ones that are in use. They count against the gateway's {@link MemoryBudget}. */
   private final Map<String, Shape> held = new HashMap<>();
@@ -184,7 +190,7 @@ public final class StatementShapes {
   public StatementShapes(GatewayControl.Survey survey) {
     hints = survey.hints();
     sequences = survey.hazards().sequences();
-    columns = survey.hazards().columns();
+    changing = survey.hazards().changing();
     atomic = hints.atomic();
   }
 
@@ -254,10 +260,14 @@ public final class StatementShapes {
     Tokens tokens = Tokens.of(text);
     Verb verb = Verb.of(tokens);
     List<Long> drawn = verb.isProbed() && verb != Verb.SCHEMA ? drawsIn(tokens) : List.of();
+    Set<Long> picked = onlyOfTarget(tokens, drawn);
+    List<String> names =
+        IntStream.range(0, tokens.size()).mapToObj(tokens::name).distinct().toList();
     return new Shape(
         tokens,
         verb,
-        drawn,
+        drawn.stream().filter(it -> !picked.contains(it)).toList(),
+        picked.isEmpty() ? null : TableSequences.of(tokens, serialsOfTarget(tokens), picked),
         drawn.isEmpty() ? null : ListedRows.of(tokens, sequences.serials()),
         verb.isProbed() && setsBack(tokens),
         tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, atomic),
@@ -275,11 +285,26 @@ public final class StatementShapes {
         tokens.isAny(0, ROW_STATEMENTS),
         tokens.list().stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER),
         Limit.isIn(tokens),
-        IntStream.range(0, tokens.size()).mapToObj(tokens::name).distinct().toList(),
-        verb == Verb.QUERY ? PlainQuery.of(tokens, hints, columns) : null,
-        new QueryDuration(),
+        names,
+        tokens.is(0, "declare")
+            && tokens.has("with", "hold")
+            && names.stream().anyMatch(changing::contains),
         new Sorting(tokens, hints.plainText()),
-        RowVersions.ofTables(tokens, columns.keySet()));
+        RowVersions.ofTables(tokens, hints.plainTables()));
+  }
+
+  private List<Hazards.Serial> serialsOfTarget(Tokens sql) {
+    return sequences.serials().getOrDefault(sql.name(TableSequences.target(sql)), List.of());
+  }
+
+  /** The {@link Hazards.Sequences#namesakes} that it reaches only through its target's defaults. */
+  private Set<Long> onlyOfTarget(Tokens sql, List<Long> drawn) {
+    String target = sql.name(TableSequences.target(sql));
+    Set<Long> namesakes = sequences.namesakes().getOrDefault(target, Set.of());
+    return drawn.stream().anyMatch(namesakes::contains)
+            && sequences(sql, target).stream().noneMatch(namesakes::contains)
+        ? namesakes
+        : Set.of();
   }
 
   private void keep(String text, Shape shape) {
@@ -300,7 +325,7 @@ public final class StatementShapes {
 
   /** The sequences that may be probed around code. */
   public List<Long> drawsIn(Tokens code) {
-    List<Long> found = sequences.countable() ? sequences(code) : List.of();
+    List<Long> found = sequences.countable() ? sequences(code, "") : List.of();
     return found.isEmpty() || peeks(code) ? List.of() : found;
   }
 
@@ -333,19 +358,21 @@ public final class StatementShapes {
     return Hazards.unsettles(code) || peeks(code);
   }
 
-  /** Every sequence that a name in the text could lead to. */
-  private List<Long> sequences(Tokens sql) {
+  /** Every sequence that a name in the text could lead to, apart from one name. */
+  private List<Long> sequences(Tokens sql, String except) {
     var found = new TreeSet<Long>();
     boolean writes = sql.hasAny(MAY_DRAW);
     DefaultUse defaults = new DefaultUse(sql);
     for (int i = 0; i < sql.size(); i++) {
       if (Repeatable.isBody(sql, i)) {
-        found.addAll(sequences(Tokens.of(sql.string(i))));
+        found.addAll(sequences(Tokens.of(sql.string(i)), ""));
       }
       String name = sql.is(i, "nextval", "(") ? sql.sequenceAt(i + 2) : sql.name(i);
       List<Hazards.Drawing> columns =
           sql.is(i, "nextval") ? null : sequences.drawOnInsert().get(name);
-      if ((writes || sql.is(i + 1, "(")) && (columns == null || defaults.mayFill(i, columns))) {
+      if (!name.equals(except)
+          && (writes || sql.is(i + 1, "("))
+          && (columns == null || defaults.mayFill(i, columns))) {
         found.addAll(hints.sequences().getOrDefault(name, List.of()));
       }
     }

@@ -19,7 +19,7 @@ public record OutgoingMessage(Frame frame, Audience audience, int offset, boolea
     CLIENT,
     /** The client, with a Query that this message is a part of. */
     SIMPLE,
-    /** The same, but a notice would be about a block that the proxy opened. */
+    /** The same, but a notice would be about a block that the proxy opened, or left out. */
     SIMPLE_MUTED,
     /** The proxy, for work that the server would have done by itself, notices included. */
     PROXY,
@@ -37,6 +37,17 @@ public record OutgoingMessage(Frame frame, Audience audience, int offset, boolea
   public static Frame frameOf(Message message) {
     var out = new ByteWriter();
     message.writeTo(out);
+    return new Frame(out.array(), 0, out.size());
+  }
+
+  /** A Describe of the statement that a Parse makes. Its name keeps its bytes. */
+  public static Frame describing(Frame parse) {
+    ByteReader in = parse.body();
+    int start = in.position();
+    Fields.string(in);
+    int length = in.position() - start;
+    var out =
+        new ByteWriter().int8('D').int32(length + 5).int8('S').raw(parse.bytes(), start, length);
     return new Frame(out.array(), 0, out.size());
   }
 

@@ -51,6 +51,11 @@ public final class PendingCancel {
     due &= !error.sqlState().equals(CANCELED);
   }
 
+  /** Takes a notice. A commit that waits for a standby uses a cancel up, and succeeds. */
+  public void noticed(Backend.Report notice) {
+    due &= !"SyncRepWaitForLSN".equals(notice.fields().get('R'));
+  }
+
   /** Nothing is held back any more, so it came too late. */
   public void lapse() {
     due = false;

@@ -15,9 +15,9 @@ import reprise.gateway.Incarnation;
 import reprise.gateway.Seat;
 import reprise.host.TestHosts;
 import reprise.postgres.connection.ServerUrl;
-import reprise.postgres.gateway.statement.PlainQueryTest;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.raw.Hazards;
+import reprise.postgres.raw.Hints;
 import reprise.runtime.Address;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -31,12 +31,22 @@ public class ProxyTest {
   static final GatewayControl.Start START = new GatewayControl.Start("folder", 1, Set.of());
   public static final GatewayControl.Survey SURVEY =
       new GatewayControl.Survey(
-          PlainQueryTest.HINTS,
+          new Hints(
+              Map.of(),
+              List.of(),
+              Set.of(),
+              Set.of(),
+              Set.of(),
+              true,
+              Set.of("t"),
+              Set.of(),
+              Set.of()),
           new Hazards(
               Set.of(),
               Set.of(),
-              Map.of(),
-              new Hazards.Sequences(true, Set.of(), Map.of(), Map.of(), Map.of()),
+              Set.of(),
+              Set.of(),
+              new Hazards.Sequences(true, Set.of(), Map.of(), Map.of(), Map.of(), Map.of()),
               Set.of(),
               Map.of(),
               Set.of(),

@@ -1,0 +1,175 @@
+package reprise.postgres.gateway.probe;
+
+import static reprise.postgres.gateway.probe.Probes.number;
+import static reprise.postgres.gateway.probe.Probes.text;
+import static reprise.postgres.gateway.probe.Probes.timing;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import reprise.pgwire.Frame;
+import reprise.postgres.gateway.statement.Deallocation;
+import reprise.postgres.gateway.statement.TableSequences;
+
+/** Sends the probes that count a session's draws from sequences. */
+public final class DrawQueries {
+  private static final int FEW_SEQUENCES = 4;
+
+  private final Probes probes;
+  private final Deallocation deallocation;
+
+  /** The sequences whose {@code currval} the session is known to have. */
+  private final Set<Long> defined = new HashSet<>(0);
+
+  DrawQueries(Probes probes, Deallocation deallocation) {
+    this.probes = probes;
+    this.deallocation = deallocation;
+  }
+
+  /** After a statement that may have discarded the session's sequence values. */
+  public void forget() {
+    defined.clear();
+  }
+
+  /** Gives the last value of each of the table's sequences. */
+  public void positions(
+      TableSequences listed, Consumer<Frame> failed, BiConsumer<Long, Long> found) {
+    probes.ask(
+        ProbeQuery.POSITIONS,
+        List.of(listed.table(), listed.byTable()),
+        failed,
+        values -> {
+          for (int i = 0; i < values.size(); i += 2) {
+            found.accept(number(values.get(i), 0), number(values.get(i + 1), Long.MIN_VALUE));
+          }
+        });
+  }
+
+  /** It fills {@code reads} for {@link #afterDraws}. */
+  public void beforeDraws(
+      List<Long> sequences,
+      @Nullable TableSequences ofTarget,
+      long[] reads,
+      Consumer<Frame> failed,
+      Consumer<Probes.Timing> found) {
+    if (ofTarget == null && sequences.size() <= FEW_SEQUENCES) {
+      askEach(
+          ProbeQuery.BEFORE_DRAW,
+          sequences,
+          failed,
+          (row, i) -> {
+            reads[i] = text(row.get(2)).equals("on") ? Long.parseLong(text(row.get(3))) : -1;
+            found.accept(timing(row));
+          });
+      return;
+    }
+    probes.ask(
+        ProbeQuery.PICK_DRAWS,
+        ofTarget == null
+            ? List.of("pg_catalog.pg_class", "", array(sequences))
+            : List.of(ofTarget.table(), ofTarget.byTable(), array(sequences)),
+        failed,
+        _ -> {});
+    probes.ask(ProbeQuery.BEFORE_DRAWS, List.of(), failed, row -> found.accept(timing(row)));
+  }
+
+  /** {@code mayTry} is false if not every user may run PL/pgSQL. */
+  public void afterDraws(
+      List<Long> sequences,
+      @Nullable TableSequences ofTarget,
+      long[] reads,
+      boolean mayTry,
+      Consumer<Frame> failed,
+      BiConsumer<Long, Probes.Drawn> found) {
+    if (ofTarget == null && sequences.size() <= FEW_SEQUENCES) {
+      for (int i = 0; mayTry && i < sequences.size(); i++) {
+        tryDraws(
+            defined.contains(sequences.get(i)),
+            ProbeQuery.LIST_DRAW,
+            arguments(sequences, i),
+            failed);
+      }
+      askEach(
+          ProbeQuery.AFTER_DRAW,
+          sequences,
+          failed,
+          (row, i) -> {
+            boolean counted = reads[i] >= 0 && text(row.get(0)).equals("on");
+            found.accept(
+                sequences.get(i),
+                drawn(
+                    sequences.get(i),
+                    counted ? number(row.get(1), -1) - reads[i] : -1,
+                    row.get(2) == null ? null : number(row.get(2), 0)));
+          });
+      return;
+    }
+    if (mayTry) {
+      tryDraws(
+          ofTarget == null && defined.containsAll(sequences),
+          ProbeQuery.LIST_DRAWS,
+          List.of(),
+          failed);
+    }
+    probes.ask(
+        ProbeQuery.AFTER_DRAWS,
+        List.of(),
+        failed,
+        row ->
+            text(row.getFirst())
+                .lines()
+                .distinct()
+                .map(line -> line.split(" ", -1))
+                .forEach(
+                    fields -> {
+                      long sequence = Long.parseLong(fields[0]);
+                      long count = fields[1].isEmpty() ? -1 : Long.parseLong(fields[1]);
+                      found.accept(
+                          sequence,
+                          drawn(
+                              sequence,
+                              count,
+                              fields[2].isEmpty() ? null : Long.valueOf(fields[2])));
+                    }));
+  }
+
+  private void tryDraws(
+      boolean areDefined, ProbeQuery list, List<String> arguments, Consumer<Frame> failed) {
+    if (!probes.keepsCommand() && (deallocation.isPossible() || !areDefined)) {
+      probes.ask(list, arguments, failed, _ -> {});
+      probes.ask(ProbeQuery.TRY_DRAWS, List.of(), failed, _ -> {});
+    }
+  }
+
+  private static List<String> arguments(List<Long> sequences, int i) {
+    return List.of(sequences.get(i).toString(), "reprise.reads" + i, "reprise.file" + i);
+  }
+
+  private Probes.Drawn drawn(long sequence, long count, @Nullable Long last) {
+    if (last != null) {
+      defined.add(sequence);
+    }
+    boolean known = count == 0 || (count > 0 && last != null);
+    return new Probes.Drawn(known ? count : -1, last == null ? 0 : last);
+  }
+
+  private void askEach(
+      ProbeQuery query,
+      List<Long> sequences,
+      Consumer<Frame> failed,
+      ObjIntConsumer<List<byte @Nullable []>> found) {
+    for (int i = 0; i < sequences.size(); i++) {
+      int place = i;
+      probes.ask(query, arguments(sequences, i), failed, row -> found.accept(row, place));
+    }
+  }
+
+  private static String array(List<Long> numbers) {
+    return numbers.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+  }
+}
