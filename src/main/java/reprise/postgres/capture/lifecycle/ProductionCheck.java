@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.state.scan.Rivals;
 import java.time.Duration;
 import java.util.List;
 import reprise.model.Failure;
@@ -53,6 +54,10 @@ public final class ProductionCheck {
         true,
         "on production, GRANT EXECUTE on these functions TO PUBLIC",
         () -> HazardFinder.requireRights(production));
+    found.attempt(
+        true,
+        "see \"Users' code on production\" in docs/reference/postgres-restore.md",
+        () -> Rivals.ofAll(production, true).requireNoneForbidden());
     for (String code : PlannedCode.tablesOf(production).values()) {
       found.blocks(
           "reading a table would run another user's code with the rights of production's URL: "

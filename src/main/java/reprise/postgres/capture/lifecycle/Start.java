@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.state.scan.Rivals;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,7 @@ final class Start {
     requireFit(database);
     gateways.requireTarget(Target.of(database));
     Dump.requireEveryRow(database);
+    Rivals.ofAll(database, copy).requireNoneForbidden();
     gateways.callRoll();
     boolean followsLog = followLog(database);
     String noChanges =

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.production;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class BaseCopy {
 
   private List<Integer> schema = List.of();
   private List<Integer> others = List.of();
+  private List<BaseParts.Load> added = List.of();
   private List<BaseParts.Load> shipped = List.of();
   private List<List<String>> sequences = List.of();
 
@@ -75,11 +77,18 @@ public final class BaseCopy {
     others =
         reader.read(
             database ->
-                Dump.others(database).map(dump -> run(dump, reader, database)).orElse(List.of()));
-    shipped =
-        reader.read(ShippedRows::pieces).stream()
-            .map(piece -> reader.readTables(piece.relations(), scan -> load(scan, piece)))
-            .toList();
+                Dump.largeObjects(database).map(dump -> run(dump, reader, database)).orElse(List.of()));
+    added = loads(reader, ShippedRows::added);
+    shipped = loads(reader, ShippedRows::pieces);
+  }
+
+  private List<BaseParts.Load> loads(SnapshotReader reader, Function<Database, List<ScanRange>> pieces) {
+    return reader.read(pieces).stream()
+        .map(piece -> reader.readTables(piece.relations(), scan -> {
+          scan.open(piece.from());
+          return load(scan, piece);
+        }))
+        .toList();
   }
 
   public Digest copyRows(ScanSession scan, ScanRange piece) {
@@ -102,7 +111,8 @@ public final class BaseCopy {
         pieces.stream().filter(loads::containsKey).map(loads::get).toList(),
         sequences,
         indexes,
-        shipped);
+        shipped,
+        added);
   }
 
   public int count() {

@@ -1,5 +1,7 @@
 package reprise.postgres.capture.production;
 
+import reprise.postgres.state.scan.SearchPaths;
+import reprise.postgres.state.scan.Rivals;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +17,7 @@ import reprise.postgres.state.scan.ScanSession;
  * Queries some of production's relations without running what users have made since the snapshot.
  * The server plans by the present catalog, so that is checked just before each query. No query
  * waits for a lock, since its holder could change the catalog meanwhile. Code that is made between
- * the check and the query does run, so the query runs as the relations' owner wherever it may.
+ * the check and the query does run, so the query runs as one of its {@link Rivals} wherever it may.
  */
 final class CheckedScan {
   private static final int MOST_WAITS = 100;
@@ -38,25 +40,6 @@ final class CheckedScan {
             AND objid = ANY (c.oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid
               UNION ALL SELECT oid FROM pg_statistic_ext WHERE stxrelid = c.oid)))
           """);
-
-  /**
-   * An owner of theirs, or else of their schemas, who lacks the session's rights, and to whom it
-   * can give a temporary function with no event trigger firing.
-   */
-  private static final String LESSER_OWNER =
-      """
-      SELECT pg_get_userbyid(owner) FROM (%s) AS c JOIN pg_namespace n ON n.oid = relnamespace
-        JOIN pg_database d ON datname = current_database() JOIN pg_roles me ON rolname = current_user,
-        unnest(ARRAY[relowner, nspowner]) WITH ORDINALITY AS listed (role, rank),
-        LATERAL (SELECT CASE pg_get_userbyid(role) WHEN 'pg_database_owner' THEN datdba ELSE role END) AS o (owner)
-      WHERE NOT pg_has_role(owner, me.oid, 'MEMBER') AND pg_has_role(owner, 'USAGE')
-        AND pg_has_role(owner, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
-        AND (rolsuper OR has_database_privilege(owner, d.oid, 'TEMP') AND has_language_privilege('sql', 'USAGE'))
-        AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE starts_with(evtevent, 'ddl_command')
-          AND evtenabled <> 'D' AND NOT (rolsuper AND evtenabled = 'O'))
-      ORDER BY rank, owner LIMIT 1
-      """
-          .formatted(FAMILY.formatted("relowner, relnamespace"));
 
   /** The function takes a reader's lock on each index too, and frees them all at once. */
   private static final String AWAIT = FAMILY.formatted("pg_total_relation_size(oid)");
@@ -91,16 +74,18 @@ final class CheckedScan {
    * @param xids as in {@link AsOwner}
    */
   <T> T run(Set<Integer> xids, Function<ScanSession, T> work) {
-    AsOwner owner =
-        present.column(LESSER_OWNER, relations).stream()
-            .findFirst()
-            .map(role -> new AsOwner(role, xids))
-            .orElse(null);
+    var rivals = new Rivals(present, relations);
+    if (!rivals.forbidden().isEmpty()) {
+      throw overtaken.apply(relations[0]);
+    }
+    AsOwner owner = rivals.runner(xids).orElse(null);
+    String path =
+        rivals.exist() || !haveCode(known) ? SearchPaths.EVERY_SCHEMA : Rivals.CLOSED_SCHEMAS;
     String access = owner == null ? "; SET LOCAL transaction_read_only = on" : "";
     for (int waits = 0; waits < MOST_WAITS; waits++) {
       reader.execute("SAVEPOINT scan; SET lock_timeout = 1" + access);
       try {
-        T result = work.apply(new ScanSession(reader, this::check, owner));
+        T result = work.apply(new ScanSession(reader, this::check, owner, path));
         reader.execute("SET lock_timeout = 0; RELEASE scan");
         return result;
       } catch (Failure failure) {
@@ -115,14 +100,15 @@ final class CheckedScan {
     throw overtaken.apply(relations[0]);
   }
 
+  private static boolean haveCode(List<List<String>> state) {
+    return state.stream().anyMatch(row -> !row.getLast().equals("0"));
+  }
+
   private void check() {
     List<List<String>> now = present.rows(STATE, relations);
     var same = new HashSet<List<String>>();
     now.forEach(row -> same.add(row.subList(0, 2)));
-    Set<Long> unsafe =
-        now.stream().allMatch(row -> row.getLast().equals("0"))
-            ? Set.of()
-            : PlannedCode.tablesOf(present).keySet();
+    Set<Long> unsafe = haveCode(now) ? PlannedCode.tablesOf(present).keySet() : Set.of();
     for (List<String> row : known) {
       long oid = Long.parseLong(row.getFirst());
       if (!same.contains(row.subList(0, 2)) || unsafe.contains(oid)) {

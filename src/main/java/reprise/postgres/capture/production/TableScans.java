@@ -1,5 +1,6 @@
 package reprise.postgres.capture.production;
 
+import reprise.postgres.state.scan.Rivals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +198,15 @@ public final class TableScans {
         throw unsafe(source.name(), Objects.requireNonNull(unsafe.get(source.oid())));
       }
     }
-    return sources.stream().filter(it -> !unsafe.containsKey(it.oid())).toList();
+    var rivals =
+        new Rivals(reader.present(), sources.stream().mapToLong(ContentDigests.Source::oid).toArray());
+    if (writers.atStart()) {
+      rivals.requireNoneForbidden();
+    }
+    Set<Long> forbidden = rivals.forbidden().keySet();
+    return sources.stream()
+        .filter(it -> !unsafe.containsKey(it.oid()) && !forbidden.contains(it.oid()))
+        .toList();
   }
 
   static Failure unsafe(String table, String code) {

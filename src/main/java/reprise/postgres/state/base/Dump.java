@@ -29,21 +29,27 @@ public final class Dump {
   /**
    * pg_dump queries each sequence by name even for sections without its value, and a user's table
    * may have the name by then. These patterns stop that. None may match a materialized view, which
-   * would lose its REFRESH. Only ASCII is sure to pass through a command line.
+   * would lose its REFRESH, so each is the shortest start of a name that no such view shares.
+   * Characters go by their numbers, since only ASCII is sure to pass through a command line.
    */
   private static final String WITHOUT_SEQUENCES =
       """
-      WITH sequences AS (
-        SELECT DISTINCT quote_ident(relname) AS name, CASE
-          WHEN relname IN (SELECT relname FROM pg_class WHERE relkind = 'm') THEN quote_ident(nspname) ELSE '*' END AS scope
-        FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'S' AND relpersistence <> 't')
-      SELECT format('--exclude-table-data=%s.(%s)', scope, string_agg(name, '|'))
-      FROM (SELECT *, row_number() OVER (ORDER BY scope, name) AS n FROM sequences WHERE scope || name ~ '^[ -~]*$') AS numbered
-      WHERE n <= ? GROUP BY scope, n / 100
-      """;
-
-  /** Their names must fit on a command line. */
-  private static final int MOST_EXCLUDED = 10_000;
+      WITH views AS (
+        SELECT left(relname, n) AS start, bool_or(n = length(relname)) AS whole
+        FROM pg_class, generate_series(0, length(relname)) AS n WHERE relkind = 'm' GROUP BY 1
+      ), starts AS (
+        SELECT DISTINCT CASE WHEN bool_or(whole AND start = relname) THEN nspname END AS scope,
+          left(relname, count(start)::int) AS name, count(start) <= length(relname) AS goes_on
+        FROM pg_class JOIN pg_namespace s ON s.oid = relnamespace CROSS JOIN generate_series(0, length(relname)) AS n
+          LEFT JOIN views ON start = left(relname, n)
+        WHERE relkind = 'S' AND relpersistence <> 't' GROUP BY nspname, relname
+      ), patterns AS (
+        SELECT coalesce(%s, '*') AS scope, concat(%s, CASE WHEN goes_on THEN '*' END) AS name,
+          row_number() OVER (ORDER BY scope) AS n
+        FROM starts)
+      SELECT '--exclude-table-data=' || scope || '.(' || string_agg(name, '|') || ')' FROM patterns GROUP BY scope, n / 100
+      """
+          .formatted(byNumbers("scope"), byNumbers("name"));
 
   private final List<String> selection;
 
@@ -53,24 +59,27 @@ public final class Dump {
 
   public static Dump schema(Database source) {
     var selection = new ArrayList<>(List.of("--section=pre-data", "--section=post-data"));
-    selection.addAll(source.column(WITHOUT_SEQUENCES, MOST_EXCLUDED));
+    selection.addAll(source.column(WITHOUT_SEQUENCES));
     return new Dump(selection);
   }
 
-  /** Large objects, and the users' rows in extensions' tables. Empty if there are none. */
-  public static Optional<Dump> others(Database source) {
-    List<String> tables =
-        source.column(
-            "SELECT '--table=' || %s FROM pg_extension, pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
-                    .formatted(ContentDigests.NAME)
-                + " WHERE c.oid = ANY (extconfig) AND relkind <> 'S'");
-    if (tables.isEmpty() && source.rows("SELECT FROM pg_largeobject_metadata LIMIT 1").isEmpty()) {
+  /** Empty if there are none. */
+  public static Optional<Dump> largeObjects(Database source) {
+    if (source.rows("SELECT FROM pg_largeobject_metadata LIMIT 1").isEmpty()) {
       return Optional.empty();
     }
     var selection = new ArrayList<>(ROWS);
-    selection.add("--blobs");
-    selection.addAll(tables.isEmpty() ? List.of("--exclude-table=*.*") : tables);
+    selection.addAll(List.of("--blobs", "--exclude-table=*.*"));
     return Optional.of(new Dump(selection));
+  }
+
+  private static String byNumbers(String column) {
+    return """
+    (SELECT string_agg('\\x' || CASE getdatabaseencoding() WHEN 'UTF8' THEN to_hex(ascii(letter))
+        ELSE encode(convert_to(letter, getdatabaseencoding()), 'hex') END, '' ORDER BY place)
+      FROM unnest(string_to_array(%s, NULL)) WITH ORDINALITY AS letters (letter, place))
+    """
+        .formatted(column);
   }
 
   /** Dumps as of an exported snapshot, which {@code source} has too. */

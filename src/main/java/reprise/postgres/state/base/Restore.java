@@ -246,6 +246,7 @@ public final class Restore {
       SessionPool<Database> crew = SessionPool.of(loader);
       crew.forEach(parts.loads(), (session, load) -> RowCopy.load(session, load, base, encoding));
       crew.forEach(parts.sequences(), RowCopy::setSequence);
+      ShippedRows.loadAdded(loader, parts, base, encoding);
     }
     if (!parts.others().isEmpty()) {
       Archive others = base.select(parts.others());

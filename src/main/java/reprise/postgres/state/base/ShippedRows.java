@@ -13,16 +13,19 @@ import reprise.postgres.state.scan.ScanRange;
 
 /**
  * The tables in which an extension ships rows and users add theirs, such as PostGIS's
- * spatial_ref_sys. A dump has only the added ones, though a site may have edited the others.
+ * spatial_ref_sys. The added ones are copied apart, for a test server with another version of the extension.
  */
 public final class ShippedRows {
   private static final String TABLES =
       """
       SELECT c.oid, %s, (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
-        WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
+        WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''), filter
       FROM pg_extension, unnest(extconfig, extcondition) AS dumped (oid, filter)
         JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE relkind = 'r' AND filter <> ''
+      WHERE relkind = 'r'
+      ORDER BY (WITH RECURSIVE needed (oid) AS (
+        SELECT c.oid UNION SELECT confrelid FROM needed JOIN pg_constraint ON conrelid = needed.oid AND contype = 'f')
+        SELECT count(*) FROM needed), c.oid
       """
           .formatted(ContentDigests.NAME);
 
@@ -39,12 +42,17 @@ public final class ShippedRows {
 
   /** Each such table, whole. */
   public static List<ScanRange> pieces(Database database) {
-    return database.rows(TABLES).stream().map(ShippedRows::piece).toList();
+    return database.rows(TABLES).stream().filter(row -> !row.get(3).isEmpty()).map(row -> piece(row, "")).toList();
   }
 
-  private static ScanRange piece(List<String> row) {
-    var source =
-        new ContentDigests.Source(row.get(1), "ONLY " + row.get(1), Long.parseLong(row.get(0)));
+  /** The users' rows in any extension's tables. Each comes after those that its keys refer to. */
+  public static List<ScanRange> added(Database database) {
+    return database.rows(TABLES).stream().map(row -> piece(row, row.get(3))).toList();
+  }
+
+  private static ScanRange piece(List<String> row, String filter) {
+    String from = "(SELECT * FROM ONLY %s %s)".formatted(row.get(1), filter);
+    var source = new ContentDigests.Source(row.get(1), from, Long.parseLong(row.get(0)));
     String columns = row.get(2);
     return new ScanRange(
         source,
@@ -59,6 +67,22 @@ public final class ShippedRows {
     return loads.stream()
         .map(it -> String.join(" ", BaseParts.Load.nameIn(it.target())))
         .anyMatch(table -> entry.is("TABLE DATA " + Pattern.quote(table)));
+  }
+
+  /** Rows that {@link #restore} has too may fail, as on a key that the extension ships by now. */
+  static void loadAdded(Database database, BaseParts parts, Archive base, String encoding) {
+    for (BaseParts.Load load : parts.added()) {
+      try {
+        if (!load.parts().isEmpty()) {
+          RowCopy.load(database, load, base, encoding);
+        }
+      } catch (Failure failure) {
+        if (failure.kind != Failure.Kind.FAILED
+            || parts.shipped().stream().noneMatch(it -> it.target().equals(load.target()))) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /**

@@ -10,11 +10,12 @@ import reprise.postgres.state.scan.ScanRange;
  * What each numbered part of a base holds, and what a restore needs besides.
  *
  * @param schema a dump of the definitions
- * @param others a dump of large objects and of the users' rows in extensions' tables, or none
+ * @param others a dump of large objects, or none
  * @param sequences each a name, a value, and whether that has been drawn
  * @param indexes for each table, the largest first, the OIDs of its indexes and their constraints
  * @param shipped see {@link reprise.postgres.state.base.ShippedRows}. There are none before format
  *     8.
+ * @param added the users' rows in extensions' tables, in the order to load them. An earlier base has them among {@code others}.
  */
 public record BaseParts(
     List<Integer> schema,
@@ -22,9 +23,11 @@ public record BaseParts(
     List<Load> loads,
     List<List<String>> sequences,
     List<List<Long>> indexes,
-    List<Load> shipped) {
+    List<Load> shipped,
+    List<Load> added) {
   public BaseParts {
     shipped = Objects.requireNonNullElse(shipped, List.of());
+    added = Objects.requireNonNullElse(added, List.of());
   }
 
   /** A {@link ScanRange}'s rows, as the compressed text of a COPY in the database's encoding. */
@@ -48,6 +51,6 @@ public record BaseParts(
   /** Before format 4, one dump had the definitions and the rows. */
   public static BaseParts ofOneDump(int count) {
     List<Integer> all = IntStream.rangeClosed(1, count).boxed().toList();
-    return new BaseParts(all, List.of(), List.of(), List.of(), List.of(), List.of());
+    return new BaseParts(all, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
   }
 }

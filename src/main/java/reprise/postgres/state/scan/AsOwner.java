@@ -10,9 +10,10 @@ import reprise.postgres.connection.Database;
  * function. A view lends the function the session's right to those rows alone. Both are temporary,
  * and rolled back. See journal/code-made-behind-the-snapshot.md.
  *
+ * @param muting keeps event triggers from firing
  * @param xids gets the IDs that this uses up, those of subtransactions too
  */
-public record AsOwner(String role, Set<Integer> xids) {
+public record AsOwner(String role, String muting, Set<Integer> xids) {
   /** Does what {@link ScanSession#open} does for other queries. */
   private static final String NARROW =
       "SELECT FROM pg_temp.reprise_rows LIMIT 0; SET search_path = pg_catalog;";
@@ -37,8 +38,7 @@ public record AsOwner(String role, Set<Integer> xids) {
     database.execute(
         """
         SAVEPOINT as_owner;
-        SELECT set_config('session_replication_role', 'replica', true) FROM pg_event_trigger
-          WHERE current_setting('is_superuser')::boolean;
+        %4$s;
         SET LOCAL check_function_bodies = off;
         CREATE TEMP VIEW reprise_rows AS %1$s;
         GRANT SELECT ON pg_temp.reprise_rows TO %2$s;
@@ -47,9 +47,9 @@ public record AsOwner(String role, Set<Integer> xids) {
         ALTER FUNCTION pg_temp.reprise_read() OWNER TO %2$s;
         SET LOCAL transaction_read_only = on
         """
-            .formatted(query, Database.quote(role), wide ? "" : NARROW));
+            .formatted(query, Database.quote(role), wide ? "" : NARROW, muting));
     database.column(XIDS).forEach(xid -> xids.add(Integer.parseUnsignedInt(xid)));
-    database.execute(ScanSession.WIDEN);
+    database.execute(ScanSession.widening(SearchPaths.EVERY_SCHEMA));
     T result = work.apply(CALL);
     database.execute("ROLLBACK TO as_owner; RELEASE as_owner");
     return result;

@@ -11,12 +11,9 @@ import reprise.postgres.connection.Database;
  *
  * @param check runs just before each query, and throws if that might run a user's code
  * @param owner runs the queries, or is null if they have the session's own rights
+ * @param path the SQL for the schemas in which code with the session's own rights finds bare names
  */
-public record ScanSession(Database database, Runnable check, @Nullable AsOwner owner) {
-  static final String WIDEN =
-      "SELECT set_config('search_path', coalesce(%s, ''), false)"
-          .formatted(SearchPaths.EVERY_SCHEMA);
-
+public record ScanSession(Database database, Runnable check, @Nullable AsOwner owner, String path) {
   private static final String HAS_CODE_IN_STATISTICS =
       """
       SELECT WHERE EXISTS (
@@ -28,7 +25,11 @@ public record ScanSession(Database database, Runnable check, @Nullable AsOwner o
 
   /** For a database that nobody else is changing. */
   public static ScanSession of(Database database) {
-    return new ScanSession(database, () -> {}, null);
+    return new ScanSession(database, () -> {}, null, SearchPaths.EVERY_SCHEMA);
+  }
+
+  static String widening(String path) {
+    return "SELECT set_config('search_path', coalesce(%s, ''), false)".formatted(path);
   }
 
   /**
@@ -42,7 +43,7 @@ public record ScanSession(Database database, Runnable check, @Nullable AsOwner o
     database.execute(
         "SET constraint_exclusion = off; "
             + (owner == null
-                ? "%s; %s; SET search_path = pg_catalog".formatted(WIDEN, query)
+                ? "%s; %s; SET search_path = pg_catalog".formatted(widening(path), query)
                 // This locks it and plans nothing.
                 : "PREPARE opening AS %s; DEALLOCATE opening".formatted(query)));
   }
@@ -79,7 +80,7 @@ public record ScanSession(Database database, Runnable check, @Nullable AsOwner o
     if (!wide) {
       return work.apply(query);
     }
-    database.execute(WIDEN);
+    database.execute(widening(path));
     T result = work.apply(query);
     database.execute("SET search_path = pg_catalog");
     return result;

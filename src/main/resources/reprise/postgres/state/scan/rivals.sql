@@ -1,0 +1,51 @@
+-- For Rivals.java: the users who lack this one's rights, and can put code in the way of a query of these relations.
+WITH RECURSIVE family (root, member) AS (
+  SELECT oid, oid FROM unnest(?::bigint[]::oid[]) AS oid
+  UNION SELECT root, inhrelid FROM family JOIN pg_inherits ON inhparent = member
+), planned (member, catalog, object, owner, schema, by_name) AS (
+  SELECT member, parts.*, 0::oid, 0::oid, false FROM family, LATERAL (
+    SELECT 'pg_class'::regclass::oid, partrelid FROM pg_partitioned_table WHERE partrelid = member
+    UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = member AND coalesce(indexprs, indpred) IS NOT NULL
+    UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = member) AS parts
+  UNION
+  SELECT member, used.* FROM planned p, LATERAL (
+    SELECT o.catalog, o.oid, o.owner, o.schema, false FROM pg_depend JOIN objects o ON (o.catalog, o.oid) = (refclassid, refobjid)
+    WHERE (classid, objid, objsubid) = (p.catalog, p.object, 0) AND refclassid <> 'pg_class'::regclass
+    UNION ALL
+    SELECT tableoid, oid, 0, 0, false FROM pg_constraint WHERE contypid = p.object AND p.catalog = 'pg_type'::regclass
+    UNION ALL
+    SELECT o.catalog, o.oid, o.owner, o.schema, true FROM objects o, (
+      SELECT prosrc, regexp_split_to_array(lower(prosrc), '\W+') AS words FROM pg_proc f JOIN pg_language l ON l.oid = prolang
+      WHERE (f.tableoid, f.oid) = (p.catalog, p.object) AND lanname NOT IN ('c', 'internal') OFFSET 0) AS code
+    WHERE p.catalog = 'pg_proc'::regclass
+      AND CASE WHEN strpos(lower(prosrc), lower(name)) > 0 THEN lower(name) = ANY (words) OR name ~ '\W' END) AS used
+), objects (catalog, oid, name, owner, schema) AS NOT MATERIALIZED (
+  SELECT tableoid, oid, proname, proowner, pronamespace FROM pg_proc WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid, oprname, oprowner, oprnamespace FROM pg_operator WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid, typname, typowner, typnamespace FROM pg_type WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid, cfgname, cfgowner, cfgnamespace FROM pg_ts_config WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid, dictname, dictowner, dictnamespace FROM pg_ts_dict WHERE oid >= 16384
+  UNION ALL SELECT tableoid, oid, collname, collowner, collnamespace FROM pg_collation WHERE oid >= 16384
+), rivals (member, role, rank) AS (
+  SELECT member, role, rank FROM family JOIN pg_class c ON c.oid = member JOIN pg_namespace n ON n.oid = relnamespace,
+    LATERAL (VALUES (relowner, 1), (nspowner, 2)) AS owners (role, rank)
+  WHERE relpersistence <> 't'
+  UNION
+  SELECT member, role, 3 FROM planned JOIN pg_namespace n ON n.oid = schema, LATERAL (VALUES (owner), (nspowner)) AS owners (role)
+  UNION
+  -- They can add an overload that fits better.
+  SELECT member, r.oid, 4 FROM (SELECT DISTINCT member, schema FROM planned WHERE by_name) AS named, pg_roles r
+  WHERE r.oid >= 16384 AND has_schema_privilege(r.oid, schema, 'CREATE')
+), ranked AS (
+  SELECT DISTINCT ON (member) member, rival, rank, pg_has_role(rival, 'USAGE')
+    AND pg_has_role(rival, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
+    AND (current_setting('is_superuser')::boolean OR has_database_privilege(rival, d.oid, 'TEMP') AND has_language_privilege('sql', 'USAGE'))
+    AND (rank < 3 OR NOT EXISTS (SELECT FROM unnest(schemas) AS schema WHERE NOT has_schema_privilege(rival, schema, 'USAGE'))) AS able
+  FROM rivals JOIN pg_database d ON datname = current_database()
+    LEFT JOIN (SELECT member, array_agg(DISTINCT schema) AS schemas FROM planned
+      WHERE by_name AND catalog = 'pg_proc'::regclass GROUP BY member) AS needed USING (member),
+    LATERAL (SELECT CASE pg_get_userbyid(role) WHEN 'pg_database_owner' THEN datdba ELSE role END) AS r (rival)
+  WHERE NOT pg_has_role(rival, current_user, 'MEMBER')
+  ORDER BY member, rank, able DESC, rival
+)
+SELECT root, pg_get_userbyid(rival), able::text FROM family JOIN ranked USING (member) ORDER BY able DESC, rank, rival
