@@ -56,6 +56,9 @@ final class PackCommands {
             "a capture has production's rows: put a passphrase in %s, or give --unencrypted"
                 .formatted(PackFile.PASSPHRASE));
       }
+      if (!unencrypted && PackFile.isGarbled(passphrase())) {
+        throw Failure.badInput(PackFile.GARBLED);
+      }
       if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
           && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
         throw Failure.badInput(file + " is no ordinary file");

@@ -24,6 +24,10 @@ import reprise.model.Failure;
  */
 final class PackFile {
   static final String PASSPHRASE = "REPRISE_PASSPHRASE";
+  static final String GARBLED =
+      "the passphrase in "
+          + PASSPHRASE
+          + " has characters that this locale cannot read: set LC_ALL=C.UTF-8";
 
   private static final String START = "reprise capture ";
   private static final byte[] PLAIN = (START + "1 plain\n").getBytes(UTF_8);
@@ -36,6 +40,11 @@ final class PackFile {
   private static final int SCRYPT_COST = 1 << 16;
 
   private PackFile() {}
+
+  /** Java reads each byte that is no character of the locale's as the same one. */
+  static boolean isGarbled(String passphrase) {
+    return passphrase.contains("\uFFFD");
+  }
 
   /** With an empty passphrase it does not encrypt. */
   static DataOutputStream writing(OutputStream file, String passphrase) throws IOException {
@@ -80,7 +89,11 @@ final class PackFile {
       return new DataInputStream(in);
     } catch (GeneralSecurityException | IOException notAuthentic) {
       throw Failure.refused(
-          "the passphrase in " + PASSPHRASE + " is wrong, or the file is damaged or cut short");
+          isGarbled(passphrase)
+              ? GARBLED
+              : "the passphrase in "
+                  + PASSPHRASE
+                  + " is wrong, or the file is damaged or cut short");
     }
   }
 

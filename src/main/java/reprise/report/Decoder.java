@@ -14,9 +14,7 @@ import reprise.pgtypes.Display;
 import reprise.pgwire.Fields;
 import reprise.plan.read.Trace;
 import reprise.run.RunInfo;
-import reprise.sqltext.Lexer;
 import reprise.sqltext.Template;
-import reprise.sqltext.Token;
 
 /**
  * Turns what was captured into text. All of it passes through here on its way to a report.
@@ -89,21 +87,7 @@ record Decoder(boolean values, boolean onStore, @Nullable RunInfo repeatable) {
 
   /** Even a shape can hold values: a prepared statement's constants, or a comment. */
   private String sql(String text) {
-    if (values) {
-      return text;
-    }
-    var masked = new StringBuilder();
-    int end = 0;
-    for (Token token : Lexer.tokens(text)) {
-      masked.append(token.start() > end && end > 0 ? " " : "");
-      masked.append(
-          switch (token.kind()) {
-            case NUMBER, STRING, PREFIXED, UNTERMINATED -> "?";
-            case WORD, QUOTED_NAME, PARAMETER, SYMBOL -> token.text();
-          });
-      end = token.end();
-    }
-    return masked.toString();
+    return values ? text : BareSql.of(text);
   }
 
   private static Result result(Statement statement, Outcome outcome) {

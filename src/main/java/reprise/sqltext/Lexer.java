@@ -14,13 +14,15 @@ public final class Lexer {
   private static final String LETS_SIGN_END_OPERATOR = "~!@#%^&|`?";
 
   private final String sql;
+  private final boolean backslashes;
   private int at;
 
   /** The end of a run of signs that were cut off an operator. Each is a token. */
   private int signsEnd;
 
-  private Lexer(String sql) {
+  private Lexer(String sql, boolean backslashes) {
     this.sql = sql;
+    this.backslashes = backslashes;
   }
 
   public static List<Token> tokens(String sql) {
@@ -31,7 +33,14 @@ public final class Lexer {
 
   /** Hands the tokens over one by one, and keeps none. */
   public static void forEach(String sql, Consumer<Token> receiver) {
-    new Lexer(sql).all(receiver);
+    new Lexer(sql, false).all(receiver);
+  }
+
+  /** As with {@code standard_conforming_strings} off. */
+  static List<Token> tokensWithBackslashes(String sql) {
+    var tokens = new ArrayList<Token>();
+    new Lexer(sql, true).all(tokens::add);
+    return tokens;
   }
 
   /** The statements of a query, without semicolons or the blanks and comments around them. */
@@ -66,7 +75,7 @@ public final class Lexer {
       return number();
     }
     return switch (c) {
-      case '\'' -> quoted(Kind.STRING, false);
+      case '\'' -> quoted(Kind.STRING, backslashes);
       case '"' -> quoted(Kind.QUOTED_NAME, false);
       case '$' -> dollar();
       default -> symbol(c);
@@ -76,7 +85,9 @@ public final class Lexer {
   private Kind wordOrPrefixed(char c) {
     if (peek(1) == '\'' && "eEbBxXnN".indexOf(c) >= 0) {
       at++;
-      return c == 'e' || c == 'E' ? quoted(Kind.STRING, true) : quoted(Kind.PREFIXED, false);
+      return c == 'e' || c == 'E'
+          ? quoted(Kind.STRING, true)
+          : quoted(Kind.PREFIXED, backslashes && (c == 'n' || c == 'N'));
     }
     if ((c == 'u' || c == 'U') && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
       at += 2;

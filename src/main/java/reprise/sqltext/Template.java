@@ -30,10 +30,15 @@ public record Template(Statement statement, List<byte @Nullable []> arguments) {
   private static final Set<String> BEFORE_OPERAND =
       Set.of("select", "where", "and", "or", "not", "between", "limit", "offset", "returning");
 
-  /** Text that has parameters of its own, or that reads and writes no rows, is left whole. */
+  /**
+   * Text that has parameters of its own or {@link EscapedQuotes}, or that reads and writes no rows,
+   * is left whole.
+   */
   public static Template of(String sql) {
     List<Token> tokens = Lexer.tokens(sql);
-    if (tokens.isEmpty() || !DATA_STATEMENTS.contains(tokens.getFirst().name())) {
+    if (tokens.isEmpty()
+        || !DATA_STATEMENTS.contains(tokens.getFirst().name())
+        || EscapedQuotes.mayBeIn(sql)) {
       return whole(sql);
     }
     var text = new StringBuilder(sql.length() + 16);

@@ -26,7 +26,7 @@ public enum Exposure {
       Pattern.compile(
           "(?i)\\b(pg_(proc|(mat)?views|rules|\\w*settings?|roles|user|shadow|\\w*statements"
               + "|stat_\\w*activity|read_file|get_(\\w*def|expr|function_\\w+))"
-              + "|information_schema|primary_conninfo)\\b");
+              + "|explain|information_schema|primary_conninfo)\\b");
 
   /** A statement that begins with EXECUTE runs a prepared one. */
   private static final Pattern COMPUTES =

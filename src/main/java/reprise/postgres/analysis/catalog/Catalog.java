@@ -313,7 +313,8 @@ public record Catalog(
 
   public static Catalog read(Database database) {
     String json = database.text(Database.script(Catalog.class, "catalog.sql"));
-    return Json.MAPPER.readValue(json, Catalog.class);
+    return Json.MAPPER.treeToValue(
+        CatalogPasswords.masked(Json.MAPPER.readTree(json)), Catalog.class);
   }
 
   /** Whether a relation lies in it. The default search path begins with the user's own schema. */

@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.scan.Rivals;
 import java.time.Duration;
 import java.util.List;
 import reprise.model.Failure;
@@ -14,6 +13,7 @@ import reprise.postgres.connection.Problems;
 import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.PlannedCode;
+import reprise.postgres.state.scan.Rivals;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.vault.Vault;

@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.scan.Rivals;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +48,7 @@ import reprise.postgres.state.describe.DatabaseProperties;
 import reprise.postgres.state.describe.RecoveryPoint;
 import reprise.postgres.state.describe.SchemaOutline;
 import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.scan.Rivals;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
 

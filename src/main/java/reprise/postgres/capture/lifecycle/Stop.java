@@ -28,8 +28,10 @@ import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.gateway.redact.KnownPasswords;
 import reprise.postgres.order.merge.Ordering;
 import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.state.base.Passwords;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Needs;
@@ -242,7 +244,10 @@ final class Stop {
   private SavedOrder.Order runPass(
       Beginning beginning, EndState ending, List<RawBlocks> streams, SavedOrder saved) {
     var draft = new DraftStream(loop, vault, folder);
-    var pass = new OrderingPass(loop, vault, folder, opening, beginning, ending, streams);
+    // No gateway knew those that dynamic SQL or a bypassing session has set.
+    var passwords = new KnownPasswords(visit(reader -> reader.read(Passwords::keptBy)));
+    List<RawBlocks> censored = streams.stream().map(it -> it.without(passwords)).toList();
+    var pass = new OrderingPass(loop, vault, folder, opening, beginning, ending, censored);
     Ordering.Summary summary =
         pass.run(draft::append, (phase, done, total, _) -> report(phase, done, total));
     String stream = draft.seal(ending.moment().snapshot().clock());

@@ -1,12 +1,12 @@
 package reprise.postgres.capture.production;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import reprise.capture.Captures;
 import reprise.model.TableDigests.Digest;
 import reprise.postgres.connection.Database;
@@ -77,17 +77,24 @@ public final class BaseCopy {
     others =
         reader.read(
             database ->
-                Dump.largeObjects(database).map(dump -> run(dump, reader, database)).orElse(List.of()));
+                Dump.largeObjects(database)
+                    .map(dump -> run(dump, reader, database))
+                    .orElse(List.of()));
     added = loads(reader, ShippedRows::added);
     shipped = loads(reader, ShippedRows::pieces);
   }
 
-  private List<BaseParts.Load> loads(SnapshotReader reader, Function<Database, List<ScanRange>> pieces) {
+  private List<BaseParts.Load> loads(
+      SnapshotReader reader, Function<Database, List<ScanRange>> pieces) {
     return reader.read(pieces).stream()
-        .map(piece -> reader.readTables(piece.relations(), scan -> {
-          scan.open(piece.from());
-          return load(scan, piece);
-        }))
+        .map(
+            piece ->
+                reader.readTables(
+                    piece.relations(),
+                    scan -> {
+                      scan.open(piece.from());
+                      return load(scan, piece);
+                    }))
         .toList();
   }
 

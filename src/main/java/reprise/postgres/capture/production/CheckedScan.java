@@ -1,7 +1,5 @@
 package reprise.postgres.capture.production;
 
-import reprise.postgres.state.scan.SearchPaths;
-import reprise.postgres.state.scan.Rivals;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,7 +9,9 @@ import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.scan.AsOwner;
 import reprise.postgres.state.scan.PlannedCode;
+import reprise.postgres.state.scan.Rivals;
 import reprise.postgres.state.scan.ScanSession;
+import reprise.postgres.state.scan.SearchPaths;
 
 /**
  * Queries some of production's relations without running what users have made since the snapshot.

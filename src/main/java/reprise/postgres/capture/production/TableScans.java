@@ -1,6 +1,5 @@
 package reprise.postgres.capture.production;
 
-import reprise.postgres.state.scan.Rivals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.PlannedCode;
+import reprise.postgres.state.scan.Rivals;
 import reprise.postgres.state.scan.ScanRange;
 import reprise.postgres.state.scan.ScanSession;
 
@@ -199,7 +199,8 @@ public final class TableScans {
       }
     }
     var rivals =
-        new Rivals(reader.present(), sources.stream().mapToLong(ContentDigests.Source::oid).toArray());
+        new Rivals(
+            reader.present(), sources.stream().mapToLong(ContentDigests.Source::oid).toArray());
     if (writers.atStart()) {
       rivals.requireNoneForbidden();
     }

@@ -3,6 +3,7 @@ package reprise.postgres.capture.stream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -12,19 +13,34 @@ import reprise.capture.block.Block;
 import reprise.capture.block.BlockReader;
 import reprise.model.Statement;
 import reprise.postgres.connection.OffLoop;
+import reprise.postgres.gateway.redact.KnownPasswords;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Exposure;
 import reprise.sqltext.SqlShape;
 import reprise.vault.Vault;
 
-/** The blocks of a gateway's raw stream. Each is fetched when an iterator comes to it. */
-public record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys)
+/**
+ * The blocks of a gateway's raw stream. Each is fetched when an iterator comes to it.
+ *
+ * @param passwords a result that has one of these loses its rows
+ */
+public record RawBlocks(
+    OffLoop loop, Vault vault, String folder, List<String> keys, KnownPasswords passwords)
     implements Iterable<CompletableFuture<List<Exchange>>> {
   private static final int READS_AT_ONCE = 8;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+  public RawBlocks(OffLoop loop, Vault vault, String folder, List<String> keys) {
+    this(loop, vault, folder, keys, new KnownPasswords(Set.of()));
+  }
+
+  public RawBlocks without(KnownPasswords secrets) {
+    return new RawBlocks(loop, vault, folder, keys, secrets);
+  }
+
   @Override
   public Iterator<CompletableFuture<List<Exchange>>> iterator() {
-    return keys.stream().map(key -> fetch(key).thenApplyAsync(RawBlocks::decode)).iterator();
+    return keys.stream().map(key -> fetch(key).thenApplyAsync(this::decode)).iterator();
   }
 
   /** The server's clock had reached this by its last record. */
@@ -77,11 +93,16 @@ public record RawBlocks(OffLoop loop, Vault vault, String folder, List<String> k
     return loop.start(() -> new Captures(loop.env(), vault).readBlock(folder, key));
   }
 
-  private static List<Exchange> decode(byte[] block) {
+  private List<Exchange> decode(byte[] block) {
     List<Exchange> records = Exchange.allOf(Block.decode(block));
     if (records.stream().anyMatch(it -> it.is(Exchange.Flag.EXTENDED))) {
       var literals = new VaryingLiterals(records.stream().map(it -> it.statement).toList());
       records.forEach(literals::takeOut);
+    }
+    for (Exchange record : records) {
+      if (passwords.areIn(record.outcome.sample())) {
+        record.outcome = Exposure.BARE.censor(record.outcome);
+      }
     }
     return records;
   }

@@ -16,6 +16,7 @@ import reprise.postgres.raw.Exposure;
 import reprise.postgres.sql.text.PasswordMask;
 import reprise.postgres.sql.text.Spliced;
 import reprise.postgres.sql.text.Tokens;
+import reprise.sqltext.Token;
 
 /**
  * Tells which of a session's statements may hold a password, if only as arguments of EXECUTE, and
@@ -23,6 +24,7 @@ import reprise.postgres.sql.text.Tokens;
  */
 final class SessionSecrets {
   private static final Set<String> RUN_EARLIER_CODE = Tokens.words("execute fetch");
+  private static final Set<String> BEGIN_TEXT = Tokens.words("format concat concat_ws case");
 
   private final StatementShapes shapes;
   private final PasswordExposures exposures;
@@ -82,6 +84,9 @@ final class SessionSecrets {
       exposure = exposure.or(exposure(executed, passedBy(sql, values), Exposure.NONE));
     }
     lingering = lingering.or(exposure);
+    if (maySpellCommands(sql) && Spliced.of(sql, values).givesPassword()) {
+      return Exposure.BARE.censor(outcome);
+    }
     return exposure.or(exposures.ofValuesIn(outcome)).censor(outcome);
   }
 
@@ -107,7 +112,19 @@ final class SessionSecrets {
 
   private boolean holdsPassword(StatementShapes.Shape shape, IntFunction<@Nullable String> values) {
     return shape.secret()
-        || (exposure(shape).mayCompute() && Spliced.of(shape.tokens(), values).givesPassword());
+        || ((exposure(shape).mayCompute() || maySpellCommands(shape.tokens()))
+            && Spliced.of(shape.tokens(), values).givesPassword());
+  }
+
+  /**
+   * Whether it is a query whose rows may be commands for its client to send, as by psql's \gexec.
+   */
+  private static boolean maySpellCommands(Tokens sql) {
+    int first = 1 + (sql.is(0, "with") ? sql.find(0, Set.of("select")) : 0);
+    return sql.is(first - 1, "select")
+        && (sql.is(first, Token.Kind.STRING)
+            || sql.is(first, Token.Kind.PARAMETER)
+            || sql.isAny(first, BEGIN_TEXT));
   }
 
   private StatementShapes.@Nullable Shape executedBy(StatementShapes.Shape shape) {

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Finds the server's passwords in a result by their value, whatever code has led to them. */
-final class KnownPasswords {
+public final class KnownPasswords {
   /** A stretch that no quoting or encoding changes, and that other data is unlikely to have. */
   private static final Pattern TELLING = Pattern.compile("[ -~&&[^\"'\\\\<>\\&]]{8,}");
 
@@ -22,7 +22,7 @@ final class KnownPasswords {
   private volatile List<String> signs;
 
   /** Each has a character for each byte. */
-  KnownPasswords(Set<String> passwords) {
+  public KnownPasswords(Set<String> passwords) {
     signs = passwords.stream().flatMap(it -> signsOf(it).stream()).distinct().toList();
     most = signs.size() + MOST_NEW_SIGNS;
   }
@@ -40,7 +40,7 @@ final class KnownPasswords {
   }
 
   /** {@code sample} is an outcome's. */
-  boolean areIn(byte[] sample) {
+  public boolean areIn(byte[] sample) {
     return !signs.isEmpty() && signs.stream().anyMatch(new String(sample, ISO_8859_1)::contains);
   }
 

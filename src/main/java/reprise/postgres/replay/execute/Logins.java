@@ -90,7 +90,10 @@ public final class Logins {
   CompletableFuture<Login.Opened> open(SessionState state) {
     boolean unfenced =
         state.prepared().stream()
-            .anyMatch(it -> UnfencedCode.isIn(Repeatable.rewrite(it, ticket.databaseName())));
+            .anyMatch(
+                it ->
+                    UnfencedCode.isIn(
+                        Repeatable.rewrite(it, ticket.databaseName()), ticket.databaseName()));
     return (unfenced ? admitUnfenced(state) : Futures.done()).thenCompose(_ -> logIn(state));
   }
 

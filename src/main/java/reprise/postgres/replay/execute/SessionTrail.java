@@ -66,7 +66,7 @@ final class SessionTrail {
   void follow(Step.Work work, ReplayShape shape) {
     if (shape.subject.equals("declare")) {
       cursor = work;
-    } else if (shape.unfenced) {
+    } else if (shape.unfenced && shape.setting == null) {
       lost = true;
     } else if (!shape.subject.isEmpty()) {
       List<byte @Nullable []> arguments = work.call().arguments();

@@ -1,12 +1,14 @@
 package reprise.postgres.replay.execute;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
@@ -40,6 +42,13 @@ record Waits(
   private static final String CANCELLED = "57014";
   private static final String LOCK_TIMED_OUT = "55P03";
   private static final Set<String> OF_LOCKS = Set.of(LOCK_TIMED_OUT, "40P01");
+
+  /** The server's words that name only objects. Others may quote a statement or a row. */
+  private static final Pattern WITHOUT_VALUES =
+      Pattern.compile(
+          "canceling statement due to [a-z ]+|deadlock detected|(while [a-z ]+\\(\\d+,\\d+\\)[a-z"
+              + " ]*|could not obtain lock on [a-z ]*)relation \"[^\"]*\"|PL/pgSQL function [^']+"
+              + " line \\d+ at [\\w ]+|SQL function \"[^\"]*\" statement \\d+");
 
   CompletableFuture<Outcome> judge(Outcome outcome) {
     if (Errors.isFault(outcome)
@@ -148,7 +157,13 @@ record Waits(
       words.add(context.getFirst().startsWith("while ") ? context.getFirst() : context.getLast());
       words.add(context.getLast());
     }
-    return words.isEmpty() ? "" : " (" + String.join("; ", words) + ")";
+    return words.isEmpty()
+        ? ""
+        : " (" + words.stream().map(Waits::marked).collect(joining("; ")) + ")";
+  }
+
+  private static String marked(String line) {
+    return WITHOUT_VALUES.matcher(line).matches() ? line : Sensitive.of(line);
   }
 
   private static Outcome asLockTimeout(Outcome outcome) {

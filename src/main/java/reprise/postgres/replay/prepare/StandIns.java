@@ -98,7 +98,7 @@ public final class StandIns {
     standIns.triggers();
     LiftedChecks.rewrite(database, check -> Repeatable.rewrite(check, standIns.name));
     restored.noteStandIns();
-    Fences.survey(database);
+    Fences.survey(database, standIns.name);
     database.execute("COMMENT ON SCHEMA reprise IS " + Database.literal(token));
     database.execute("ALTER SEQUENCE reprise.extra_draw RESTART; COMMIT");
   }
@@ -109,7 +109,7 @@ public final class StandIns {
         SELECT pg_get_functiondef(p.oid)
         FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
           JOIN pg_language l ON l.oid = prolang
-        WHERE lanname IN ('sql', 'plpgsql') AND prokind IN ('f', 'p')
+        WHERE lanname IN ('sql', 'plpgsql', 'plperl') AND prokind IN ('f', 'p')
           AND pg_has_role(proowner, 'USAGE') AND
         """
             + OURS);

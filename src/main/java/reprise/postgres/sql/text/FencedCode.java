@@ -16,10 +16,14 @@ final class FencedCode {
   private static final String PASS_FAULTS =
       " WHEN disk_full OR out_of_memory OR io_error OR data_corrupted OR index_corrupted"
           + " THEN RAISE;";
+  private static final String CHECK_IN_PERL =
+      "local (*spi_exec_query, *spi_query, *spi_prepare) = do { my $ask = \\&spi_exec_query; map {"
+          + " my $run = $_; sub { $ask->('SELECT reprise.checked(' . quote_nullable($_[0]) . ')');"
+          + " goto &$run } } ($ask, \\&spi_query, \\&spi_prepare) };";
   private static final Set<String> CONTEXTS = Set.of("pg_context", "pg_exception_context");
   private static final Pattern MAY_CHANGE_USER =
       Pattern.compile(
-          "(?i)authorization|set_config|u&|\\b(do|function|procedure|%s|%s)\\b"
+          "(?is)authorization|set_config|u&|\\\\|\\bset\\b.*\\brole\\b|\\b(do|function|procedure|%s|%s)\\b"
               .formatted(QueryRunners.builtIn(), QueryRunners.ofExtensions()));
 
   private final String text;
@@ -52,6 +56,11 @@ final class FencedCode {
       fenced.refuse(language);
     }
     return fenced.edited();
+  }
+
+  /** Has Perl's functions that run SQL pass it by the fence, for as long as the code runs. */
+  static String ofPerl(String body) {
+    return body.contains("spi_") && !body.startsWith(CHECK_IN_PERL) ? CHECK_IN_PERL + body : body;
   }
 
   static String languageOf(Tokens statement) {

@@ -57,10 +57,19 @@ public final class GivenCommands {
     if (body.is(at, "format", "(")) {
       return body.is(at + 2, Token.Kind.STRING)
           && body.is(at + 3, ",")
-          && !body.string(at + 2).replaceAll("%(%|(\\d+\\$)?L)", "").contains("%")
+          && takesOnlyLiterals(body.string(at + 2))
           && body.isAny(at + body.inside(at + 1).size() + 3, AFTER_TEXT);
     }
     return body.is(at, Token.Kind.STRING) && body.isAny(at + 1, AFTER_TEXT);
+  }
+
+  /** Within quotes or a comment, a literal can end those and go on as code. */
+  private static boolean takesOnlyLiterals(String format) {
+    String sample = "'\0'";
+    String filled = format.replace("%%", "#").replaceAll("%(\\d+\\$)?L", sample);
+    return !filled.contains("%")
+        && Lexer.tokens(filled).stream().filter(it -> it.text().equals(sample)).count()
+            == filled.chars().filter(it -> it == 0).count();
   }
 
   private static boolean spellsCommand(Tokens body, int at) {

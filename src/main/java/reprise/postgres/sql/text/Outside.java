@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import reprise.sqltext.EscapedQuotes;
 import reprise.sqltext.Token;
 
 /**
@@ -97,6 +98,7 @@ public final class Outside {
             .anyMatch(
                 i ->
                     actsAt(code, i)
+                        || PasswordMask.isReturnedAt(code, i)
                         || (code.is(i, Token.Kind.STRING)
                             && (dynamic || code.is(i - 1, "do"))
                             && !NEVER_IN_CODE.matcher(code.string(i)).matches()
@@ -121,7 +123,8 @@ public final class Outside {
   }
 
   /** The statement with empty strings and no comments. What it touches can still be read. */
-  public static String blanked(Tokens sql) {
+  public static String blanked(Tokens statement) {
+    var sql = new Tokens(EscapedQuotes.sureTokens(statement.text()));
     var out = new StringBuilder();
     for (int i = 0; i < sql.size(); i++) {
       Token token = sql.get(i);

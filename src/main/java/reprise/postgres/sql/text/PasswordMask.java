@@ -1,6 +1,8 @@
 package reprise.postgres.sql.text;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -15,11 +17,29 @@ public final class PasswordMask {
       "(password(?:[\\\\'\"]*\\s*[=:]\\s*|\\s+)(?:\\\\*['\"])+)"
           + "((?:[^'\"|\\n\\\\]++|\\\\++(?!['\"]))++)(?=\\\\*['\"])";
 
+  /** Where a format, a statement or Perl puts a value in. */
+  private static final String PLACEHOLDER =
+      "(?:%(?:\\d+\\$|\\(\\w+\\))?(?-i:[sLI])|\\$\\d++|\\$_\\[\\d]|\\$\\w*\\{\\w+})";
+
   /** With spaces it would be SQL too, so it must then follow another of the string's keywords. */
   private static final String IN_CONNECTION_STRING =
       "(password=|\\b(?:passwd|pwd)=|(?=password)(?<=\\b(?:host|port|dbname|user) ?= ?\\S{1,255}"
-          + " )password *= *+)(?![$%])((?:[^\\s'\"&;$\\\\]++|\\\\++(?!['\"])"
-          + " ?|\\$(?!\\w*\\$)|[&;](?=\\w++(?!=)))++)";
+          + " )password *= *+)(?!"
+          + PLACEHOLDER
+          + "(?![^\\s'\"\\\\&;$,):|]))((?:[^\\s'\"&;$\\\\]++|\\\\++(?!['\"]) ?|\\$(?!\\w*\\$)"
+          + "|&(?!\\w+=)|;(?=[^\\s'\"$])(?!\\w+=))++)";
+
+  /** Within a string, where only a blank ends it. */
+  private static final Pattern UP_TO_A_BLANK =
+      Pattern.compile(
+          "(?is)(?<!\\S)password=(?!" + PLACEHOLDER + "(?![^\\s'\"]))((?:[^\\s'\\\\]++|\\\\.)++)");
+
+  private static final Pattern STARTS_WITH_A_KEYWORD = Pattern.compile("\\s*\\w+ ?=");
+
+  /** A string to which {@code ||} or a format adds the password. */
+  private static final Pattern AWAITS_ONE =
+      Pattern.compile(
+          "(?i)\\b(password|passwd|pwd)[ =]+'?($|%1$s)|://[^\\s:/@]+:%1$s@".formatted(PLACEHOLDER));
 
   private static final String IN_URL = "(://[^\\s:/@'\"]+:)([^\\s@'\"]+)(?=@)";
 
@@ -33,7 +53,9 @@ public final class PasswordMask {
       Pattern.compile(SECRET_OPTION, Pattern.CASE_INSENSITIVE);
   private static final Pattern HINT = Pattern.compile("(?i)passw|pwd|://|options");
   private static final Set<String> BEFORE_TABLE = Tokens.words("table exists into .");
-  private static final Set<String> ASSIGNS = Tokens.words("= := => :");
+  private static final Set<String> JOIN_TEXT = Tokens.words("format concat");
+  private static final Set<String> AFTER_OPERANDS = Tokens.words("; from into ,");
+  private static final Set<String> ASSIGNS = Tokens.words("= := => : to");
 
   /**
    * Each alternative has two groups: what comes before a password, and the password. That ends
@@ -52,13 +74,37 @@ public final class PasswordMask {
 
   private static final Set<String> TEXT_TYPES = Tokens.words("text varchar varying name bytea");
 
+  private static final Pattern OF_A_SERVER =
+      Pattern.compile("\\b(host|hostaddr|dbname) ?=|^postgres(ql)?://");
+
+  /** The start of one in any quoting. A result may have only a part of a statement. */
+  private static final Pattern BEGUN =
+      Pattern.compile(
+          "(?i)(password|[(,]\\s*+((add|set)\\s++)?\"?\\w*(passwd|pwd|passphrase|secret|token|key))"
+              + "\"?\\s*+((e|u&)?\\\\*+'|\\$\\w*+\\$)");
+
   private static final Pattern MASK = Pattern.compile("x+");
 
   private PasswordMask() {}
 
   /** Leaves code that stays within the database as it is, since its values decide its results. */
   public static String maskIfOutgoing(String code) {
-    return HINT.matcher(code).find() && Outside.isInCode(code) ? mask(code) : code;
+    return mayBeIn(code) && Outside.isInCode(code) ? mask(code) : code;
+  }
+
+  static boolean mayBeIn(String code) {
+    return HINT.matcher(code).find();
+  }
+
+  /** Whether a routine's result is a connection string with a password, for others to use. */
+  static boolean isReturnedAt(Tokens code, int index) {
+    return (code.is(index - 1, "return") || code.is(index - 1, "select"))
+        && (index + 1 == code.size()
+            || code.is(index + 1, ";")
+            || code.is(index + 1, "::", "text", ";")
+            || (code.is(index + 1, "::") && index + 3 == code.size()))
+        && OF_A_SERVER.matcher(code.string(index)).find()
+        && PASSWORD.matcher(code.string(index)).find();
   }
 
   /**
@@ -95,7 +141,7 @@ public final class PasswordMask {
 
   /** Whether any text, code or not, has what looks like a password. */
   public static boolean areIn(String text) {
-    return PASSWORD.matcher(text).find();
+    return PASSWORD.matcher(text).find() || BEGUN.matcher(text).find();
   }
 
   /** Keeps the code's length. */
@@ -108,9 +154,16 @@ public final class PasswordMask {
               while (match.group(group) == null) {
                 group += 2;
               }
+              String value = match.group(group + 1);
               return Matcher.quoteReplacement(
-                  match.group(group) + "x".repeat(match.group(group + 1).length()));
+                  match.group(group)
+                      + (isVariable(value, code) ? value : "x".repeat(value.length())));
             });
+  }
+
+  private static boolean isVariable(String value, String perl) {
+    return value.matches("\\$\\w+")
+        && Pattern.compile("\\bmy\\b[^=;]*\\" + value + "\\b").matcher(perl).find();
   }
 
   /** What was masked in a text, given the result. */
@@ -126,6 +179,7 @@ public final class PasswordMask {
   private static String maskStrings(String code) {
     Tokens sql = Tokens.of(code);
     var out = new StringBuilder(code);
+    BitSet added = addedToOthers(sql);
     for (int i = 0; i < sql.size(); i++) {
       if (!isString(sql, i)) {
         continue;
@@ -145,8 +199,8 @@ public final class PasswordMask {
         value.append(code.charAt(at));
       }
       starts.add(to);
-      boolean whole = isPassword(sql, i);
-      String masked = whole ? "" : maskStrings(value.toString());
+      boolean whole = isPassword(sql, i) || added.get(i);
+      String masked = whole ? "" : maskStrings(maskKeywords(value.toString()));
       for (int n = 0; n < value.length(); n++) {
         if (whole || masked.charAt(n) != value.charAt(n)) {
           IntStream.range(starts.get(n), starts.get(n + 1)).forEach(at -> out.setCharAt(at, 'x'));
@@ -154,6 +208,48 @@ public final class PasswordMask {
       }
     }
     return out.toString();
+  }
+
+  private static String maskKeywords(String value) {
+    return STARTS_WITH_A_KEYWORD.matcher(value).lookingAt()
+        ? UP_TO_A_BLANK
+            .matcher(value)
+            .replaceAll(
+                it -> value.substring(it.start(), it.start(1)) + "x".repeat(it.group(1).length()))
+        : value;
+  }
+
+  /** The strings that may complete another's password, directly or as a variable's value. */
+  private static BitSet addedToOthers(Tokens sql) {
+    var added = new BitSet();
+    var variables = new HashSet<String>();
+    for (int i = 0, joinedUpTo = 0; i < sql.size(); i++) {
+      joinedUpTo =
+          JOIN_TEXT.contains(sql.name(i)) && sql.is(i + 1, "(")
+              ? Math.max(joinedUpTo, sql.find(i + 2, Set.of()))
+              : joinedUpTo;
+      if ((i < joinedUpTo || sql.is(i + 1, "||")) && AWAITS_ONE.matcher(sql.string(i)).find()) {
+        int end = sql.find(i, sql.is(i + 1, "||") ? AFTER_OPERANDS : Set.of());
+        added.set(i + 1, end);
+        IntStream.range(i + 1, end)
+            .mapToObj(sql::name)
+            .filter(it -> !it.isEmpty())
+            .forEach(variables::add);
+      }
+    }
+    for (int i = 0; i < sql.size() && !added.isEmpty(); i++) {
+      if (variables.contains(sql.name(i))
+          && (sql.is(i - 1, "declare") || sql.isAny(i - 1, Tokens.BEFORE_COMMAND))) {
+        added.set(sql.find(i, Set.of("=", "default", ";")) + 1);
+      }
+      // A constant of another type would no longer be valid.
+      if (sql.is(i + 1, "::")
+          && !TEXT_TYPES.contains(sql.name(i + 2))
+          && !sql.is(i + 2, "character")) {
+        added.clear(i);
+      }
+    }
+    return added;
   }
 
   private static boolean isString(Tokens sql, int index) {

@@ -65,7 +65,10 @@ public final class Repeatable {
       int first = i;
       int last = i;
       String replacement;
-      if (isBody(sql, i) || database.isParsed(sql, i)) {
+      if (isBody(sql, i) && database.known() && FencedCode.languageOf(sql).equals("plperl")) {
+        String code = FencedCode.ofPerl(sql.string(i));
+        replacement = code.equals(sql.string(i)) ? null : dollarQuoted(code);
+      } else if (isBody(sql, i) || database.isParsed(sql, i)) {
         String code = rewrite(sql.string(i), database, standIns && isBody(sql, i), true);
         code = standIns && isBody(sql, i) && database.known() ? FencedCode.of(sql, code) : code;
         replacement = code.equals(sql.string(i)) ? null : dollarQuoted(code);
@@ -109,7 +112,10 @@ public final class Repeatable {
         copied = sql.get(last).end();
       }
     }
-    return copied == 0 ? text : out.append(text, copied, text.length()).toString();
+    String rewritten = copied == 0 ? text : out.append(text, copied, text.length()).toString();
+    return standIns && database.known() && QueryRunners.areNamedIn(sql)
+        ? QueryRunners.withChecks(rewritten)
+        : rewritten;
   }
 
   /** Keeps the words that a stand-in replaces, for {@link #STAND_IN}. */

@@ -17,7 +17,8 @@ public record Spliced(String text) {
   private static final int MOST_CHARS = 1 << 16;
   private static final Set<String> QUOTING = Tokens.words("quote_literal quote_nullable");
   private static final Pattern COMMAND = Pattern.compile("(?i)(^|[;\0])\\s*(alter|create)\\s");
-  private static final Pattern PASSWORD = Pattern.compile("(?i)\\bpassword\\s+(%(\\d+\\$)?L|e?')");
+  private static final Pattern PASSWORD =
+      Pattern.compile("(?i)\\bpassword\\s+(%(\\d+\\$)?L|e?'|\\$\\w*\\$)");
 
   /** {@code values} gives that of a parameter by its number, if it has one. */
   public static Spliced of(Tokens code, IntFunction<@Nullable String> values) {

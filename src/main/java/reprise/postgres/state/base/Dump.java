@@ -14,7 +14,6 @@ import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.LinkWatch;
 import reprise.postgres.connection.ServerUrl;
-import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.ScanRange;
 
 /** A run of pg_dump, for what is not copied as {@link ScanRange}s. */

@@ -9,7 +9,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reprise.postgres.connection.Database;
+import reprise.postgres.sql.text.OutgoingRoutines;
 import reprise.postgres.sql.text.Outside;
 import reprise.postgres.sql.text.PasswordMask;
 
@@ -28,20 +31,25 @@ public final class Passwords {
         pg_options_to_table(umoptions)
       """
           .formatted(PasswordMask.SECRET_OPTION);
+  private static final String ROUTINES =
+      """
+      SELECT p.oid, proname, proconfig, pronargdefaults, lanname::text, CASE WHEN prosrc <> '' THEN prosrc
+        ELSE substring(pg_get_functiondef(p.oid) FROM '\\n((BEGIN ATOMIC|RETURN ).*)\\n$') END AS body
+      FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prokind <> 'a'
+      """;
+
   private static final String CODE =
       """
-      SELECT CASE WHEN prosrc <> '' THEN prosrc
-          ELSE substring(pg_get_functiondef(p.oid) FROM '\\n((BEGIN ATOMIC|RETURN ).*)\\n$') END,
-        lanname::text
-      FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prokind <> 'a'
+      SELECT body, lanname FROM routines
       UNION ALL
       SELECT rtrim(pg_get_viewdef(oid), ';'), 'sql' FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'm')
       UNION ALL
-      SELECT substring(pg_get_triggerdef(g.oid) FROM ' EXECUTE FUNCTION .*'), 'given to ' || prosrc
-      FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE tgnargs > 0
+      SELECT given, format('given to %I()', proname) FROM routines p, LATERAL (
+        SELECT pg_get_function_arguments(oid) WHERE pronargdefaults > 0
+        UNION ALL SELECT format('%I TO ''%s''', split_part(item, '=', 1), replace(substring(item, '=(.*)'), '''', ''''''))
+        FROM unnest(proconfig) AS item) AS parts (given)
       UNION ALL
-      SELECT pg_get_function_arguments(oid), 'given to ' || prosrc FROM pg_proc
-      WHERE oid >= 16384 AND pronargdefaults > 0
+      SELECT substring(pg_get_triggerdef(oid) FROM ' EXECUTE FUNCTION .*'), 'sql' FROM pg_trigger WHERE tgnargs > 0
       UNION ALL
       SELECT code, 'sql' FROM (
         SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND rulename <> '_RETURN'
@@ -83,10 +91,12 @@ public final class Passwords {
     var replacements = new HashMap<String, String>();
     // As in the dump's session.
     database.execute("SET quote_all_identifiers = on");
-    List<Text> texts = texts(database, OPTIONS + " UNION ALL " + CODE);
+    List<Text> texts =
+        texts(database, "WITH routines AS (%s) %s UNION ALL %s".formatted(ROUTINES, OPTIONS, CODE));
+    OutgoingRoutines outgoing = outgoing(database, ROUTINES);
     database.execute("SET quote_all_identifiers = off");
     for (Text text : texts) {
-      String blanked = blanked(text.plain, text.kind);
+      String blanked = blanked(text.plain, text.kind, outgoing);
       if (!blanked.equals(text.plain)) {
         replacements.put(text.plain, blanked);
       }
@@ -102,13 +112,18 @@ public final class Passwords {
             .equals("true");
     String query =
         KEPT + (subscriptions ? "UNION SELECT subconninfo, 'option' FROM pg_subscription" : "");
+    OutgoingRoutines outgoing =
+        outgoing(
+            database,
+            "SELECT proname, lanname, prosrc AS body FROM pg_proc p JOIN pg_language l ON l.oid ="
+                + " prolang WHERE p.oid >= 16384");
     var found = new HashSet<String>();
     for (Text text : texts(database, query)) {
       if (text.kind.equals("secret")) {
         found.add(text.plain);
         continue;
       }
-      found.addAll(PasswordMask.maskedParts(text.plain, blanked(text.plain, text.kind)));
+      found.addAll(PasswordMask.maskedParts(text.plain, blanked(text.plain, text.kind, outgoing)));
     }
     found.remove("");
     return found;
@@ -117,29 +132,48 @@ public final class Passwords {
   private record Text(String plain, String kind) {}
 
   private static List<Text> texts(Database database, String query) {
-    return database
-        .rows(
-            "SELECT encode(convert_to(text, getdatabaseencoding()), 'hex'), kind FROM (%s) AS texts"
-                .formatted(query))
-        .stream()
-        .map(
-            row ->
-                new Text(new String(HexFormat.of().parseHex(row.get(0)), ISO_8859_1), row.get(1)))
+    return asBytes(database, query, "text", "kind")
+        .map(it -> new Text(it.get(0), it.get(1)))
         .toList();
   }
 
-  /** {@code kind} is that of an option, the code's language, or the code that arguments go to. */
-  private static String blanked(String text, String kind) {
+  private static OutgoingRoutines outgoing(Database database, String routines) {
+    return new OutgoingRoutines(
+        asBytes(database, routines, "proname", "body", "lanname")
+            .map(
+                it ->
+                    new OutgoingRoutines.Routine(
+                        it.get(0), it.get(1), !Outside.SAFE_LANGUAGES.contains(it.get(2))))
+            .toList());
+  }
+
+  /** Those columns of the query's rows, with a character for each byte. */
+  private static Stream<List<String>> asBytes(Database database, String query, String... columns) {
+    String list =
+        Stream.of(columns)
+            .map("encode(convert_to(%s, getdatabaseencoding()), 'hex')"::formatted)
+            .collect(Collectors.joining(", "));
+    return database.rows("SELECT %s FROM (%s) AS texts".formatted(list, query)).stream()
+        .map(
+            row ->
+                row.stream()
+                    .map(it -> new String(HexFormat.of().parseHex(it), ISO_8859_1))
+                    .toList());
+  }
+
+  /**
+   * {@code kind} is that of an option, the code's language, or a call of the routine that it is
+   * given to.
+   */
+  private static String blanked(String text, String kind, OutgoingRoutines outgoing) {
     if (kind.equals("secret")) {
       int value = text.indexOf('\'') + 1;
       return text.substring(0, value) + "x".repeat(text.length() - value - 1) + "'";
     }
     if (kind.startsWith("given to ")) {
-      return Outside.isInCode(kind) ? PasswordMask.mask(text) : text;
+      return outgoing.mask(text, kind);
     }
-    return Outside.SAFE_LANGUAGES.contains(kind)
-        ? PasswordMask.maskIfOutgoing(text)
-        : PasswordMask.mask(text);
+    return Outside.SAFE_LANGUAGES.contains(kind) ? outgoing.mask(text) : PasswordMask.mask(text);
   }
 
   /** Takes the dump's next bytes, or none at its end, and gives those that may be stored now. */

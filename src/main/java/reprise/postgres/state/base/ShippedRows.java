@@ -13,7 +13,8 @@ import reprise.postgres.state.scan.ScanRange;
 
 /**
  * The tables in which an extension ships rows and users add theirs, such as PostGIS's
- * spatial_ref_sys. The added ones are copied apart, for a test server with another version of the extension.
+ * spatial_ref_sys. The added ones are copied apart, for a test server with another version of the
+ * extension.
  */
 public final class ShippedRows {
   private static final String TABLES =
@@ -42,7 +43,10 @@ public final class ShippedRows {
 
   /** Each such table, whole. */
   public static List<ScanRange> pieces(Database database) {
-    return database.rows(TABLES).stream().filter(row -> !row.get(3).isEmpty()).map(row -> piece(row, "")).toList();
+    return database.rows(TABLES).stream()
+        .filter(row -> !row.get(3).isEmpty())
+        .map(row -> piece(row, ""))
+        .toList();
   }
 
   /** The users' rows in any extension's tables. Each comes after those that its keys refer to. */

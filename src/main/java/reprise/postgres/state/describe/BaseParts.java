@@ -15,7 +15,8 @@ import reprise.postgres.state.scan.ScanRange;
  * @param indexes for each table, the largest first, the OIDs of its indexes and their constraints
  * @param shipped see {@link reprise.postgres.state.base.ShippedRows}. There are none before format
  *     8.
- * @param added the users' rows in extensions' tables, in the order to load them. An earlier base has them among {@code others}.
+ * @param added the users' rows in extensions' tables, in the order to load them. An earlier base
+ *     has them among {@code others}.
  */
 public record BaseParts(
     List<Integer> schema,

@@ -47,7 +47,9 @@ public final class Rivals {
       """
           .formatted(ContentDigests.USERS_OWN);
 
-  /** {@code able} is true if the session can give that role a function, which can plan the query. */
+  /**
+   * {@code able} is true if the session can give that role a function, which can plan the query.
+   */
   private record Rival(long relation, String role, boolean able) {}
 
   private final Database database;
@@ -77,7 +79,11 @@ public final class Rivals {
   /** One of them to run the queries, if the session can act as any. */
   public Optional<AsOwner> runner(Set<Integer> xids) {
     return muting.flatMap(
-        sql -> all.stream().filter(Rival::able).findFirst().map(it -> new AsOwner(it.role, sql, xids)));
+        sql ->
+            all.stream()
+                .filter(Rival::able)
+                .findFirst()
+                .map(it -> new AsOwner(it.role, sql, xids)));
   }
 
   /** The relations whose query could give one of them the whole server, each with that user. */
@@ -101,7 +107,8 @@ public final class Rivals {
                           database.text("SELECT ?::bigint::oid::regclass", relation),
                           role,
                           muting.isEmpty()
-                              ? "it cannot mute an event trigger, such as one that is enabled ALWAYS"
+                              ? "it cannot mute an event trigger, such as one that is enabled"
+                                    + " ALWAYS"
                               : "it lacks that role, or the role lacks TEMP on the database or"
                                   + " USAGE on a schema that the table's functions call into"));
             });

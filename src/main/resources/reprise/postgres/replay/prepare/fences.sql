@@ -11,7 +11,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION reprise.refuse_outside() RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE AS $$
-  SELECT reprise.refuse('would act outside the test database')
+  SELECT reprise.refuse({acts outside})
 $$;
 
 -- Flags that no rollback undoes: a session has the test URL's login, and there is code that no fence can follow.
@@ -21,6 +21,14 @@ CREATE SEQUENCE IF NOT EXISTS reprise.unfenced;
 ALTER SEQUENCE reprise.lowered RESTART;
 ALTER SEQUENCE reprise.unfenced RESTART;
 
+CREATE OR REPLACE FUNCTION reprise.require_own_logins() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF (SELECT is_called FROM reprise.lowered) AND NOT (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+    RAISE assert_failure USING MESSAGE = {unfenced}, SCHEMA = 'reprise';
+  END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.admit_unfenced() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -29,9 +37,7 @@ BEGIN
   END IF;
   -- A read-only transaction leaves no code for a later session.
   PERFORM setval('reprise.unfenced', 1) WHERE NOT current_setting('transaction_read_only')::boolean;
-  IF (SELECT is_called FROM reprise.lowered) THEN
-    RAISE assert_failure USING MESSAGE = {unfenced}, SCHEMA = 'reprise';
-  END IF;
+  PERFORM reprise.require_own_logins();
 END $$;
 
 -- A command in runs, each all code or all one string or comment. No regular expression can end a dollar quote.
@@ -90,15 +96,32 @@ DECLARE
   words text COLLATE "C" := command;
   has_code boolean;
 BEGIN
+  -- No change of user can do without one of these words, however its quotes are read.
+  IF words ~* $$set_config|authorization|u&|{runners}|{other runners}|\m(do|function|procedure|routine)\M(?!\s+(nothing|update)\M)$$
+    OR (current_setting('reprise.borrowed', true) IS NOT NULL AND words ~* $$\mset\M.*\mrole\M$$)
+  THEN
+    PERFORM reprise.require_own_logins();
+  END IF;
   -- Reading runs takes a second a megabyte, so a glance that sees too much rules most commands out.
   words := replace(CASE WHEN words ~ '[$]\w*[$]' THEN words || ';' || regexp_replace(words, comment, ' ', 'g')
     ELSE regexp_replace(words, '("[^"]*")|' || string || '|' || comment, ' \1', 'g') END, '"', ' ');
   IF words !~* outside AND words !~* $$\m(do|create|set_config|{runners}|{other runners})\M|u&|authorization|/\*|\*/$$ THEN
     RETURN command;
   END IF;
+  command := regexp_replace(regexp_replace(command COLLATE "C",
+    $$\m(crosstab\s*\(\s*)([$]\d+)\s*,\s*([$]\d+)(?=\s*\))$$, $$\1reprise.checked(\2), reprise.checked(\3)$$, 'gi'),
+    $$\m(crosstab\s*\(\s*)([$]\d+)(?=\s*\))$$, $$\1reprise.checked(\2)$$, 'gi');
   words := (SELECT string_agg(CASE WHEN code THEN replace(run, '"', ' "') ELSE ' ' END, '' ORDER BY ordinality)
     FROM reprise.runs(command COLLATE "C") WITH ORDINALITY);
   has_code := words ~* $$(^|;)\s*(do|create\s+(or\s+replace\s+)?(function|procedure))\M$$;
+  IF replace(words, '"', '') ~* $$(,|\m(from|join|lateral|select)\s)\s*(\w+\s*\.\s*)?({other runners})\s*\((?!([\s,\d]|\me\M|::text|reprise\.checked\([$]\d+\))*\))$$ THEN
+    PERFORM reprise.refuse({computes twice});
+  END IF;
+  IF words ~* $$\m({other runners})\M$$ THEN
+    PERFORM reprise.checked(CASE WHEN run ^@ '$' THEN regexp_replace(run, $re$^[$]\w*[$]|[$]\w*[$]\Z$re$, '', 'g')
+      ELSE replace(left(substr(run, 2), -1), $$''$$, $$'$$) END)
+    FROM reprise.runs(command COLLATE "C") WHERE NOT code AND run ~* $$\m(select|values|table)\M$$;
+  END IF;
   IF has_code THEN
     words := words || ';' || command || ';' || regexp_replace(command COLLATE "C", comment, ' ', 'g');
   ELSE
@@ -126,6 +149,9 @@ BEGIN
   END IF;
   RETURN command;
 END $body$;
+
+-- For an argument that turns out to be no text.
+CREATE OR REPLACE FUNCTION reprise.checked(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE PARALLEL SAFE AS 'SELECT $1';
 
 -- Stand-ins for the server's functions that run a query. That is their first argument of type text.
 DO $$
@@ -155,6 +181,9 @@ BEGIN
     -- The session may have set another. This resets it to what the gateway gave at the login.
     login := pg_catalog.set_config('reprise.login', NULL, true);
   END IF;
+  IF pg_catalog.lower($1) OPERATOR(pg_catalog.=) ANY ('{role, session_authorization}') AND borrowed IS NOT NULL AND $2 IS NOT NULL THEN
+    PERFORM reprise.require_own_logins();
+  END IF;
   IF pg_catalog.lower($1) = 'role' AND $2 = 'none' THEN
     PERFORM pg_catalog.set_config($1, coalesce(borrowed, $2), $3);
     RETURN $2;
@@ -176,5 +205,5 @@ CREATE OR REPLACE PROCEDURE reprise.become(who text, locally boolean) LANGUAGE s
 $$;
 
 -- The database's default privileges may say otherwise.
-GRANT EXECUTE ON ROUTINE reprise.refuse, reprise.refuse_outside, reprise.runs, reprise.checked, reprise.set_config,
-  reprise.become, reprise.admit_unfenced TO PUBLIC;
+GRANT EXECUTE ON ROUTINE reprise.refuse, reprise.refuse_outside, reprise.runs, reprise.checked(text), reprise.checked(anyelement),
+  reprise.set_config, reprise.become, reprise.require_own_logins, reprise.admit_unfenced TO PUBLIC;

@@ -3,6 +3,7 @@ package reprise.postgres.sql.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,11 @@ class UnfencedCodeTest {
         "SELECT U&\"set\\005fconfig\"('session_authorization', NULL, false)",
         "SELECT app2.pg_catalog.set_config($1, NULL, false)",
         "SELECT (command).ts_stat FROM job",
+        "SELECT 'a\\'', set_config('session_authorization', NULL, false) --'",
+        "SELECT set_config('session\\_authorization', NULL, false)",
+        "DO 'BEGIN RESET SESSION \\AUTHORIZATION; END'",
+        "CREATE FUNCTION own.format(text, text) RETURNS text RETURN $2",
+        "SELECT * FROM crosstab($1) AS (a int)",
         "SELECT * FROM crosstab($1) AS t (a int)",
         "SELECT * FROM crosstab('SELECT set_config(a, b, false) FROM t') AS t (a int)",
         "CREATE AGGREGATE up(text, boolean) (sfunc = set_config, stype = text)",
@@ -28,7 +34,7 @@ class UnfencedCodeTest {
         "DO $$ BEGIN DO 'BEGIN RESET SESSION AUTHORIZATION; END'; END $$"
       })
   void codeThatNoFenceFollowsIsFound(String sql) {
-    assertThat(UnfencedCode.isIn(Repeatable.rewrite(sql, DATABASE))).isTrue();
+    assertThat(UnfencedCode.isIn(Repeatable.rewrite(sql, DATABASE), DATABASE)).isTrue();
   }
 
   @ParameterizedTest
@@ -37,6 +43,8 @@ class UnfencedCodeTest {
         "UPDATE t SET note = 'reset session authorization' WHERE id = $1",
         "SELECT set_config('app.tenant', $1, true), set_config($2, $3, false)",
         "RESET SESSION AUTHORIZATION",
+        "SET ROLE boss",
+        "SELECT FROM t WHERE a LIKE $1 ESCAPE '\\' OR b LIKE $2 ESCAPE '\\'",
         "SELECT query_to_xml($1, true, true, '')",
         "SELECT * FROM crosstab('SELECT a, b, c FROM t') AS crosstab (a int, b int)",
         "CREATE TRIGGER g AFTER INSERT ON t EXECUTE FUNCTION f()",
@@ -47,8 +55,35 @@ class UnfencedCodeTest {
       })
   void ordinaryCodeIsNot(String sql) {
     String rewritten = Repeatable.rewrite(sql, DATABASE);
-    assertThat(UnfencedCode.isIn(rewritten)).isFalse();
+    assertThat(UnfencedCode.isIn(rewritten, DATABASE)).isFalse();
     assertThat(Repeatable.rewrite(rewritten, DATABASE)).isEqualTo(rewritten);
+  }
+
+  @Test
+  void aBorrowedLoginMayTakeNoRole() {
+    var borrowing = new DatabaseName("app", "copy", Set.of(), true, false, false);
+    Predicate<String> unfenced =
+        it -> UnfencedCode.isIn(Repeatable.rewrite(it, borrowing), borrowing);
+    assertThat(unfenced)
+        .accepts(
+            "SET ROLE boss",
+            "DO 'BEGIN SET LOCAL role = boss; END'",
+            "ALTER FUNCTION update SET role = boss")
+        .rejects(
+            "RESET ROLE",
+            "SET ROLE NONE",
+            "UPDATE app.users u SET role = $1",
+            "SELECT set_config($1, $2, true)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT '%L'", "SELECT 1 -- %L", "SELECT $a$%L$a$, 1", "SELECT 1 AS \"%L\""})
+  void aLiteralThatMayEndItsQuotesIsChecked(String format) {
+    assertThat(
+            Repeatable.rewrite(
+                "DO $$ BEGIN EXECUTE format($f$" + format + "$f$, a); END $$", DATABASE))
+        .contains("reprise.checked(");
   }
 
   @Test

@@ -57,6 +57,21 @@ class PasswordsTest {
         .forEach((code, masked) -> assertThat(PasswordMask.mask(code)).isEqualTo(masked));
   }
 
+  @Test
+  void masksAPasswordWithSymbolsOrOneThatIsJoinedToItsString() {
+    Map.of(
+            "'host=h password=$a$b&c=\"d port=1'", "'host=h password=xxxxxxxxx port=1'",
+            "'Pwd=%a;!b;Port=1'", "'Pwd=xxxxx;Port=1'",
+            "f('password=' || 'abc', 'TABLE t')", "f('password=' || 'xxx', 'TABLE t')",
+            "f(format('password=%s port=%s', 'abc', '1'::int), 'a')",
+                "f(format('password=%s port=%s', 'xxx', '1'::int), 'a')",
+            "DECLARE p text := 'abc'; BEGIN f('password=' || p)",
+                "DECLARE p text := 'xxx'; BEGIN f('password=' || p)",
+            "my $p = shift; f(\"password=$p\")", "my $p = shift; f(\"password=$p\")",
+            "UPDATE t SET password=$1, a=2", "UPDATE t SET password=$1, a=2")
+        .forEach((code, masked) -> assertThat(PasswordMask.mask(code)).isEqualTo(masked));
+  }
+
   private static void assertBlanks(Map<String, String> replacements, String dump, String blanked) {
     for (int cut = 1; cut < dump.length(); cut++) {
       var passwords = new Passwords(replacements);

@@ -1,0 +1,66 @@
+package reprise.postgres.sql.text;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A database's routines that reach {@link Outside}, if only through others. It goes by names. */
+public final class OutgoingRoutines {
+  /** {@code cutOff} is true if its language may reach anything. */
+  public record Routine(String name, String body, boolean cutOff) {}
+
+  private final List<Routine> all;
+
+  /** Found only once some code has what looks like a password. */
+  private @Nullable Set<String> names;
+
+  public OutgoingRoutines(List<Routine> all) {
+    this.all = all;
+  }
+
+  /** As {@link PasswordMask#maskIfOutgoing}. */
+  public String mask(String code) {
+    return mask(code, code);
+  }
+
+  /** Masks a text that is given to some code, if that reaches outside. */
+  public String mask(String given, String code) {
+    String masked = PasswordMask.mayBeIn(given) ? PasswordMask.mask(given) : given;
+    return !masked.equals(given)
+            && (Outside.isInCode(code) || calls(code).anyMatch(names()::contains))
+        ? masked
+        : given;
+  }
+
+  private Set<String> names() {
+    if (names == null) {
+      var callers = new HashMap<String, Set<String>>();
+      var due = new ArrayDeque<String>();
+      for (Routine routine : all) {
+        calls(routine.body)
+            .forEach(it -> callers.computeIfAbsent(it, _ -> new HashSet<>()).add(routine.name));
+        if (routine.cutOff || Outside.isInCode(routine.body)) {
+          due.add(routine.name);
+        }
+      }
+      names = new HashSet<>();
+      while (!due.isEmpty()) {
+        String name = due.remove();
+        if (names.add(name)) {
+          due.addAll(callers.getOrDefault(name, Set.of()));
+        }
+      }
+    }
+    return names;
+  }
+
+  private static Stream<String> calls(String text) {
+    Tokens code = Tokens.of(text);
+    return IntStream.range(0, code.size()).filter(i -> code.is(i + 1, "(")).mapToObj(code::name);
+  }
+}
