@@ -59,6 +59,15 @@
 @if(report.undecidable() > 0)
   @template.undecidable(report)
 @endif
+@if(!report.untested().isEmpty())
+  <h2>Untested parts <span>a change may reach them</span></h2>
+  <p class="note">${report.acceptAdvice()}</p>
+  <ul>
+    @for(Report.Untested part : report.untested())
+      <li><code>${part.title()}</code>: ${part.what()}</li>
+    @endfor
+  </ul>
+@endif
 @if(!report.differingTables().isEmpty())
   <h2>Tables whose final state differs</h2>
   <p class="tables">

@@ -17,6 +17,7 @@ import reprise.run.AcceptFile;
 import reprise.run.DriverQueries;
 import reprise.run.Runs;
 import reprise.runtime.Futures;
+import reprise.store.backend.request.Context;
 import reprise.vault.Vaults;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.ObjectWriter;
@@ -123,10 +124,10 @@ final class ReportCommands {
     CompletableFuture<Reply> run(Context context) {
       return named(context, run)
           .thenCompose(name -> write(context, name))
-          .thenApply(written -> reply(0, written));
+          .thenApply(written -> reply(acceptFile == null ? 0 : written.content().verdict().exitCode, written));
     }
 
-    private CompletableFuture<? extends Reports.Written<?>> write(Context context, String name) {
+    private CompletableFuture<Reports.Written<reprise.report.Report>> write(Context context, String name) {
       Reports reports = reports(context);
       return acceptFile == null
           ? reports.write(name, !noValues, context.progress())

@@ -73,7 +73,8 @@ record EndedRun(
         tally.knockOns(),
         tally.errors(),
         undecidable.statements(),
-        undecidable.file(),
+        undecidable.untested,
+undecidable.file(),
         closing.caveats().stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),

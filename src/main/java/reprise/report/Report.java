@@ -25,6 +25,7 @@ import reprise.run.Slice;
  * @param fault what {@code --inject} planted, or empty
  * @param values false if parameters, literals, rows and error messages are left out
  * @param undecidableStatements in the order of their first requests
+ * @param untested what a change may reach, and the run could not test
  * @param undecidableList the path of the file that lists those for {@code --accept}, if any
  * @param missing what the capture lacks, if it was salvaged
  * @param path the critical path of the whole capture
@@ -63,7 +64,8 @@ public record Report(
     List<Group> knockOns,
     List<ErrorChange> errors,
     List<UndecidableStatement> undecidableStatements,
-    @Nullable String undecidableList,
+    List<Untested> untested,
+@Nullable String undecidableList,
     List<Caveat> caveats,
     List<Gap> missing,
     Speed speed,
@@ -85,6 +87,13 @@ public record Report(
       NEW,
       VANISHED,
       CHANGED
+    }
+  }
+
+  /** An {@link reprise.run.UntestedPart}. {@code name} is what {@code --accept} knows it by. */
+  public record Untested(String name, String what, boolean accepted) {
+    public String title() {
+      return name + (accepted ? ", accepted" : ", not accepted");
     }
   }
 
@@ -118,13 +127,19 @@ public record Report(
           case REGRESSIONS -> regressions();
           case REFUSED, INCONCLUSIVE -> "The run neither shows a regression nor rules one out.";
         };
-    return Stream.of(stretchNote(), grounds, slicesNote(), Words.missing(missing).strip())
+    return Stream.of(stretchNote(), grounds, untestedNote(), slicesNote(), Words.missing(missing).strip())
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
   }
 
   public String title() {
     return Words.title(run, label);
+  }
+
+  private String untestedNote() {
+    return verdict != Verdict.CONSISTENT || untested.isEmpty()
+        ? ""
+        : Words.count(untested.size(), "part was", "parts were") + " not tested.";
   }
 
   private String slicesNote() {
@@ -162,7 +177,7 @@ public record Report(
 
   /** Says how to accept the undecidable statements, or is empty if all are accepted. */
   public String acceptAdvice() {
-    return undecidableStatements.stream().allMatch(UndecidableStatement::accepted)
+    return undecidableStatements.stream().allMatch(UndecidableStatement::accepted) && untested.stream().allMatch(Untested::accepted)
         ? ""
         : "To accept them, review this list and give it to `report --accept` or `reprise replay"
             + " --accept`: "

@@ -86,14 +86,11 @@ public final class Reports {
         ended(run)
             .thenCompose(
                 ended ->
-                    runs.undecidableGroups(run)
-                        .thenApply(groups -> new Undecidable(groups, List.of()).countOf(accepted))
-                        .thenCompose(
-                            count ->
+                    runs.acceptedBy(run, accepted).thenCompose(covered ->
                                 ended(
                                     ended.info(),
                                     Acceptance.judgeAgain(
-                                        ended.result(), ended.info().allowUndecidable(), count))));
+                                        ended.result(), ended.info().allowUndecidable(), covered))));
     return write(judged, completedFuture(accepted), values, progress);
   }
 
@@ -373,8 +370,9 @@ public final class Reports {
     String name =
         result.finished() ? "undecidable" : "undecidable-after-" + result.counts().requests();
     Path file = folder.resolve(run.info().run()).resolve(name + ".txt");
-    var list = new UndecidableList(decoder, accepted, file);
-    return fill(list, run.info(), capture).thenApply(_ -> list);
+    return runs.untested(run.info().run())
+        .thenApply(untested -> new UndecidableList(decoder, accepted, untested, file))
+        .thenCompose(list -> fill(list, run.info(), capture).thenApply(_ -> list));
   }
 
   /** A group holds no text, so its first request is looked up in the capture. */

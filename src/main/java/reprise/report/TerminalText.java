@@ -99,6 +99,10 @@ public final class TerminalText {
       line(
           out, "%nOne in full: reprise explain %s %d", report.run(), all.getFirst().firstRequest());
     }
+    if (!report.untested().isEmpty()) {
+      line(out, "%nUntested, though a change may reach them:");
+      report.untested().forEach(it -> line(out, "%s: %s", it.title(), Words.visible(it.what())));
+    }
     String advice = report.acceptAdvice();
     if (!advice.isEmpty() && report.reasons().stream().noneMatch(it -> it.next().equals(advice))) {
       line(out, "%s", advice);

@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.plan.read.Trace;
 import reprise.report.UndecidableStatement.Example;
+import reprise.run.Accepted;
 import reprise.run.StatementName;
 import reprise.run.Undecidable;
+import reprise.run.UntestedPart;
 
-/** Lists a run's undecidable requests by statement, for the reports and for {@code --accept}. */
+/** Lists a run's undecidable statements and untested parts, for the reports and for {@code --accept}. */
 final class UndecidableList {
   private static final Decoder WHOLE = new Decoder(true);
   private static final Decoder NO_VALUES = new Decoder(false);
@@ -24,10 +26,12 @@ final class UndecidableList {
   private final Decoder decoder;
   private final List<String> accepted;
   private final Path file;
+  final List<Report.Untested> untested;
 
-  UndecidableList(Decoder decoder, Set<StatementName> accepted, Path file) {
+  UndecidableList(Decoder decoder, Set<StatementName> accepted, List<UntestedPart> untested, Path file) {
     this.decoder = decoder;
-    this.accepted = accepted.stream().map(StatementName::toString).toList();
+    this.untested = untested.stream().map(it -> new Report.Untested(it.name(), it.what(), it.isIn(accepted))).toList();
+    this.accepted = Accepted.statements(accepted, untested).stream().map(StatementName::toString).toList();
     this.file = file;
   }
 
@@ -65,7 +69,7 @@ final class UndecidableList {
 
   /** Null if there is nothing to list. */
   @Nullable String file() {
-    return examples.isEmpty() ? null : file.toString();
+    return examples.isEmpty() && untested.isEmpty() ? null : file.toString();
   }
 
   /** The file's text. It holds no values, since it is kept with the application's code. */
@@ -85,6 +89,10 @@ final class UndecidableList {
           it.name().isEmpty()
               ? "# Those are of further statements. A run that accepts the ones above names them.\n"
               : it.name() + "  " + Words.label(NO_VALUES.label(it.statement()), 500) + "\n");
+    }
+    if (!report.untested().isEmpty()) {
+      out.append("\n# A change may reach these, and the run could not test them. Check each by hand.\n");
+      report.untested().forEach(it -> out.append(it.name() + "  " + Words.label(it.what(), 500) + "\n"));
     }
     return out.toString();
   }

@@ -1,29 +1,48 @@
 package reprise.run;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reprise.run.RunResult.Verdict;
 
-/** What a run's undecidable requests do to its verdict, given how many of them are accepted. */
+/** What a run's undecidable requests and untested parts do to its verdict. */
 public final class Acceptance {
+  private static final String HINT = "; --accept takes a list of statements";
   private static final Pattern OBJECTION =
-      Pattern.compile("[\\d,]+ requests? \\w+ undecidable and not accepted .*?of statements(; )?");
+      Pattern.compile(
+          "(?s)[\\d,]+ (?:requests? \\w+ undecidable|parts? \\w+ untested) and not accepted .*?of statements(; )?");
 
   private Acceptance() {}
 
   /** Why they keep the run from being consistent, or empty. */
-  public static String objection(double allowedPercent, Counts counts, long accepted) {
-    long notAccepted = counts.undecidable() - accepted;
+  public static String objection(double allowedPercent, Counts counts, Accepted accepted) {
+    long notAccepted = counts.undecidable() - accepted.requests();
     double percent = 100.0 * notAccepted / counts.requests();
-    return notAccepted <= 0 || percent <= allowedPercent
-        ? ""
-        : String.format(
-            Locale.ROOT,
-            "%,d %s undecidable and not accepted (%.3g%%); --accept takes a list of statements",
-            notAccepted,
-            notAccepted == 1 ? "request is" : "requests are",
-            percent);
+    var objections = new StringJoiner(", and ", "", HINT).setEmptyValue("");
+    if (notAccepted > 0 && percent > allowedPercent) {
+      objections.add(
+          String.format(
+              Locale.ROOT,
+              "%,d %s undecidable and not accepted (%.3g%%)",
+              notAccepted,
+              notAccepted == 1 ? "request is" : "requests are",
+              percent));
+    }
+    List<UntestedPart> left = accepted.left();
+    // The allowed share covers a statement's part along with its requests.
+    if (left.stream().anyMatch(it -> it.statement() == null || objections.length() > 0)) {
+      objections.add(
+          String.format(
+              Locale.ROOT,
+              "%,d %s untested and not accepted (%s%s)",
+              left.size(),
+              left.size() == 1 ? "part is" : "parts are",
+              left.size() == 1 ? "" : "such as ",
+              left.getFirst().what()));
+    }
+    return objections.toString();
   }
 
   /** A result's reason, as the objection without its hint, and all else. Either may be empty. */
@@ -33,13 +52,13 @@ public final class Acceptance {
     Matcher found = OBJECTION.matcher(reason);
     return found.lookingAt()
         ? new Parts(
-            reason.substring(0, reason.indexOf(';')),
+            reason.substring(0, reason.indexOf(reason.contains(HINT) ? HINT : ";")),
             reason.substring(found.end()).replaceFirst("^\\. ", ""))
         : new Parts("", reason);
   }
 
   /** The result under another list. Whatever else is against the run stands. */
-  public static RunResult judgeAgain(RunResult result, double allowedPercent, long accepted) {
+  public static RunResult judgeAgain(RunResult result, double allowedPercent, Accepted accepted) {
     String objection = objection(allowedPercent, result.counts(), accepted);
     String note =
         result.verdict() == Verdict.CONSISTENT ? result.reason() : result.noteIfAccepted();

@@ -43,6 +43,7 @@ public final class Runs {
       DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final String ENVIRONMENT = RunFolder.NOTES + "environment/";
   private static final String PROFILE = "profile/";
+  private static final String UNTESTED = "untested/";
   private static final int TRIES_AT_ONCE = 32;
 
   private final Env env;
@@ -221,6 +222,32 @@ public final class Runs {
         .whole()
         .last(RunFolder.ACCEPTED, StatementName.LIST)
         .thenApply(names -> Set.copyOf(names.orElse(List.of())));
+  }
+
+  /** A slice's, or a lost attempt's, counts for the whole run. */
+  public CompletableFuture<Done> leaveUntested(String run, UntestedPart part) {
+    return folder(run).whole().put(UNTESTED + hashOf(part.what()), UntestedPart.CODEC, part);
+  }
+
+  /** None for a try at a slice, since its whole run answers for them. */
+  public CompletableFuture<List<UntestedPart>> untested(String run) {
+    RunFolder folder = folder(run);
+    var parts = new ArrayList<UntestedPart>();
+    return folder
+        .keys(UNTESTED)
+        .thenCompose(
+            keys ->
+                Futures.forEach(
+                    keys, 16, key -> folder.get(key, UntestedPart.CODEC).thenApply(parts::add)))
+        .thenApply(_ -> parts.stream().sorted(Comparator.comparing(UntestedPart::what)).toList());
+  }
+
+  /** What these names cover of all that the run has saved. */
+  public CompletableFuture<Accepted> acceptedBy(String run, Set<StatementName> names) {
+    return undecidableGroups(run)
+        .thenCombine(
+            untested(run),
+            (groups, parts) -> Accepted.by(names, new Undecidable(groups, List.of()), parts));
   }
 
   /** That of a slice counts for its whole run. */

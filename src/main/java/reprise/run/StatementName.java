@@ -18,8 +18,8 @@ public record StatementName(long hash) {
   private static final String PREFIX = "stmt-";
   private static final int DIGITS = 12;
 
-  /** A regular expression for a name. */
-  static final String SYNTAX = PREFIX + "\\p{XDigit}{" + DIGITS + "}";
+  /** A regular expression for a name, or for that of an {@link UntestedPart}. */
+  static final String SYNTAX = "(?:" + PREFIX + "|" + UntestedPart.PREFIX + ")\\p{XDigit}{" + DIGITS + "}";
 
   private static final Codec<StatementName> CODEC =
       new Codec<>((name, out) -> out.varint(name.hash), in -> new StatementName(in.varint()));
@@ -28,16 +28,24 @@ public record StatementName(long hash) {
       new Codec<>((names, out) -> out.list(names, CODEC), in -> in.list(CODEC));
 
   public static StatementName of(String sql) {
-    return new StatementName(Hashes.of(String.join(" ", Skeleton.of(sql))) >>> SPARE_BITS);
+    return ofText(String.join(" ", Skeleton.of(sql)));
+  }
+
+  static StatementName ofText(String text) {
+    return new StatementName(Hashes.of(text) >>> SPARE_BITS);
   }
 
   /** Takes text that matches {@link #SYNTAX}. */
   static StatementName parse(String text) {
-    return new StatementName(HexFormat.fromHexDigitsToLong(text.substring(PREFIX.length())));
+    return new StatementName(HexFormat.fromHexDigitsToLong(text.substring(text.length() - DIGITS)));
+  }
+
+  String digits() {
+    return HexFormat.of().toHexDigits(hash, DIGITS);
   }
 
   @Override
   public String toString() {
-    return PREFIX + HexFormat.of().toHexDigits(hash, DIGITS);
+    return PREFIX + digits();
   }
 }

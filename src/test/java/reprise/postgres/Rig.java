@@ -2,6 +2,8 @@ package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
 import reprise.host.PostgresServer;
+import reprise.run.UntestedPart;
 import tools.jackson.databind.JsonNode;
 
 /** Two PostgreSQL servers with a cluster in front, for tests that capture and replay. */
@@ -131,6 +134,27 @@ final class Rig implements AutoCloseable {
     var arguments = new ArrayList<>(List.of("replay", capture, "--speed", "max", "--json"));
     arguments.addAll(List.of(flags));
     return withOwnPrograms(arguments.toArray(String[]::new));
+  }
+
+  /** The option that accepts the writes to these tables which bypassed the gateways, on an upgrade. */
+  String acceptingBypassesTo(String... tables) {
+    try {
+      String upgrade = "PostgreSQL is %s and was %s".formatted(versionOf(test), versionOf(production));
+      List<String> names =
+          Stream.of(tables)
+              .map("the writes to public.%s that passed no gateway"::formatted)
+              .map(it -> UntestedPart.of(it, upgrade).name())
+              .toList();
+      return "--accept=" + Files.write(Files.createTempFile(cluster.folder(), "accepted", ""), names);
+    } catch (IOException | SQLException error) {
+      throw new AssertionError(error);
+    }
+  }
+
+  private static Object versionOf(PostgresServer server) throws SQLException {
+    try (Connection direct = server.connect()) {
+      return direct.getMetaData().getDatabaseMajorVersion();
+    }
   }
 
   /** Restores, makes a change to the test database, and replays on that. */

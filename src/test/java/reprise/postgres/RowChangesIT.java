@@ -174,14 +174,15 @@ class RowChangesIT {
                   """);
               client(read);
             });
-    assertThat(rig.expectConsistent(capture).get("reason").asString())
-        .contains("2 transactions that wrote to public.audit, public.child", "first transaction ");
+    String accepting = rig.acceptingBypassesTo("audit", "child", "high", "low", "parent", "twins");
+    assertThat(rig.expectConsistent(rig.replay(capture, accepting)).get("reason").asString()).contains("2 transactions that wrote to public.audit, public.child", "first transaction ");
   }
 
   @Test
   void clientsThatMeetADirectWriterAreReplayedExactly() throws Exception {
     String capture = rig.capture(() -> rig.clients(6, RowChangesIT::shareRates));
-    assertThat(rig.expectConsistent(capture).get("reason").asString()).contains("400 transactions");
+    Ran replay = rig.replay(capture, rig.acceptingBypassesTo("rate"));
+    assertThat(rig.expectConsistent(replay).get("reason").asString()).contains("400 transactions");
   }
 
   /** The first two go past the gateways. */

@@ -48,6 +48,7 @@ class SlicesIT {
 
   private static String mixed;
   private static JsonNode whole;
+  private static String accepting;
 
   @BeforeAll
   static void start() throws Exception {
@@ -73,7 +74,8 @@ class SlicesIT {
                         new MixedClient(connection, direct, SEED, number).run(120);
                       }
                     }));
-    whole = rig.expectConsistent(mixed);
+    accepting = rig.acceptingBypassesTo("rate");
+    whole = rig.expectConsistent(rig.replay(mixed, accepting));
   }
 
   @AfterAll
@@ -84,7 +86,7 @@ class SlicesIT {
 
   @Test
   void slicesJudgeTheRequestsOfAWholeRunAlike() {
-    Ran replay = rig.replay(mixed, "--slices", "7", "--async-commit");
+    Ran replay = rig.replay(mixed, "--slices", "7", "--async-commit", accepting);
     JsonNode sliced = rig.expectConsistent(replay);
 
     assertThat(sliced.get("slices").asInt()).isEqualTo(7);
@@ -136,7 +138,7 @@ class SlicesIT {
   private static void expectWholeVerdictDespite(Runnable loss) {
     long before = replayedOnSecond();
     try (Running replay =
-        rig.cluster.start("replay", mixed, "--slices", "3", "--speed", "0.2", "--json")) {
+        rig.cluster.start("replay", mixed, "--slices", "3", "--speed", "0.2", "--json", accepting)) {
       LocalCluster.awaitUntil("a slice is under way", () -> replayedOnSecond() > before + 50);
       loss.run();
       JsonNode sliced = rig.expectConsistent(replay.await());
@@ -152,7 +154,7 @@ class SlicesIT {
 
   @Test
   void aStretchStartsOnProductionsRows() {
-    JsonNode stretch = rig.expectConsistent(rig.replay(mixed, "--from", "1500", "--until", "2000"));
+    JsonNode stretch = rig.expectConsistent(rig.replay(mixed, "--from", "1500", "--until", "2000", accepting));
 
     assertThat(stretch.at("/stretch/from").asLong()).isBetween(1000L, 1500L);
     assertThat(stretch.get("requests").asLong()).isBetween(300L, 1000L);
@@ -174,7 +176,7 @@ class SlicesIT {
             });
 
     for (long from : new long[] {30, 31}) {
-      JsonNode stretch = rig.expectConsistent(rig.replay(capture, "--from", "" + from));
+      JsonNode stretch = rig.expectConsistent(rig.replay(capture, "--from", "" + from, rig.acceptingBypassesTo("t")));
 
       assertThat(stretch.at("/stretch/from").asLong()).isEqualTo(from);
       assertThat(stretch.get("reads_compared").asLong()).isEqualTo(1);

@@ -425,7 +425,7 @@ class OutputsTest {
   }
 
   private static UndecidableList list(Decoder decoder) {
-    return new UndecidableList(decoder, Set.of(), Path.of("list.txt"));
+    return new UndecidableList(decoder, Set.of(), List.of(), Path.of("list.txt"));
   }
 
   private static Element parse(String xml) throws Exception {

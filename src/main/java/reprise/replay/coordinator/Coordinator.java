@@ -21,6 +21,7 @@ import reprise.replay.RowChanges;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Holding;
 import reprise.replay.protocol.GateControl.Join;
+import reprise.run.Accepted;
 import reprise.run.Checkpoint;
 import reprise.run.RunResult;
 import reprise.run.Runs;
@@ -297,10 +298,7 @@ final class Coordinator {
                 job.doubts()
                     .withRun(state.doubts())
                     .mismatches(runs, job.info().run())
-                    .thenApply(
-                        first ->
-                            Verdicts.ofFinished(
-                                job, standing, ledger.saved().undecidable(), state, first)))
+                    .thenCombine(runs.untested(job.info().run()), (first, untested) -> Verdicts.ofFinished(job, standing, Accepted.by(job.accepted(), ledger.saved().undecidable(), untested), state, first)))
         .exceptionally(
             error -> {
               stopCause = Failure.codeOf(error);

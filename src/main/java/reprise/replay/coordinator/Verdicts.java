@@ -14,6 +14,7 @@ import reprise.model.TableDigests;
 import reprise.model.Touch;
 import reprise.replay.TestDatabase;
 import reprise.run.Acceptance;
+import reprise.run.Accepted;
 import reprise.run.Checkpoint;
 import reprise.run.Counts;
 import reprise.run.Finding;
@@ -22,7 +23,6 @@ import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.RunResult.FinalState;
 import reprise.run.RunResult.Verdict;
-import reprise.run.Undecidable;
 
 /** Decides what a run shows. */
 public final class Verdicts {
@@ -57,7 +57,7 @@ public final class Verdicts {
   static RunResult ofFinished(
       Job job,
       Checkpoint.Standing standing,
-      Undecidable undecidable,
+      Accepted accepted,
       TestDatabase.FinalState state,
       List<Finding> mismatches) {
     Manifest capture = job.capture();
@@ -91,13 +91,13 @@ public final class Verdicts {
     }
     String unsure =
         Stream.of(
-                unsure(info, counts, undecidable.countOf(job.accepted()), differing),
+                unsure(info, counts, accepted, differing),
                 state.untested())
             .filter(why -> !why.isEmpty())
             .collect(Collectors.joining("; "));
     boolean acceptable =
         state.untested().isEmpty()
-            && unsure(info, counts, counts.undecidable(), differing).isEmpty();
+            && unsure(info, counts, Accepted.everything(counts), differing).isEmpty();
     return result(
             unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
             unsure.isEmpty() || state.note().isEmpty()
@@ -163,7 +163,7 @@ public final class Verdicts {
   }
 
   /** Why a run with no regression is still not consistent, or empty. */
-  public static String unsure(RunInfo info, Counts counts, long accepted, List<String> differing) {
+  public static String unsure(RunInfo info, Counts counts, Accepted accepted, List<String> differing) {
     if (!differing.isEmpty()) {
       return "writes that cannot be repeated exactly may be why these tables differ: "
           + String.join(", ", differing);

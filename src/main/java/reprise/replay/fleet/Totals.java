@@ -9,6 +9,7 @@ import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.replay.coordinator.Verdicts;
+import reprise.run.Accepted;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
 import reprise.run.RunLog;
@@ -19,7 +20,6 @@ import reprise.run.Runs;
 import reprise.run.SliceLedger;
 import reprise.run.SliceLedger.Finished;
 import reprise.run.TimingsSum;
-import reprise.run.Undecidable;
 import reprise.runtime.Futures;
 
 /** The tries that count in a sliced run, one for each finished slice, and what they add up to. */
@@ -125,32 +125,24 @@ final class Totals {
     return save(elapsedMillis)
         .thenCompose(_ -> log.save(timings.timings()))
         .thenCompose(_ -> runs.abandonOtherTries(info.run(), log))
-        .thenCompose(_ -> accepted())
+        .thenCompose(_ -> runs.accepted(info.run()))
+.thenCompose(names -> runs.acceptedBy(info.run(), names))
         .thenApply(accepted -> result(stopped, accepted, elapsedMillis))
         .thenCompose(result -> runs.withAbandoned(info.run(), result))
         .thenCompose(
             result -> log.checkCurrent().thenCompose(_ -> log.save(result)).thenApply(_ -> result));
   }
 
-  /** How many of the undecidable requests are of statements that the run accepts. */
-  private CompletableFuture<Long> accepted() {
-    return counts.undecidable() == 0
-        ? CompletableFuture.completedFuture(0L)
-        : runs.undecidableGroups(info.run())
-            .thenCombine(
-                runs.accepted(info.run()),
-                (groups, names) -> new Undecidable(groups, List.of()).countOf(names));
-  }
-
   private record Judgement(Verdict verdict, String reason) {}
 
-  private RunResult result(String stopped, long accepted, long elapsedMillis) {
+  private RunResult result(String stopped, Accepted accepted, long elapsedMillis) {
     boolean whole = stopped.isEmpty();
     Judgement judgement =
         whole
             ? judge(accepted)
             : new Judgement(Verdict.INCONCLUSIVE, "the run did not finish: " + stopped);
-    boolean acceptable = whole && judge(counts.undecidable()).verdict == Verdict.CONSISTENT;
+    Judgement atBest = judge(Accepted.everything(counts));
+    boolean acceptable = whole && atBest.verdict == Verdict.CONSISTENT;
     List<String> differing =
         all().flatMap(one -> one.differingTables().stream()).distinct().sorted().toList();
     return new RunResult(
@@ -167,13 +159,13 @@ final class Totals {
             all().mapToInt(RunResult::takeovers).sum(),
             1 + repeated + all().mapToInt(one -> one.attempts() - 1).sum(),
             !whole)
-        .withNoteIfAccepted(acceptable ? judge(counts.undecidable()).reason : null);
+        .withNoteIfAccepted(acceptable ? atBest.reason : null);
   }
 
   /**
    * A slice's regression stands, unless an earlier slice differs and so does not confirm its cut.
    */
-  private Judgement judge(long accepted) {
+  private Judgement judge(Accepted accepted) {
     if (counts.requests() != capture.requests()) {
       return new Judgement(
           Verdict.INCONCLUSIVE,

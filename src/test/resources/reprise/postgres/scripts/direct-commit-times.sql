@@ -14,4 +14,6 @@ SELECT pg_sleep(0.5)
 COMMIT
 @direct SELECT pg_replication_origin_session_reset()
 TABLE t
+\accept
 \expect consistent 23505
+\counts undecidable=0

@@ -8,7 +8,9 @@ INSERT INTO inbox VALUES (0, 0);
 INSERT INTO inbox VALUES (1, price(10))
 @direct WITH moved AS (DELETE FROM inbox RETURNING *) INSERT INTO archive TABLE moved
 TABLE archive
+\accept
 \expect consistent
+\counts undecidable=0
 \again
 \test
 CREATE OR REPLACE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg * 3'

@@ -16,4 +16,6 @@ CREATE TABLE hold (id int PRIMARY KEY, at timestamptz CHECK (at = now()), tags t
 SELECT at, tags[2] IS NULL, (SELECT stock FROM closed) FROM hold
 UPDATE depot SET code = 'none'
 INSERT INTO hold (id, at) VALUES (2, '2001-01-01')
+\accept
 \expect consistent 23514 42704
+\counts undecidable=0

@@ -2,6 +2,7 @@ package reprise.postgres.analysis.generated;
 
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
@@ -145,18 +146,24 @@ public final class StoredCalls {
       }
       values.add(value);
     }
-    // If a trigger passed its step over, its row has some other time, which nothing then asks for.
+    boolean passedOver = false;
     var clocks = new HashSet<String>();
     for (Site site : inTriggers) {
       for (RowChange change : changes) {
         String cell = change.after().get(site.column);
-        if (cell != null) {
+        if (cell != null && isNoClock(cell, site, call.now, writer.commitMicros())) {
+          passedOver = true;
+        } else if (cell != null) {
           String value = asInput(cell, site, call, writer);
           if (value == null || (clocks.add(value) && clocks.size() > 1)) {
             return null;
           }
         }
       }
+    }
+    if (passedOver && clocks.isEmpty()) {
+      // No row has this time, so a trigger that now takes its step shows.
+      clocks.add(Instant.EPOCH.plus(call.now + 1, ChronoUnit.MICROS).toString());
     }
     var given = new ArrayList<ExecutionValues.Given>(2);
     if (!values.isEmpty()) {
@@ -166,6 +173,20 @@ public final class StoredCalls {
       given.add(new ExecutionValues.Given(NO_RELATION, CLOCK, List.copyOf(clocks)));
     }
     return given;
+  }
+
+  /** Whether a time lies outside its transaction, so that no trigger there read it off the clock. */
+  private static boolean isNoClock(String cell, Site site, long began, long committed) {
+    if (site.type == TIMESTAMP || began == 0 || committed < began) {
+      return false;
+    }
+    try {
+      Instant time = OffsetDateTime.parse(cell.replace(' ', 'T')).toInstant();
+      return time.isBefore(Instant.EPOCH.plus(began - SECOND, ChronoUnit.MICROS))
+          || time.isAfter(Instant.EPOCH.plus(committed + SECOND, ChronoUnit.MICROS));
+    } catch (DateTimeParseException otherEra) {
+      return cell.endsWith("infinity") || cell.endsWith("BC");
+    }
   }
 
   private static @Nullable String asInput(

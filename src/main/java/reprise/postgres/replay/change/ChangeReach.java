@@ -31,7 +31,7 @@ public record ChangeReach(List<String> all, Set<String> names, List<String> ever
   private static final int MOST_NAMED = 5;
 
   /** The word of dynamic SQL, which may compute any name. */
-  private static final String EXECUTE = "execute";
+  static final String EXECUTE = "execute";
 
   private static final Pattern REFERENCES = Pattern.compile("^FOREIGN KEY .*?\\) REFERENCES (.*)");
   private static final Pattern MAY_WRITE =
@@ -97,7 +97,7 @@ public record ChangeReach(List<String> all, Set<String> names, List<String> ever
    * No statement of production's uses a name that is new, and a new right or role turns nobody
    * away.
    */
-  private static Stream<Definition> changes(AsRestored restored) {
+  static Stream<Definition> changes(AsRestored restored) {
     Set<String> known = subjects(restored.original.all());
     known.addAll(restored.builtInNames());
     return Stream.concat(
@@ -112,7 +112,7 @@ public record ChangeReach(List<String> all, Set<String> names, List<String> ever
   }
 
   /** As definitions whose names lead to all that their texts use. */
-  private static Stream<Definition> leads(Definition it) {
+  static Stream<Definition> leads(Definition it) {
     Optional<Definition> down =
         parentOf(it).map(parent -> new Definition("", "", parent, it.subject()));
     return switch (it.kind()) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -19,13 +20,14 @@ import reprise.postgres.sql.text.TimeoutSettings;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.state.base.NewDatabase;
 import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.CustomSettings;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.ServerSettings;
 
 /** The settings that sessions start with, on production and in the test database. */
 public final class DefaultSettings {
   /** Server settings that alter results. Most others differ between versions, or only in speed. */
-  private static final Set<String> ALTER_RESULTS =
+  static final Set<String> ALTER_RESULTS =
       Tokens.words(
           "TimeZone DateStyle IntervalStyle timezone_abbreviations extra_float_digits bytea_output"
               + " lc_monetary lc_numeric lc_time search_path default_text_search_config xmlbinary"
@@ -51,6 +53,7 @@ public final class DefaultSettings {
   private final Map<String, List<String>> restored;
   private final List<String> leftOut;
   private final Map<String, String> testServer;
+  private final Map<String, String> custom;
 
   /** The settings that the test URL's user may not give a session. */
   private final List<String> restricted;
@@ -68,6 +71,7 @@ public final class DefaultSettings {
     this.test = test;
     production = beginning.moment().catalog();
     testServer = ServerSettings.of(database.url());
+    custom = CustomSettings.of(database, production);
     boolean superuser = database.isSuperuser();
     restricted = superuser ? List.of() : database.column(RESTRICTED);
     borrows = role -> !superuser && !role.equals(test.user()) && database.mayActAs(role);
@@ -211,6 +215,7 @@ public final class DefaultSettings {
                         it.getKey(), before.getOrDefault(it.getKey(), ""), it.getValue()));
     var differences = new ArrayList<Deviation>();
     after.forEach((name, value) -> differences.add(Deviation.ofSetting(name, isNow(name, value))));
+    customOfServers().forEach(name -> differences.add(Deviation.ofSetting(name, isNow(name, ""))));
     for (String role : roles(users)) {
       own(role).keySet().stream()
           .filter(name -> restricted.contains(name) && ALTER_RESULTS.contains(name))
@@ -226,6 +231,19 @@ public final class DefaultSettings {
                   differences.add(Deviation.ofSetting(name, " of " + role + isNow(name, value))));
     }
     return differences;
+  }
+
+  /** Those that the servers' own configurations give other values, and no default overrides. */
+  private Stream<String> customOfServers() {
+    Map<String, String> before = Objects.requireNonNullElse(beginning.shell().custom(), custom);
+    var names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    names.addAll(before.keySet());
+    names.addAll(custom.keySet());
+    for (Catalog side : List.of(production, test)) {
+      of(side, EVERYONE).keySet().forEach(names::remove);
+      of(side, side.user()).keySet().forEach(names::remove);
+    }
+    return names.stream().filter(name -> !Objects.equals(before.get(name), custom.get(name)));
   }
 
   /** An application's own settings may hold its secrets, and a verdict ends up in build logs. */

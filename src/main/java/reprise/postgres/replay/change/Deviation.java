@@ -3,13 +3,14 @@ package reprise.postgres.replay.change;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import reprise.postgres.state.describe.ServerSettings;
 
 /**
- * A setting or a user that the test server has otherwise than production.
+ * A setting, a user or a version that the test server has otherwise than production.
  *
- * @param name the setting's or the user's
+ * @param name the setting's, the user's or the extension's
  * @param detail for people only
  */
 public record Deviation(Kind kind, String name, String detail) {
@@ -23,7 +24,9 @@ public record Deviation(Kind kind, String name, String detail) {
     /** A user's roles, or an attribute that decides what it may do. */
     RIGHTS,
     /** Whether a user may log in. */
-    LOGIN
+    LOGIN,
+    /** The server's major version, or an extension's version. */
+    VERSION
   }
 
   @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
@@ -40,12 +43,23 @@ public record Deviation(Kind kind, String name, String detail) {
     return new Deviation(Kind.SETTING, name, name + how);
   }
 
+  /** The other versions among them, in words. */
+  public static Optional<String> upgradeIn(List<Deviation> all) {
+    return all.stream().filter(it -> it.kind == Kind.VERSION).map(Deviation::detail).reduce((a, b) -> a + " and " + b);
+  }
+
+  /** All but the versions. */
   public static List<String> inWords(List<Deviation> all) {
-    return all.stream().map(Deviation::detail).toList();
+    return all.stream().filter(it -> it.kind != Kind.VERSION).map(Deviation::detail).toList();
   }
 
   public boolean isSetting(String setting) {
     return isOneOf(Set.of(setting));
+  }
+
+  /** Whether it is a setting that can alter a computed value. */
+  public boolean altersResults() {
+    return kind == Kind.SETTING && (DefaultSettings.ALTER_RESULTS.contains(name) || altersMeaning());
   }
 
   boolean onlyTunes() {

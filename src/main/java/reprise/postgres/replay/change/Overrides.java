@@ -63,7 +63,7 @@ public record Overrides(
     untested.addAll(
         Authentication.changes(restored.database, defaults.beginning.shell(), users.names));
     boolean upgraded =
-        !Objects.equals(defaults.production.majorVersion(), defaults.test.majorVersion());
+        Deviation.upgradeIn(changes).isPresent();
     untested.addAll(
         loginTriggers(restored, Deviation.inWords(changes), upgraded && !users.names.isEmpty()));
     untested.addAll(Notifiers.changedRules(restored));

@@ -1,7 +1,6 @@
 package reprise.postgres.replay.change;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import reprise.postgres.replay.database.AsRestored;
 import reprise.postgres.state.describe.DatabaseProperties;
@@ -20,13 +19,10 @@ final class TypeInference {
 
   /**
    * A request can carry a changed type to another table, so a change anywhere counts.
-   *
-   * @param changes to settings and users, in words
    */
   static boolean isProductions(
       DefaultSettings defaults, AsRestored restored, List<Deviation> changes) {
-    return Objects.equals(defaults.production.majorVersion(), defaults.test.majorVersion())
-        && DatabaseProperties.extensionsOf(restored.database)
+    return  DatabaseProperties.extensionsOf(restored.database)
             .equals(defaults.beginning.shell().extensions())
         && changes.stream().allMatch(Deviation::onlyTunes)
         && Stream.concat(restored.changed().all().stream(), restored.replaced().all().stream())

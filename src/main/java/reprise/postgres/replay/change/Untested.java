@@ -1,16 +1,25 @@
 package reprise.postgres.replay.change;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.postgres.analysis.catalog.ChangedCode;
+import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.generated.StoredCalls;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.replay.database.AsRestored;
+import reprise.postgres.sql.text.ComputedColumns;
 import reprise.postgres.sql.text.SetCommand;
 import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.state.base.RestoredCode;
+import reprise.run.UntestedPart;
 
 /**
  * Tells which requests vouch for nothing: a replay does not run them as their clients did, or does
@@ -21,6 +30,8 @@ import reprise.postgres.sql.text.Tokens;
  * @param computing as {@link UnseenEffects#computing} gives them
  * @param actors as {@link UnseenEffects#actors} gives them
  * @param demotesUser whether one of the capture's users is no longer a superuser
+ * @param settings the changed ones that can alter a result, in words
+ * @param upgrade null on production's versions
  */
 public record Untested(
     ChangeReach reach,
@@ -28,15 +39,28 @@ public record Untested(
     Set<String> computing,
     Set<String> actors,
     boolean concurrent,
-    boolean demotesUser) {
+    boolean demotesUser,
+    ResultReach results,
+    List<String> settings,
+    ComputedColumns computedColumns,
+    @Nullable UpgradeReach upgrade) {
   public static final Untested NONE =
-      new Untested(ChangeReach.NONE, ChangeReach.NONE, Set.of(), Set.of(), false, false);
+      new Untested(ChangeReach.NONE, ChangeReach.NONE, Set.of(), Set.of(), false, false, new ResultReach(Set.of(), null), List.of(), ComputedColumns.NONE, null);
+
+  private static final String NOT_SUPPORTED = "0A000";
+
+  /** A run that an earlier release began lacks some. */
+  public Untested {
+    results = Objects.requireNonNullElse(results, new ResultReach(computing, null));
+    settings = Objects.requireNonNullElse(settings, List.of());
+    computedColumns = Objects.requireNonNullElse(computedColumns, ComputedColumns.NONE);
+  }
 
   /**
    * @param sessions the most that the capture has at once
    */
   public static Untested of(
-      AsRestored restored, List<Deviation> changes, Users users, int sessions) {
+      AsRestored restored, Schema production, List<Deviation> changes, Users users, int sessions) {
     Set<String> computing = UnseenEffects.computing(restored);
     return new Untested(
         ChangeReach.ofWrites(restored, Deviation.inWords(changes)),
@@ -47,12 +71,23 @@ public record Untested(
         computing,
         computing.isEmpty() ? Set.of() : UnseenEffects.actors(restored, sessions > 1),
         sessions > 1,
-        users.hasDemoted());
+        users.hasDemoted(),
+        ResultReach.of(restored),
+        changes.stream().filter(Deviation::altersResults).map(Deviation::detail).toList(),
+        ComputedColumns.of(
+            restored.definitions.only("rule").all().stream()
+                .collect(Collectors.toMap(RestoredCode.Definition::name, RestoredCode.Definition::text, (a, b) -> a + ";" + b))),
+        Deviation.upgradeIn(changes).map(it -> UpgradeReach.of(it, restored, production)).orElse(null));
   }
 
   /** What a replay answers for such a request. */
   public static Outcome because(String why) {
-    return OutcomeBuilder.failed("0A000", why, 0).undecided();
+    return OutcomeBuilder.failed(NOT_SUPPORTED, why, 0).undecided();
+  }
+
+  /** Whether an outcome has the code that {@link #because} gives. */
+  public static boolean isOwnAnswer(Outcome outcome) {
+    return outcome.sqlState().equals(NOT_SUPPORTED);
   }
 
   /** The change by which a statement that is not run might end otherwise than in production. */
@@ -62,8 +97,33 @@ public record Untested(
 
   /** Why a review of an undecidable statement's results does not cover this run's. */
   public Optional<String> despiteDoubt(String statement) {
-    return ChangedCode.usedBy(statement, computing)
+    return results.from(statement)
         .map("a result that is in doubt differs, and its statement uses the changed %s"::formatted);
+  }
+
+  /** The versions and settings that may shape a statement's result. */
+  public Optional<String> serverBehindResult(String statement) {
+    return Stream.concat(upgradeIf(it -> it.reachesResultOf(statement)).stream(), settings.stream())
+        .reduce((a, b) -> a + " and " + b);
+  }
+
+  /** A change that may decide whether a statement fails. */
+  public Optional<String> changeBehindError(String statement) {
+    return reach.from(statement).map("it may meet a change (%s)"::formatted).or(() -> upgradeIf(it -> it.reaches(statement)));
+  }
+
+  /** The upgrade, in words. */
+  public Optional<String> anyUpgrade() {
+    return upgradeIf(_ -> true);
+  }
+
+  private Optional<String> upgradeIf(Predicate<UpgradeReach> reaches) {
+    return Optional.ofNullable(upgrade).filter(reaches).map(UpgradeReach::change);
+  }
+
+  /** What production's values stand in for in a step, and an upgrade may reach. */
+  public List<UntestedPart> replacedIn(Directions directions, String statement, boolean isBlock) {
+    return upgrade == null ? List.of() : upgrade.behind(directions.inputs.given, statement, isBlock);
   }
 
   /**

@@ -355,7 +355,7 @@ public final class Judge {
   private boolean hasProductionsSortKeys(Tokens sql) {
     return attempt.ticket.unchanged()
         || !(usesChangedCode()
-            || OrderBy.sortsOnCalls(sql)
+            || OrderBy.sortsOnCalls(sql, attempt.ticket.untested().computedColumns())
             || attempt.ticket.changes().stream().anyMatch(Deviation::altersSortKeys));
   }
 

@@ -9,10 +9,12 @@ import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
+import reprise.plan.format.Step;
 import reprise.postgres.connection.Pipe;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.replay.execute.ReplayAttempt;
 import reprise.postgres.replay.execute.ReplayConnection;
+import reprise.runtime.Futures;
 
 /**
  * Compares what a last try wrote with production's row changes. If it wrote the same rows, it stays
@@ -100,9 +102,7 @@ public final class Mending {
           new MendFindings.Mended(
               link.owner.position(),
               String.join(", ", directions.writtenTables),
-              steady
-                  && !isExcusedCount()
-                  && (found != Found.WRONG || race() == Directions.Race.NONE),
+              isTested(),
               attempt.ticket.untested().reach().from(text).orElse(""),
               found == Found.UNCOMPARED ? difference : "");
       String json = RowFunctions.bytea(Json.MAPPER.writeValueAsBytes(mended));
@@ -110,7 +110,22 @@ public final class Mending {
     }
   }
 
-  public CompletableFuture<Outcome> judge(Outcome judged, Outcome expected) {
+  private boolean isTested() {
+    return steady && !isExcusedCount() && (found != Found.WRONG || race() == Directions.Race.NONE);
+  }
+
+  public CompletableFuture<Outcome> judge(Outcome judged, Step.Work work) {
+    return judgeRows(judged, work.expected())
+        .thenCompose(
+            outcome ->
+                attempt.ticket.untested().anyUpgrade()
+                    .filter(_ -> outcome.isUndecided() && found != Found.SAME && !isTested())
+                    .map(it -> attempt.leaveUntested(work, "has its writes replaced by production's", it))
+                    .orElseGet(Futures::done)
+                    .thenApply(_ -> outcome));
+  }
+
+  private CompletableFuture<Outcome> judgeRows(Outcome judged, Outcome expected) {
     if (found != Found.WRONG) {
       return CompletableFuture.completedFuture(excuse(judged, expected));
     }

@@ -36,6 +36,7 @@ import reprise.postgres.replay.change.DefaultSettings;
 import reprise.postgres.replay.change.Deviation;
 import reprise.postgres.replay.change.Overrides;
 import reprise.postgres.replay.change.Untested;
+import reprise.postgres.replay.change.UpgradeReach;
 import reprise.postgres.replay.change.Users;
 import reprise.postgres.replay.compare.Races;
 import reprise.postgres.replay.compare.RowFunctions;
@@ -286,7 +287,17 @@ public final class TestServer implements TestDatabase {
     List<String> users = needs.users();
     var production = new Schema(captured);
     var test = new Schema(catalog);
-    List<String> settings = defaults.differences(users).stream().map(Deviation::name).toList();
+    int version =
+        Objects.requireNonNullElseGet(
+            captured.majorVersion(), () -> Archive.of(loop, vault, capture).majorVersion(database.url()));
+    List<Deviation> changes =
+        Stream.of(
+                defaults.differences(users),
+                roles.differences(),
+                UpgradeReach.versions(version, beginning.shell().extensions(), catalog, database))
+            .flatMap(List::stream)
+            .toList();
+    List<String> settings = changes.stream().filter(Deviation::altersResults).map(Deviation::name).toList();
     var replaced = new ReplacedValues(asRestored, production, test, settings);
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, token);
@@ -318,9 +329,7 @@ public final class TestServer implements TestDatabase {
     }
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
-    List<Deviation> changes =
-        Stream.concat(defaults.differences(users).stream(), roles.differences().stream()).toList();
-    if (isControl && !changes.isEmpty()) {
+    if (isControl && !Deviation.inWords(changes).isEmpty()) {
       throw Failure.refused(
           "unlike on production, " + String.join("; ", Deviation.inWords(changes)));
     }
@@ -346,12 +355,12 @@ public final class TestServer implements TestDatabase {
         replaced.untested(),
         unlike(capture, beginning, layout, asRestored),
         Overrides.of(defaults, roles, needs, asRestored, changes),
-        Untested.of(asRestored, changes, roles, needs.connections()),
+        Untested.of(asRestored, production, changes, roles, needs.connections()),
         ChangedRules.of(asRestored),
         StandIns.nameOf(database),
         borrowing(capture, asRestored, roles, startups),
         changes.isEmpty()
-            && Objects.equals(captured.majorVersion(), catalog.majorVersion())
+            && captured.majorVersion() != null
             && asked.restore(),
         asked.unordered(),
         isControl,

@@ -19,6 +19,7 @@ import reprise.model.Statement;
 import reprise.plan.format.Step;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.ChangedCode;
+import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.Login;
 import reprise.postgres.connection.OffLoop;
@@ -41,6 +42,8 @@ import reprise.postgres.state.describe.Beginning;
 import reprise.replay.ReplayBackend;
 import reprise.run.Runs;
 import reprise.run.Slice;
+import reprise.run.StatementName;
+import reprise.run.UntestedPart;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
@@ -52,6 +55,8 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
   public static final Method<Done, Long> CAPACITY =
       Method.of("postgres.capacity", Codec.DONE, Codec.LONG);
 
+  private static final int MOST_UNTESTED = 10_000;
+
   /**
    * What gateways join a run with.
    *
@@ -59,7 +64,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
    * @param settings those of the replay's own settings that the server has
    * @param types the test database's OIDs for production's own types
    * @param defaults the settings that each user's sessions start with
-   * @param changes how those differ from production's, in words
+   * @param changes how those, the users and the versions differ from production's
    * @param changedCode as {@link AsRestored#changedCode} gives them
    * @param earlierFormat whether the capture's steps need a {@link Migration}
    * @param user whom the sessions of production's URL's user become, or empty for the test URL's
@@ -166,10 +171,12 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
   private final Races races;
   private final BorrowedRoles borrowedRoles;
   private final Set<String> remarks = new HashSet<>();
+  private final Set<UntestedPart> untested = new HashSet<>();
   private final Set<String> provisional = new HashSet<>();
   private final Set<String> withdrawn = new HashSet<>();
   private final Watchdog watchdog;
   private @Nullable Failure loss;
+  private @Nullable CompletableFuture<Done> bypassesNoted;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final ServerReplay.Shared shared;
 
@@ -326,6 +333,36 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
   public CompletableFuture<Done> remark(String text) {
     return remarks.size() < Runs.MOST_REMARKS && remarks.add(text)
         ? outages.outlast(Outages.RECORDERS, () -> runs.remark(ticket.run, text))
+        : Futures.done();
+  }
+
+  /** Saves that a change may be why an undecidable step's statement does as {@code how} says. */
+  public CompletableFuture<Done> leaveUntested(Step.Work work, String how, String change) {
+    return leaveUntested(UntestedPart.of(StatementName.of(work.call().statement().label()), how, change));
+  }
+
+  /** No capture has the statements behind the rows that a step applies. */
+  CompletableFuture<Done> leaveBypassesUntested(String change) {
+    if (bypassesNoted == null) {
+      bypassesNoted =
+          outages
+              .outlast(Outages.RECORDERS, () -> RowUse.read(vault, ticket.captureFolder))
+              .thenCompose(
+                  rows ->
+                      Futures.forEach(
+                          rows.map(RowUse::tables).orElse(List.of()),
+                          8,
+                          it -> leaveUntested(UntestedPart.of("the writes to " + it + " that passed no gateway", change))));
+    }
+    return bypassesNoted;
+  }
+
+  CompletableFuture<Done> leaveUntested(UntestedPart part) {
+    if (untested.size() == MOST_UNTESTED) {
+      return remark("more parts are untested than a run can name");
+    }
+    return untested.add(part)
+        ? outages.outlast(Outages.RECORDERS, () -> runs.leaveUntested(ticket.run, part))
         : Futures.done();
   }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -15,7 +14,6 @@ import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.plan.format.Step;
-import reprise.postgres.analysis.effects.Difference;
 import reprise.postgres.connection.Pipe;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.raw.Exchange;
@@ -23,6 +21,7 @@ import reprise.postgres.raw.SessionState;
 import reprise.postgres.replay.change.Errors;
 import reprise.postgres.replay.change.Untested;
 import reprise.postgres.replay.compare.Answer;
+import reprise.postgres.replay.compare.ExcusedAnswer;
 import reprise.postgres.replay.compare.Judge;
 import reprise.postgres.replay.compare.Mending;
 import reprise.postgres.replay.compare.Preparations;
@@ -32,6 +31,7 @@ import reprise.postgres.replay.prepare.Fences;
 import reprise.postgres.replay.prepare.StandIns;
 import reprise.postgres.sql.text.PreparedTexts;
 import reprise.replay.ReplayBackend;
+import reprise.run.UntestedPart;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -287,28 +287,29 @@ final class ReplaySession implements ReplayBackend.Session {
         .compare(answered, batch.notices)
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
         .thenCompose(judge::excuse)
+.thenCompose(new ExcusedAnswer(attempt, work, directions, answer, text)::noteChanges)
         .thenCompose(
             judged ->
                 mending == null
                     ? CompletableFuture.completedFuture(judged)
-                    : mending.judge(judged, work.expected()))
+                    : mending.judge(judged, work))
         .thenCompose(judged -> attempt.judgeLogin(work, directions.action, text, judged))
-        .thenCompose(judged -> remarkOnDoubt(directions, text, judged))
+        .thenCompose(judged -> noteStandIns(work, directions, text).thenApply(_ -> judged))
         .thenCompose(judged -> attempt.divergence.judge(position, work.expected(), judged));
   }
 
-  /** A mended statement's changes are judged by its rows. */
-  private CompletableFuture<Outcome> remarkOnDoubt(
-      Directions directions, String text, Outcome judged) {
-    boolean inDoubt =
-        judged.isUndecided()
-            && (directions.excuses.contains(Difference.VALUES)
-                || directions.race != Directions.Race.NONE)
-            && directions.writtenTables.isEmpty();
-    return (inDoubt ? attempt.ticket.untested().despiteDoubt(text) : Optional.<String>empty())
-        .or(() -> attempt.ticket.untested().despiteStandIn(directions, text))
-        .map(why -> attempt.remark(why).thenApply(_ -> judged))
-        .orElseGet(() -> CompletableFuture.completedFuture(judged));
+  /** Notes the changes that production's values may have hidden in a step. */
+  private CompletableFuture<Done> noteStandIns(Step.Work work, Directions directions, String text) {
+    Untested untested = attempt.ticket.untested();
+    if (directions.action == Directions.Action.APPLY) {
+      return untested.anyUpgrade().map(attempt::leaveBypassesUntested).orElseGet(Futures::done);
+    }
+    CompletableFuture<Done> noted = untested.despiteStandIn(directions, text).map(attempt::remark).orElseGet(Futures::done);
+    boolean isBlock = attempt.shapeOf(work.call().statement()).isBlock;
+    for (UntestedPart part : untested.replacedIn(directions, text, isBlock)) {
+      noted = noted.thenCompose(_ -> attempt.leaveUntested(part));
+    }
+    return noted;
   }
 
   @Override

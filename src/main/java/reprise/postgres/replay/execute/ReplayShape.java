@@ -29,6 +29,7 @@ public final class ReplayShape {
   final String savepoint;
 
   final boolean resetsUser;
+  final boolean isBlock;
   final boolean canBeExplained;
 
   /** Whether it has {@link UnfencedCode}. */
@@ -70,6 +71,7 @@ public final class ReplayShape {
 
   private final boolean prepares;
   private final boolean executes;
+  private final boolean fetches;
 
   ReplayShape(String captured, boolean inline, DatabaseName database) {
     Tokens sql = Tokens.of(captured);
@@ -92,7 +94,8 @@ public final class ReplayShape {
     canBeExplained =
         (verb == Verb.QUERY || verb == Verb.DATA)
             && !sql.isAny(0, Set.of("call", "do", "explain", "prepare"));
-    setsByName = sql.has("set_config") || sql.is(0, "do");
+    isBlock = sql.is(0, "do");
+    setsByName = sql.has("set_config") || isBlock;
     needsAnswer =
         verb == Verb.MAINTENANCE
             || verb == Verb.COPY
@@ -102,6 +105,7 @@ public final class ReplayShape {
     subject = SessionTrail.subjectOf(sql);
     prepares = sql.is(0, "prepare");
     executes = sql.is(0, "execute");
+    fetches = sql.isAny(0, Set.of("fetch", "move"));
   }
 
   boolean meetsChangedType(int parameter) {
@@ -117,10 +121,13 @@ public final class ReplayShape {
     return command.text() + (command.is(command.size() - 1, "nowait") ? "" : " NOWAIT");
   }
 
-  /** Takes each of a session's statements in turn, and gives an EXECUTE with what it runs. */
+  /** Takes each of a session's statements in turn, and gives an EXECUTE or a FETCH with what it runs. */
   String meaning(Statement captured, PreparedTexts session) {
     if (prepares) {
       session.note(captured.text());
+    }
+    if (fetches) {
+      return captured.label();
     }
     return executes ? session.expand(captured.text()) : captured.text();
   }

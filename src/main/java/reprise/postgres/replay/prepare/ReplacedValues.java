@@ -13,6 +13,7 @@ import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.replay.database.AsRestored;
 import reprise.postgres.replay.database.ProductionNames;
 import reprise.postgres.sql.text.FreshCalls;
+import reprise.postgres.sql.text.SteadySql;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.state.base.RestoredCode;
 import reprise.postgres.state.base.RestoredCode.Definition;
@@ -42,8 +43,12 @@ public final class ReplacedValues {
   /** The names by which a default may come to another value than production's. */
   private final Set<String> suspects;
 
+  /** Whether a setting has changed whose readers are not known by name. */
+  private final boolean hasUnlistedSetting;
+
+  
   /**
-   * @param settings the names of those that differ from production's
+   * @param settings the names of those that differ from production's, and can alter a value
    */
   public ReplacedValues(
       AsRestored restored, Schema production, Schema test, List<String> settings) {
@@ -68,6 +73,7 @@ public final class ReplacedValues {
             .toList();
     RestoredCode code = restored.definitions.only("routine|operator");
     var names = new HashSet<>(restored.changedCode());
+    boolean unlisted = false;
     if (!names.isEmpty()) {
       // Dynamic SQL may compute the name of what it runs.
       names.add("execute");
@@ -89,10 +95,17 @@ public final class ReplacedValues {
                 .filter(it -> it.language().matches("sql|plpgsql"))
                 .forEach(it -> names.add(it.name()));
         case "TimeZone", "DateStyle" -> names.addAll(CLOCKS);
-        default -> names.addAll(setting.contains(".") ? Set.of("current_setting") : Set.of());
+        case "default_text_search_config" ->
+            names.addAll(
+                Tokens.words(
+                    "to_tsvector json_to_tsvector jsonb_to_tsvector to_tsquery plainto_tsquery phraseto_tsquery websearch_to_tsquery ts_headline get_current_ts_config @@"));
+        case "IntervalStyle" -> names.addAll(Tokens.words("interval age make_interval"));
+        default -> unlisted |= !setting.contains(".");
       }
+      names.add("current_setting");
     }
     suspects = code.withUsers(names);
+    hasUnlistedSetting = unlisted;
   }
 
   /** The columns and sequences whose values something other than production's code makes. */
@@ -124,7 +137,8 @@ public final class ReplacedValues {
   boolean isChanged(Catalog.Relation table, Catalog.Column column) {
     String original = original(table, column);
     return restored.isChanged("default", id(table, column))
-        || (new Definition("", "", "", original).mayUse(suspects)
+        || (hasUnlistedSetting && !SteadySql.is(Tokens.of(original), Set.of()))
+ || (new Definition("", "", "", original).mayUse(suspects)
             && !(column.type() == TIMESTAMPTZ && original.matches("(clock|statement)_\\w+\\(\\)")));
   }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -83,7 +82,7 @@ final class RowFindings {
     RowLog log = RowLog.open(loop, vault, folder).orElseThrow();
     CaptureBoundary first = Beginning.read(loop, vault, folder).moment();
     CaptureBoundary last = End.read(loop, vault, folder).moment();
-    noteUpgrade(first.catalog());
+    ticket.untested().anyUpgrade().ifPresent(_ -> noteUpgrade());
     var window = new RowLog.Window(log, first.snapshot(), last.snapshot(), commits);
     Overwrites.differences(database, window).forEach(this::judgeOverwrite);
     List<List<String>> tables =
@@ -104,16 +103,13 @@ final class RowFindings {
     }
   }
 
-  private void noteUpgrade(Catalog production) {
-    long version = database.number("SELECT current_setting('server_version_num')::int / 10000");
-    if (version == Objects.requireNonNullElse(production.majorVersion(), 0)) {
-      return;
-    }
-    String notRun = "PostgreSQL %d, a new version, did not run %s.";
+  private void noteUpgrade() {
+    String notRun = "The test server, on a new version, did not run %s.";
     if (use.orElseThrow().strays() > 0) {
-      notes.add(notRun.formatted(version, "the statements that bypassed the gateways"));
+ notes.add(notRun.formatted("the statements that bypassed the gateways"));
     }
-    new MendFindings(database).untested().ifPresent(it -> notes.add(notRun.formatted(version, it)));
+    new MendFindings(database).untested().ifPresent(it -> notes.add(notRun.formatted(it)));
+    
   }
 
   /** The qualified names of those that hold a table's rows. */

@@ -34,7 +34,6 @@ import reprise.postgres.replay.execute.ReplayAttempt;
 import reprise.postgres.replay.prepare.Disturbances;
 import reprise.postgres.replay.prepare.LeftAlone;
 import reprise.postgres.state.advance.BaseState;
-import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureFormat;
 import reprise.postgres.state.describe.End;
@@ -156,16 +155,11 @@ public record RunFinisher(
               }
             });
     positions.accept();
-    if (!ticket.changes().isEmpty()) {
-      notes.add(
-          "Unlike on production, " + String.join("; ", Deviation.inWords(ticket.changes())) + ".");
+    List<String> unlike = Deviation.inWords(ticket.changes());
+    if (!unlike.isEmpty()) {
+      notes.add("Unlike on production, " + String.join("; ", unlike) + ".");
     }
-    Integer version =
-        format.needsMigration()
-            ? Integer.valueOf(Archive.of(loop, vault, capture).majorVersion(database.url()))
-            : last.majorVersion();
-    boolean upgraded = !Objects.equals(version, catalog.majorVersion());
-    String untested = untested(positions, rows, contents, last, catalog, upgraded);
+    String untested = untested(positions, rows, contents, last, catalog);
     notes.addAll(notifications.notes());
     return new FinalState(
         contents.digests(),
@@ -282,8 +276,7 @@ public record RunFinisher(
       RowFindings rows,
       Contents contents,
       Catalog production,
-      Catalog test,
-      boolean upgraded) {
+      Catalog test) {
     var untested = new ArrayList<>(positions.findings());
     var changed = new HashSet<>(ticket.changedCode());
     if (ticket.changes().stream().anyMatch(it -> it.isSetting("session_replication_role"))) {
@@ -305,7 +298,7 @@ public record RunFinisher(
             .untested()
             .reach()
             .fromAnywhere()
-            .or(() -> Optional.of("the server's version").filter(_ -> upgraded));
+            .or(() -> ticket.untested().anyUpgrade().map("the server's version (%s)"::formatted));
     if (!contents.unknown().isEmpty()) {
       changes
           .map(

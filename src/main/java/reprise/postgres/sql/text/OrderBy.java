@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reprise.pgwire.Backend;
@@ -26,13 +27,7 @@ public record OrderBy(List<Integer> shown, boolean hides) {
   private static final Set<Integer> TEXT_TYPES = Set.of(25, 1043);
   private static final int NUMERIC = 1700;
 
-  /** Keywords, and built-in functions that no dictionary, extension or version alters. */
-  private static final Set<String> FIXED_CALLS =
-      Tokens.words(
-          "count sum min max avg coalesce nullif greatest least cast row in and or not when then"
-              + " else lower upper length char_length concat left right substr substring trim"
-              + " position abs round trunc floor ceil mod date date_trunc date_part extract"
-              + " array_position");
+  
 
   /** {@code plainText} is false if a collation may count different strings as equal. */
   public static OrderBy of(Tokens sql, List<Backend.Column> columns, boolean plainText) {
@@ -54,24 +49,17 @@ public record OrderBy(List<Integer> shown, boolean hides) {
     return shown.isEmpty() && !hides;
   }
 
-  /** Whether an item calls a function, itself or through the result's column that it names. */
-  public static boolean sortsOnCalls(Tokens sql) {
+  /** Whether an item calls a function, itself or through a column that it names. */
+  public static boolean sortsOnCalls(Tokens sql, ComputedColumns computed) {
     Tokens query = query(sql);
     List<Tokens> items = items(query);
-    return items.stream().anyMatch(OrderBy::calls)
-        || query.slice(1, endOfSelectList(query)).split(",").stream()
-            .filter(OrderBy::calls)
+    Predicate<Tokens> calls = computed.usersIn(query).or(it -> !SteadySql.is(it, Set.of()));
+    return items.stream().anyMatch(calls) || query.slice(1, endOfSelectList(query)).split(",").stream()
+            .filter(calls)
             .anyMatch(column -> items.stream().anyMatch(item -> mayName(item, column)));
   }
 
-  private static boolean calls(Tokens expression) {
-    return IntStream.range(0, expression.size())
-        .anyMatch(
-            i ->
-                expression.is(i + 1, "(")
-                    && !expression.name(i).isEmpty()
-                    && !expression.isAny(i, FIXED_CALLS));
-  }
+  
 
   private static boolean mayName(Tokens item, Tokens column) {
     return item.size() == 1

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
 
 /**
@@ -23,6 +24,7 @@ import reprise.postgres.connection.Database;
  * @param extensions their names and versions, or null before format 7
  * @param publicSchema null if there is none, and before format 8.
  * @param roleList for a cluster that cannot ask production. Null before format 8.
+ * @param custom as {@link CustomSettings} gives them, or null if the capture did not record them
  */
 public record DatabaseProperties(
     String options,
@@ -36,7 +38,8 @@ public record DatabaseProperties(
     @Nullable List<LoginRule> loginRules,
     @Nullable List<String> extensions,
     @Nullable PublicSchema publicSchema,
-    @Nullable RoleList roleList) {
+    @Nullable RoleList roleList,
+@Nullable Map<String, String> custom) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -88,7 +91,8 @@ public record DatabaseProperties(
         LoginRule.all(database).orElse(null),
         extensionsOf(database),
         PublicSchema.of(database),
-        RoleList.of(database).withoutDefaults());
+        RoleList.of(database).withoutDefaults(),
+CustomSettings.of(database, Catalog.read(database)));
   }
 
   public static List<String> extensionsOf(Database database) {
