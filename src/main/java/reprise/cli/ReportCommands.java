@@ -124,10 +124,13 @@ final class ReportCommands {
     CompletableFuture<Reply> run(Context context) {
       return named(context, run)
           .thenCompose(name -> write(context, name))
-          .thenApply(written -> reply(acceptFile == null ? 0 : written.content().verdict().exitCode, written));
+          .thenApply(
+              written ->
+                  reply(acceptFile == null ? 0 : written.content().verdict().exitCode, written));
     }
 
-    private CompletableFuture<Reports.Written<reprise.report.Report>> write(Context context, String name) {
+    private CompletableFuture<Reports.Written<reprise.report.Report>> write(
+        Context context, String name) {
       Reports reports = reports(context);
       return acceptFile == null
           ? reports.write(name, !noValues, context.progress())

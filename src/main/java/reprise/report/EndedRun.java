@@ -74,7 +74,7 @@ record EndedRun(
         tally.errors(),
         undecidable.statements(),
         undecidable.untested,
-undecidable.file(),
+        undecidable.file(),
         closing.caveats().stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),

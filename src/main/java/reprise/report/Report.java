@@ -65,7 +65,7 @@ public record Report(
     List<ErrorChange> errors,
     List<UndecidableStatement> undecidableStatements,
     List<Untested> untested,
-@Nullable String undecidableList,
+    @Nullable String undecidableList,
     List<Caveat> caveats,
     List<Gap> missing,
     Speed speed,
@@ -127,7 +127,8 @@ public record Report(
           case REGRESSIONS -> regressions();
           case REFUSED, INCONCLUSIVE -> "The run neither shows a regression nor rules one out.";
         };
-    return Stream.of(stretchNote(), grounds, untestedNote(), slicesNote(), Words.missing(missing).strip())
+    return Stream.of(
+            stretchNote(), grounds, untestedNote(), slicesNote(), Words.missing(missing).strip())
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
   }
@@ -177,7 +178,8 @@ public record Report(
 
   /** Says how to accept the undecidable statements, or is empty if all are accepted. */
   public String acceptAdvice() {
-    return undecidableStatements.stream().allMatch(UndecidableStatement::accepted) && untested.stream().allMatch(Untested::accepted)
+    return undecidableStatements.stream().allMatch(UndecidableStatement::accepted)
+            && untested.stream().allMatch(Untested::accepted)
         ? ""
         : "To accept them, review this list and give it to `report --accept` or `reprise replay"
             + " --accept`: "

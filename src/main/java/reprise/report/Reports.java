@@ -86,11 +86,15 @@ public final class Reports {
         ended(run)
             .thenCompose(
                 ended ->
-                    runs.acceptedBy(run, accepted).thenCompose(covered ->
+                    runs.acceptedBy(run, accepted)
+                        .thenCompose(
+                            covered ->
                                 ended(
                                     ended.info(),
                                     Acceptance.judgeAgain(
-                                        ended.result(), ended.info().allowUndecidable(), covered))));
+                                        ended.result(),
+                                        ended.info().allowUndecidable(),
+                                        covered))));
     return write(judged, completedFuture(accepted), values, progress);
   }
 

@@ -17,7 +17,10 @@ import reprise.run.StatementName;
 import reprise.run.Undecidable;
 import reprise.run.UntestedPart;
 
-/** Lists a run's undecidable statements and untested parts, for the reports and for {@code --accept}. */
+/**
+ * Lists a run's undecidable statements and untested parts, for the reports and for {@code
+ * --accept}.
+ */
 final class UndecidableList {
   private static final Decoder WHOLE = new Decoder(true);
   private static final Decoder NO_VALUES = new Decoder(false);
@@ -28,10 +31,15 @@ final class UndecidableList {
   private final Path file;
   final List<Report.Untested> untested;
 
-  UndecidableList(Decoder decoder, Set<StatementName> accepted, List<UntestedPart> untested, Path file) {
+  UndecidableList(
+      Decoder decoder, Set<StatementName> accepted, List<UntestedPart> untested, Path file) {
     this.decoder = decoder;
-    this.untested = untested.stream().map(it -> new Report.Untested(it.name(), it.what(), it.isIn(accepted))).toList();
-    this.accepted = Accepted.statements(accepted, untested).stream().map(StatementName::toString).toList();
+    this.untested =
+        untested.stream()
+            .map(it -> new Report.Untested(it.name(), it.what(), it.isIn(accepted)))
+            .toList();
+    this.accepted =
+        Accepted.statements(accepted, untested).stream().map(StatementName::toString).toList();
     this.file = file;
   }
 
@@ -91,8 +99,11 @@ final class UndecidableList {
               : it.name() + "  " + Words.label(NO_VALUES.label(it.statement()), 500) + "\n");
     }
     if (!report.untested().isEmpty()) {
-      out.append("\n# A change may reach these, and the run could not test them. Check each by hand.\n");
-      report.untested().forEach(it -> out.append(it.name() + "  " + Words.label(it.what(), 500) + "\n"));
+      out.append(
+          "\n# A change may reach these, and the run could not test them. Check each by hand.\n");
+      report
+          .untested()
+          .forEach(it -> out.append(it.name() + "  " + Words.label(it.what(), 500) + "\n"));
     }
     return out.toString();
   }

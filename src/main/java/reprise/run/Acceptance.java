@@ -12,7 +12,8 @@ public final class Acceptance {
   private static final String HINT = "; --accept takes a list of statements";
   private static final Pattern OBJECTION =
       Pattern.compile(
-          "(?s)[\\d,]+ (?:requests? \\w+ undecidable|parts? \\w+ untested) and not accepted .*?of statements(; )?");
+          "(?s)[\\d,]+ (?:requests? \\w+ undecidable|parts? \\w+ untested) and not accepted .*?of"
+              + " statements(; )?");
 
   private Acceptance() {}
 

@@ -26,7 +26,9 @@ public record Accepted(long requests, List<UntestedPart> left) {
   public static Set<StatementName> statements(
       Set<StatementName> names, List<UntestedPart> untested) {
     var statements = new HashSet<>(names);
-    untested.stream().filter(it -> !it.isIn(names)).forEach(it -> statements.remove(it.statement()));
+    untested.stream()
+        .filter(it -> !it.isIn(names))
+        .forEach(it -> statements.remove(it.statement()));
     return statements;
   }
 }

@@ -19,7 +19,8 @@ public record StatementName(long hash) {
   private static final int DIGITS = 12;
 
   /** A regular expression for a name, or for that of an {@link UntestedPart}. */
-  static final String SYNTAX = "(?:" + PREFIX + "|" + UntestedPart.PREFIX + ")\\p{XDigit}{" + DIGITS + "}";
+  static final String SYNTAX =
+      "(?:" + PREFIX + "|" + UntestedPart.PREFIX + ")\\p{XDigit}{" + DIGITS + "}";
 
   private static final Codec<StatementName> CODEC =
       new Codec<>((name, out) -> out.varint(name.hash), in -> new StatementName(in.varint()));

@@ -136,16 +136,20 @@ final class Rig implements AutoCloseable {
     return withOwnPrograms(arguments.toArray(String[]::new));
   }
 
-  /** The option that accepts the writes to these tables which bypassed the gateways, on an upgrade. */
+  /**
+   * The option that accepts the writes to these tables which bypassed the gateways, on an upgrade.
+   */
   String acceptingBypassesTo(String... tables) {
     try {
-      String upgrade = "PostgreSQL is %s and was %s".formatted(versionOf(test), versionOf(production));
+      String upgrade =
+          "PostgreSQL is %s and was %s".formatted(versionOf(test), versionOf(production));
       List<String> names =
           Stream.of(tables)
               .map("the writes to public.%s that passed no gateway"::formatted)
               .map(it -> UntestedPart.of(it, upgrade).name())
               .toList();
-      return "--accept=" + Files.write(Files.createTempFile(cluster.folder(), "accepted", ""), names);
+      return "--accept="
+          + Files.write(Files.createTempFile(cluster.folder(), "accepted", ""), names);
     } catch (IOException | SQLException error) {
       throw new AssertionError(error);
     }

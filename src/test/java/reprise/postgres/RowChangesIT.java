@@ -175,7 +175,8 @@ class RowChangesIT {
               client(read);
             });
     String accepting = rig.acceptingBypassesTo("audit", "child", "high", "low", "parent", "twins");
-    assertThat(rig.expectConsistent(rig.replay(capture, accepting)).get("reason").asString()).contains("2 transactions that wrote to public.audit, public.child", "first transaction ");
+    assertThat(rig.expectConsistent(rig.replay(capture, accepting)).get("reason").asString())
+        .contains("2 transactions that wrote to public.audit, public.child", "first transaction ");
   }
 
   @Test

@@ -138,7 +138,8 @@ class SlicesIT {
   private static void expectWholeVerdictDespite(Runnable loss) {
     long before = replayedOnSecond();
     try (Running replay =
-        rig.cluster.start("replay", mixed, "--slices", "3", "--speed", "0.2", "--json", accepting)) {
+        rig.cluster.start(
+            "replay", mixed, "--slices", "3", "--speed", "0.2", "--json", accepting)) {
       LocalCluster.awaitUntil("a slice is under way", () -> replayedOnSecond() > before + 50);
       loss.run();
       JsonNode sliced = rig.expectConsistent(replay.await());
@@ -154,7 +155,8 @@ class SlicesIT {
 
   @Test
   void aStretchStartsOnProductionsRows() {
-    JsonNode stretch = rig.expectConsistent(rig.replay(mixed, "--from", "1500", "--until", "2000", accepting));
+    JsonNode stretch =
+        rig.expectConsistent(rig.replay(mixed, "--from", "1500", "--until", "2000", accepting));
 
     assertThat(stretch.at("/stretch/from").asLong()).isBetween(1000L, 1500L);
     assertThat(stretch.get("requests").asLong()).isBetween(300L, 1000L);
@@ -176,7 +178,9 @@ class SlicesIT {
             });
 
     for (long from : new long[] {30, 31}) {
-      JsonNode stretch = rig.expectConsistent(rig.replay(capture, "--from", "" + from, rig.acceptingBypassesTo("t")));
+      JsonNode stretch =
+          rig.expectConsistent(
+              rig.replay(capture, "--from", "" + from, rig.acceptingBypassesTo("t")));
 
       assertThat(stretch.at("/stretch/from").asLong()).isEqualTo(from);
       assertThat(stretch.get("reads_compared").asLong()).isEqualTo(1);

@@ -124,7 +124,8 @@ class UndecidableReportIT {
     assertThat(list).content().contains("random()").doesNotContain("clock");
 
     String run = first.get("run").asString();
-    JsonNode again = rig.cluster.run("report", run, "--accept", list.toString(), "--json").expect(4).json();
+    JsonNode again =
+        rig.cluster.run("report", run, "--accept", list.toString(), "--json").expect(4).json();
     assertThat(again.get("verdict").asString()).isEqualTo("inconclusive");
     assertThat(again.get("reason").asString()).startsWith("1 request");
     again = rig.cluster.json("report", run, "--accept", whole.toString());

@@ -20,13 +20,17 @@ class AcceptanceTest {
     assertThat(accepted.verdict()).isEqualTo(Verdict.CONSISTENT);
     assertThat(accepted.reason()).isEqualTo("A note.");
     assertThat(Acceptance.judgeAgain(accepted, 0, requests(0))).isEqualTo(first);
-    assertThat(Acceptance.judgeAgain(first, 0, requests(1)).verdict()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(Acceptance.judgeAgain(first, 1, requests(1)).verdict()).isEqualTo(Verdict.CONSISTENT);
+    assertThat(Acceptance.judgeAgain(first, 0, requests(1)).verdict())
+        .isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(Acceptance.judgeAgain(first, 1, requests(1)).verdict())
+        .isEqualTo(Verdict.CONSISTENT);
   }
 
   @Test
   void noListExcusesAnotherCause() {
-    assertThat(Acceptance.judgeAgain(result(Verdict.INCONCLUSIVE, OBJECTION + "; untested"), 0, requests(2)))
+    assertThat(
+            Acceptance.judgeAgain(
+                result(Verdict.INCONCLUSIVE, OBJECTION + "; untested"), 0, requests(2)))
         .isEqualTo(result(Verdict.INCONCLUSIVE, "untested"));
     RunResult regressed = result(Verdict.REGRESSIONS, "");
     assertThat(Acceptance.judgeAgain(regressed, 0, requests(2))).isEqualTo(regressed);
@@ -34,7 +38,8 @@ class AcceptanceTest {
 
   @Test
   void anEarlierReleasesRunDoesNotSayWhatElseWasAgainstIt() {
-    RunResult again = Acceptance.judgeAgain(result(Verdict.INCONCLUSIVE, OBJECTION), 0, requests(2));
+    RunResult again =
+        Acceptance.judgeAgain(result(Verdict.INCONCLUSIVE, OBJECTION), 0, requests(2));
     assertThat(again.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(again.reason()).contains("new replay");
   }
@@ -45,8 +50,11 @@ class AcceptanceTest {
     RunResult first = Acceptance.judgeAgain(result(Verdict.CONSISTENT, "A note."), 100, left);
     assertThat(first.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(Acceptance.parts(first.reason()))
-        .isEqualTo(new Acceptance.Parts("1 part is untested and not accepted (a default, where it is new)", "A note."));
-    assertThat(Acceptance.judgeAgain(first, 0, requests(2)).verdict()).isEqualTo(Verdict.CONSISTENT);
+        .isEqualTo(
+            new Acceptance.Parts(
+                "1 part is untested and not accepted (a default, where it is new)", "A note."));
+    assertThat(Acceptance.judgeAgain(first, 0, requests(2)).verdict())
+        .isEqualTo(Verdict.CONSISTENT);
   }
 
   @Test
@@ -54,7 +62,8 @@ class AcceptanceTest {
     StatementName name = StatementName.of("SELECT f()");
     var part = UntestedPart.of(name, "now fails", "it is new");
     assertThat(Accepted.statements(Set.of(name), List.of(part))).isEmpty();
-    assertThat(Accepted.statements(Set.of(name, StatementName.parse(part.name())), List.of(part))).contains(name);
+    assertThat(Accepted.statements(Set.of(name, StatementName.parse(part.name())), List.of(part)))
+        .contains(name);
     assertThat(UntestedPart.CODEC.decode(UntestedPart.CODEC.encode(part))).isEqualTo(part);
   }
 

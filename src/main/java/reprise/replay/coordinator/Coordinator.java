@@ -298,7 +298,15 @@ final class Coordinator {
                 job.doubts()
                     .withRun(state.doubts())
                     .mismatches(runs, job.info().run())
-                    .thenCombine(runs.untested(job.info().run()), (first, untested) -> Verdicts.ofFinished(job, standing, Accepted.by(job.accepted(), ledger.saved().undecidable(), untested), state, first)))
+                    .thenCombine(
+                        runs.untested(job.info().run()),
+                        (first, untested) ->
+                            Verdicts.ofFinished(
+                                job,
+                                standing,
+                                Accepted.by(job.accepted(), ledger.saved().undecidable(), untested),
+                                state,
+                                first)))
         .exceptionally(
             error -> {
               stopCause = Failure.codeOf(error);

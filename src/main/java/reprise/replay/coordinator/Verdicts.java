@@ -90,9 +90,7 @@ public final class Verdicts {
           false);
     }
     String unsure =
-        Stream.of(
-                unsure(info, counts, accepted, differing),
-                state.untested())
+        Stream.of(unsure(info, counts, accepted, differing), state.untested())
             .filter(why -> !why.isEmpty())
             .collect(Collectors.joining("; "));
     boolean acceptable =
@@ -163,7 +161,8 @@ public final class Verdicts {
   }
 
   /** Why a run with no regression is still not consistent, or empty. */
-  public static String unsure(RunInfo info, Counts counts, Accepted accepted, List<String> differing) {
+  public static String unsure(
+      RunInfo info, Counts counts, Accepted accepted, List<String> differing) {
     if (!differing.isEmpty()) {
       return "writes that cannot be repeated exactly may be why these tables differ: "
           + String.join(", ", differing);

@@ -126,7 +126,7 @@ final class Totals {
         .thenCompose(_ -> log.save(timings.timings()))
         .thenCompose(_ -> runs.abandonOtherTries(info.run(), log))
         .thenCompose(_ -> runs.accepted(info.run()))
-.thenCompose(names -> runs.acceptedBy(info.run(), names))
+        .thenCompose(names -> runs.acceptedBy(info.run(), names))
         .thenApply(accepted -> result(stopped, accepted, elapsedMillis))
         .thenCompose(result -> runs.withAbandoned(info.run(), result))
         .thenCompose(

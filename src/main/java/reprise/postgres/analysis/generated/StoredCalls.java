@@ -175,7 +175,9 @@ public final class StoredCalls {
     return given;
   }
 
-  /** Whether a time lies outside its transaction, so that no trigger there read it off the clock. */
+  /**
+   * Whether a time lies outside its transaction, so that no trigger there read it off the clock.
+   */
   private static boolean isNoClock(String cell, Site site, long began, long committed) {
     if (site.type == TIMESTAMP || began == 0 || committed < began) {
       return false;

@@ -45,7 +45,10 @@ public record Deviation(Kind kind, String name, String detail) {
 
   /** The other versions among them, in words. */
   public static Optional<String> upgradeIn(List<Deviation> all) {
-    return all.stream().filter(it -> it.kind == Kind.VERSION).map(Deviation::detail).reduce((a, b) -> a + " and " + b);
+    return all.stream()
+        .filter(it -> it.kind == Kind.VERSION)
+        .map(Deviation::detail)
+        .reduce((a, b) -> a + " and " + b);
   }
 
   /** All but the versions. */
@@ -59,7 +62,8 @@ public record Deviation(Kind kind, String name, String detail) {
 
   /** Whether it is a setting that can alter a computed value. */
   public boolean altersResults() {
-    return kind == Kind.SETTING && (DefaultSettings.ALTER_RESULTS.contains(name) || altersMeaning());
+    return kind == Kind.SETTING
+        && (DefaultSettings.ALTER_RESULTS.contains(name) || altersMeaning());
   }
 
   boolean onlyTunes() {

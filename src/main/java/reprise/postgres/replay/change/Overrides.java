@@ -62,8 +62,7 @@ public record Overrides(
     untested.addAll(defaults.messageLevels(needs));
     untested.addAll(
         Authentication.changes(restored.database, defaults.beginning.shell(), users.names));
-    boolean upgraded =
-        Deviation.upgradeIn(changes).isPresent();
+    boolean upgraded = Deviation.upgradeIn(changes).isPresent();
     untested.addAll(
         loginTriggers(restored, Deviation.inWords(changes), upgraded && !users.names.isEmpty()));
     untested.addAll(Notifiers.changedRules(restored));

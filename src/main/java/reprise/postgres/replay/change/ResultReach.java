@@ -23,25 +23,36 @@ public record ResultReach(Set<String> names, @Nullable String dynamic) {
 
   static ResultReach of(AsRestored restored) {
     List<String> changed =
-        ChangeReach.changes(restored).filter(ResultReach::shapes).map(Definition::name).sorted().toList();
+        ChangeReach.changes(restored)
+            .filter(ResultReach::shapes)
+            .map(Definition::name)
+            .sorted()
+            .toList();
     if (changed.isEmpty()) {
       return new ResultReach(Set.of(), null);
     }
     Set<String> names =
-        withUsers(restored, Stream.concat(changed.stream(), Stream.of(ChangeReach.EXECUTE, "query_to_xml")).toList());
+        withUsers(
+            restored,
+            Stream.concat(changed.stream(), Stream.of(ChangeReach.EXECUTE, "query_to_xml"))
+                .toList());
     // A client's own EXECUTE comes with the text that it runs.
     names.remove(ChangeReach.EXECUTE);
     return new ResultReach(names, changed.getFirst());
   }
 
   static boolean shapes(Definition it) {
-    return it.kind().matches(KINDS) || (it.kind().equals("trigger") && it.text().contains(" INSTEAD OF "));
+    return it.kind().matches(KINDS)
+        || (it.kind().equals("trigger") && it.text().contains(" INSTEAD OF "));
   }
 
   /** The names, and those of all whose results they may shape. */
   static Set<String> withUsers(AsRestored restored, Collection<String> names) {
     return new RestoredCode(
-            restored.definitions.all().stream().filter(ResultReach::shapes).flatMap(ChangeReach::leads).toList())
+            restored.definitions.all().stream()
+                .filter(ResultReach::shapes)
+                .flatMap(ChangeReach::leads)
+                .toList())
         .withUsers(names);
   }
 

@@ -17,12 +17,10 @@ final class TypeInference {
 
   private TypeInference() {}
 
-  /**
-   * A request can carry a changed type to another table, so a change anywhere counts.
-   */
+  /** A request can carry a changed type to another table, so a change anywhere counts. */
   static boolean isProductions(
       DefaultSettings defaults, AsRestored restored, List<Deviation> changes) {
-    return  DatabaseProperties.extensionsOf(restored.database)
+    return DatabaseProperties.extensionsOf(restored.database)
             .equals(defaults.beginning.shell().extensions())
         && changes.stream().allMatch(Deviation::onlyTunes)
         && Stream.concat(restored.changed().all().stream(), restored.replaced().all().stream())

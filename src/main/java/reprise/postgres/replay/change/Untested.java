@@ -45,7 +45,17 @@ public record Untested(
     ComputedColumns computedColumns,
     @Nullable UpgradeReach upgrade) {
   public static final Untested NONE =
-      new Untested(ChangeReach.NONE, ChangeReach.NONE, Set.of(), Set.of(), false, false, new ResultReach(Set.of(), null), List.of(), ComputedColumns.NONE, null);
+      new Untested(
+          ChangeReach.NONE,
+          ChangeReach.NONE,
+          Set.of(),
+          Set.of(),
+          false,
+          false,
+          new ResultReach(Set.of(), null),
+          List.of(),
+          ComputedColumns.NONE,
+          null);
 
   private static final String NOT_SUPPORTED = "0A000";
 
@@ -76,8 +86,14 @@ public record Untested(
         changes.stream().filter(Deviation::altersResults).map(Deviation::detail).toList(),
         ComputedColumns.of(
             restored.definitions.only("rule").all().stream()
-                .collect(Collectors.toMap(RestoredCode.Definition::name, RestoredCode.Definition::text, (a, b) -> a + ";" + b))),
-        Deviation.upgradeIn(changes).map(it -> UpgradeReach.of(it, restored, production)).orElse(null));
+                .collect(
+                    Collectors.toMap(
+                        RestoredCode.Definition::name,
+                        RestoredCode.Definition::text,
+                        (a, b) -> a + ";" + b))),
+        Deviation.upgradeIn(changes)
+            .map(it -> UpgradeReach.of(it, restored, production))
+            .orElse(null));
   }
 
   /** What a replay answers for such a request. */
@@ -97,7 +113,8 @@ public record Untested(
 
   /** Why a review of an undecidable statement's results does not cover this run's. */
   public Optional<String> despiteDoubt(String statement) {
-    return results.from(statement)
+    return results
+        .from(statement)
         .map("a result that is in doubt differs, and its statement uses the changed %s"::formatted);
   }
 
@@ -109,7 +126,10 @@ public record Untested(
 
   /** A change that may decide whether a statement fails. */
   public Optional<String> changeBehindError(String statement) {
-    return reach.from(statement).map("it may meet a change (%s)"::formatted).or(() -> upgradeIf(it -> it.reaches(statement)));
+    return reach
+        .from(statement)
+        .map("it may meet a change (%s)"::formatted)
+        .or(() -> upgradeIf(it -> it.reaches(statement)));
   }
 
   /** The upgrade, in words. */
@@ -123,7 +143,9 @@ public record Untested(
 
   /** What production's values stand in for in a step, and an upgrade may reach. */
   public List<UntestedPart> replacedIn(Directions directions, String statement, boolean isBlock) {
-    return upgrade == null ? List.of() : upgrade.behind(directions.inputs.given, statement, isBlock);
+    return upgrade == null
+        ? List.of()
+        : upgrade.behind(directions.inputs.given, statement, isBlock);
   }
 
   /**

@@ -66,7 +66,12 @@ public record UpgradeReach(
       String name = now.substring(0, now.lastIndexOf(' '));
       for (String before : Objects.requireNonNullElse(extensions, List.<String>of())) {
         if (before.startsWith(name + " ") && !before.equals(now)) {
-          String detail = name + " is" + now.substring(name.length()) + " and was" + before.substring(name.length());
+          String detail =
+              name
+                  + " is"
+                  + now.substring(name.length())
+                  + " and was"
+                  + before.substring(name.length());
           versions.add(new Deviation(Deviation.Kind.VERSION, name, detail));
         }
       }
@@ -80,7 +85,8 @@ public record UpgradeReach(
     own.removeAll(subjects(all, it -> it.kind().equals("routine") && !isReadable(it)));
     List<Definition> unsteady = all.stream().filter(it -> !isSteady(it, own)).toList();
     var leads = new RestoredCode(all.stream().flatMap(ChangeReach::leads).toList());
-    Set<String> ofResults = ResultReach.withUsers(restored, subjects(unsteady, ResultReach::shapes));
+    Set<String> ofResults =
+        ResultReach.withUsers(restored, subjects(unsteady, ResultReach::shapes));
     Set<String> ofWrites = leads.withUsers(subjects(unsteady, _ -> true));
     Predicate<Definition> reached = it -> !isSteady(it, own) || it.mayUse(ofResults);
 
@@ -90,13 +96,24 @@ public record UpgradeReach(
     Set<String> branches = subjects(all, it -> clocks.contains(it.name()) && it.mayUse(BRANCHES));
     branches.addAll(BRANCHES);
     Set<String> stamped =
-        subjects(all, it -> it.kind().equals("trigger") && it.mayUse(clocks) && it.mayUse(branches) && reached.test(it));
+        subjects(
+            all,
+            it ->
+                it.kind().equals("trigger")
+                    && it.mayUse(clocks)
+                    && it.mayUse(branches)
+                    && reached.test(it));
 
-    var reach = new UpgradeReach(change, own, ofResults, ofWrites, setters, leads.withUsers(stamped), new TreeMap<>());
+    var reach =
+        new UpgradeReach(
+            change, own, ofResults, ofWrites, setters, leads.withUsers(stamped), new TreeMap<>());
     for (Catalog.Relation table : production.catalog().relations()) {
       for (Catalog.Column column : table.columns()) {
         if (production.isVolatile(column.fill()) && reach.reachesResultOf(column.fill())) {
-          reach.defaults.computeIfAbsent(table.qualified(), _ -> new TreeSet<>()).add(column.name());
+          reach
+              .defaults
+              .computeIfAbsent(table.qualified(), _ -> new TreeSet<>())
+              .add(column.name());
         }
       }
     }
@@ -129,7 +146,11 @@ public record UpgradeReach(
     }
     if (StoredCalls.stopsClock(given)) {
       ChangedCode.usedBy(statement, stampers)
-          .ifPresent(it -> parts.add(UntestedPart.of("whether a trigger behind " + it + " stores the clock", change)));
+          .ifPresent(
+              it ->
+                  parts.add(
+                      UntestedPart.of(
+                          "whether a trigger behind " + it + " stores the clock", change)));
     }
     ChangedCode.usedBy(statement, setters)
         .or(() -> ChangedCode.usedBy(statement, isBlock ? SETVAL : Set.of()).map(_ -> "a DO block"))
@@ -149,6 +170,9 @@ public record UpgradeReach(
   }
 
   private static Set<String> subjects(List<Definition> all, Predicate<Definition> wanted) {
-    return all.stream().filter(wanted).map(Definition::subject).collect(Collectors.toCollection(TreeSet::new));
+    return all.stream()
+        .filter(wanted)
+        .map(Definition::subject)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -13,14 +13,16 @@ import reprise.postgres.replay.execute.ReplayAttempt;
 import reprise.runtime.Futures;
 
 /**
- * An answer whose difference a doubt has excused. Accepting its statement covers what chance does to
- * it, so this notes any change that could have done the same.
+ * An answer whose difference a doubt has excused. Accepting its statement covers what chance does
+ * to it, so this notes any change that could have done the same.
  *
  * @param text as {@link reprise.postgres.replay.execute.ReplayShape#meaning} gives it
  */
 public record ExcusedAnswer(
     ReplayAttempt attempt, Step.Work work, Directions directions, Answer answer, String text) {
-  /** Conflicts, locks, cancels, and what follows an earlier failure. No computed value causes them. */
+  /**
+   * Conflicts, locks, cancels, and what follows an earlier failure. No computed value causes them.
+   */
   private static final Pattern OF_TIMING = Pattern.compile("40...|55P03|57014|25P02");
 
   /** Takes any outcome, and gives it back once the note is saved. */

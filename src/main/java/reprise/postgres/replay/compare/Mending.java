@@ -118,9 +118,15 @@ public final class Mending {
     return judgeRows(judged, work.expected())
         .thenCompose(
             outcome ->
-                attempt.ticket.untested().anyUpgrade()
+                attempt
+                    .ticket
+                    .untested()
+                    .anyUpgrade()
                     .filter(_ -> outcome.isUndecided() && found != Found.SAME && !isTested())
-                    .map(it -> attempt.leaveUntested(work, "has its writes replaced by production's", it))
+                    .map(
+                        it ->
+                            attempt.leaveUntested(
+                                work, "has its writes replaced by production's", it))
                     .orElseGet(Futures::done)
                     .thenApply(_ -> outcome));
   }

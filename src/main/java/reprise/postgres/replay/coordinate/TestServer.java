@@ -289,7 +289,8 @@ public final class TestServer implements TestDatabase {
     var test = new Schema(catalog);
     int version =
         Objects.requireNonNullElseGet(
-            captured.majorVersion(), () -> Archive.of(loop, vault, capture).majorVersion(database.url()));
+            captured.majorVersion(),
+            () -> Archive.of(loop, vault, capture).majorVersion(database.url()));
     List<Deviation> changes =
         Stream.of(
                 defaults.differences(users),
@@ -297,7 +298,8 @@ public final class TestServer implements TestDatabase {
                 UpgradeReach.versions(version, beginning.shell().extensions(), catalog, database))
             .flatMap(List::stream)
             .toList();
-    List<String> settings = changes.stream().filter(Deviation::altersResults).map(Deviation::name).toList();
+    List<String> settings =
+        changes.stream().filter(Deviation::altersResults).map(Deviation::name).toList();
     var replaced = new ReplacedValues(asRestored, production, test, settings);
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, token);
@@ -359,9 +361,7 @@ public final class TestServer implements TestDatabase {
         ChangedRules.of(asRestored),
         StandIns.nameOf(database),
         borrowing(capture, asRestored, roles, startups),
-        changes.isEmpty()
-            && captured.majorVersion() != null
-            && asked.restore(),
+        changes.isEmpty() && captured.majorVersion() != null && asked.restore(),
         asked.unordered(),
         isControl,
         asked.restore()

@@ -338,7 +338,8 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
 
   /** Saves that a change may be why an undecidable step's statement does as {@code how} says. */
   public CompletableFuture<Done> leaveUntested(Step.Work work, String how, String change) {
-    return leaveUntested(UntestedPart.of(StatementName.of(work.call().statement().label()), how, change));
+    return leaveUntested(
+        UntestedPart.of(StatementName.of(work.call().statement().label()), how, change));
   }
 
   /** No capture has the statements behind the rows that a step applies. */
@@ -352,7 +353,10 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
                       Futures.forEach(
                           rows.map(RowUse::tables).orElse(List.of()),
                           8,
-                          it -> leaveUntested(UntestedPart.of("the writes to " + it + " that passed no gateway", change))));
+                          it ->
+                              leaveUntested(
+                                  UntestedPart.of(
+                                      "the writes to " + it + " that passed no gateway", change))));
     }
     return bypassesNoted;
   }

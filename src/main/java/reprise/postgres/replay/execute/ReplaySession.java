@@ -287,7 +287,7 @@ final class ReplaySession implements ReplayBackend.Session {
         .compare(answered, batch.notices)
         .thenCompose(outcome -> conclude(link, directions, work.expected(), outcome, answer))
         .thenCompose(judge::excuse)
-.thenCompose(new ExcusedAnswer(attempt, work, directions, answer, text)::noteChanges)
+        .thenCompose(new ExcusedAnswer(attempt, work, directions, answer, text)::noteChanges)
         .thenCompose(
             judged ->
                 mending == null
@@ -304,7 +304,8 @@ final class ReplaySession implements ReplayBackend.Session {
     if (directions.action == Directions.Action.APPLY) {
       return untested.anyUpgrade().map(attempt::leaveBypassesUntested).orElseGet(Futures::done);
     }
-    CompletableFuture<Done> noted = untested.despiteStandIn(directions, text).map(attempt::remark).orElseGet(Futures::done);
+    CompletableFuture<Done> noted =
+        untested.despiteStandIn(directions, text).map(attempt::remark).orElseGet(Futures::done);
     boolean isBlock = attempt.shapeOf(work.call().statement()).isBlock;
     for (UntestedPart part : untested.replacedIn(directions, text, isBlock)) {
       noted = noted.thenCompose(_ -> attempt.leaveUntested(part));

@@ -121,7 +121,10 @@ public final class ReplayShape {
     return command.text() + (command.is(command.size() - 1, "nowait") ? "" : " NOWAIT");
   }
 
-  /** Takes each of a session's statements in turn, and gives an EXECUTE or a FETCH with what it runs. */
+  /**
+   * Takes each of a session's statements in turn, and gives an EXECUTE or a FETCH with what it
+   * runs.
+   */
   String meaning(Statement captured, PreparedTexts session) {
     if (prepares) {
       session.note(captured.text());

@@ -46,7 +46,6 @@ public final class ReplacedValues {
   /** Whether a setting has changed whose readers are not known by name. */
   private final boolean hasUnlistedSetting;
 
-  
   /**
    * @param settings the names of those that differ from production's, and can alter a value
    */
@@ -98,7 +97,9 @@ public final class ReplacedValues {
         case "default_text_search_config" ->
             names.addAll(
                 Tokens.words(
-                    "to_tsvector json_to_tsvector jsonb_to_tsvector to_tsquery plainto_tsquery phraseto_tsquery websearch_to_tsquery ts_headline get_current_ts_config @@"));
+                    "to_tsvector json_to_tsvector jsonb_to_tsvector to_tsquery plainto_tsquery"
+                        + " phraseto_tsquery websearch_to_tsquery ts_headline get_current_ts_config"
+                        + " @@"));
         case "IntervalStyle" -> names.addAll(Tokens.words("interval age make_interval"));
         default -> unlisted |= !setting.contains(".");
       }
@@ -138,7 +139,7 @@ public final class ReplacedValues {
     String original = original(table, column);
     return restored.isChanged("default", id(table, column))
         || (hasUnlistedSetting && !SteadySql.is(Tokens.of(original), Set.of()))
- || (new Definition("", "", "", original).mayUse(suspects)
+        || (new Definition("", "", "", original).mayUse(suspects)
             && !(column.type() == TIMESTAMPTZ && original.matches("(clock|statement)_\\w+\\(\\)")));
   }
 

@@ -106,10 +106,9 @@ final class RowFindings {
   private void noteUpgrade() {
     String notRun = "The test server, on a new version, did not run %s.";
     if (use.orElseThrow().strays() > 0) {
- notes.add(notRun.formatted("the statements that bypassed the gateways"));
+      notes.add(notRun.formatted("the statements that bypassed the gateways"));
     }
     new MendFindings(database).untested().ifPresent(it -> notes.add(notRun.formatted(it)));
-    
   }
 
   /** The qualified names of those that hold a table's rows. */

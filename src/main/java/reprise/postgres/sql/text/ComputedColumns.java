@@ -22,7 +22,8 @@ public record ComputedColumns(Map<String, Set<String>> ofViews) {
 
   private static final Set<String> BY_PLACE = Tokens.words("union intersect except values");
   private static final Set<String> BEFORE_SOURCE = Tokens.words("from join lateral ,");
-  private static final Set<String> AFTER_FROM = Tokens.words("where group having window order select");
+  private static final Set<String> AFTER_FROM =
+      Tokens.words("where group having window order select");
 
   /** Takes the definitions by the views' names. */
   public static ComputedColumns of(Map<String, String> views) {
@@ -87,7 +88,10 @@ public record ComputedColumns(Map<String, Set<String>> ofViews) {
   private static boolean hasFunction(Tokens from) {
     return IntStream.range(0, from.size())
         .filter(i -> from.is(i + 1, "(") && !from.name(i).isEmpty())
-        .filter(i -> from.isAny(from.lead(i), BEFORE_SOURCE) || (from.is(from.lead(i), "(") && !from.slice(0, i).has("on")))
+        .filter(
+            i ->
+                from.isAny(from.lead(i), BEFORE_SOURCE)
+                    || (from.is(from.lead(i), "(") && !from.slice(0, i).has("on")))
         .anyMatch(i -> !SteadySql.is(from.slice(i, i + 3 + from.inside(i + 1).size()), Set.of()));
   }
 

@@ -27,8 +27,6 @@ public record OrderBy(List<Integer> shown, boolean hides) {
   private static final Set<Integer> TEXT_TYPES = Set.of(25, 1043);
   private static final int NUMERIC = 1700;
 
-  
-
   /** {@code plainText} is false if a collation may count different strings as equal. */
   public static OrderBy of(Tokens sql, List<Backend.Column> columns, boolean plainText) {
     Tokens query = query(sql);
@@ -54,12 +52,11 @@ public record OrderBy(List<Integer> shown, boolean hides) {
     Tokens query = query(sql);
     List<Tokens> items = items(query);
     Predicate<Tokens> calls = computed.usersIn(query).or(it -> !SteadySql.is(it, Set.of()));
-    return items.stream().anyMatch(calls) || query.slice(1, endOfSelectList(query)).split(",").stream()
+    return items.stream().anyMatch(calls)
+        || query.slice(1, endOfSelectList(query)).split(",").stream()
             .filter(calls)
             .anyMatch(column -> items.stream().anyMatch(item -> mayName(item, column)));
   }
-
-  
 
   private static boolean mayName(Tokens item, Tokens column) {
     return item.size() == 1

@@ -37,7 +37,8 @@ public final class SteadySql {
               + " text time timestamp timestamptz uuid varchar varying");
 
   private static final Set<String> SYMBOLS =
-      Tokens.words("( ) [ ] , ; . .. : :: := => = <> != < <= > >= + - * / % || & | << >> -> ->> ~~ !~~");
+      Tokens.words(
+          "( ) [ ] , ; . .. : :: := => = <> != < <= > >= + - * / % || & | << >> -> ->> ~~ !~~");
 
   /** Dynamic SQL may run anything, and a handler turns any new or lost error into a value. */
   private static final Set<String> OPEN = Tokens.words("execute exception information_schema");

@@ -39,7 +39,7 @@ public record DatabaseProperties(
     @Nullable List<String> extensions,
     @Nullable PublicSchema publicSchema,
     @Nullable RoleList roleList,
-@Nullable Map<String, String> custom) {
+    @Nullable Map<String, String> custom) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -92,7 +92,7 @@ public record DatabaseProperties(
         extensionsOf(database),
         PublicSchema.of(database),
         RoleList.of(database).withoutDefaults(),
-CustomSettings.of(database, Catalog.read(database)));
+        CustomSettings.of(database, Catalog.read(database)));
   }
 
   public static List<String> extensionsOf(Database database) {
