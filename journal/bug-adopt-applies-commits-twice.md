@@ -8,6 +8,8 @@ Found by an independent model-run test of physical clones.
 
 **Fix.** It takes kept values from the old row. If the change still lacks a column, it compares the others with each of the table's newest rows.
 
-**Left.** From reading: after a wraparound, the one row that is sampled for an ID may be an old row with the same 32 bits.
+Reading showed a second way to miss a commit. After a wraparound, the one row that was sampled for an ID could be an old row with the same 32 bits. Four are now taken from each end of the table.
 
-**Tests.** `clones/adopt-applies-commits-twice`, `clones/adopt-blames-an-update-beside-a-large-value`.
+**Left.** A commit is still missed if such an old transaction has four rows both before and after its own, in every table that it wrote.
+
+**Tests.** `clones/adopt-applies-commits-twice`, `clones/adopt-blames-an-update-beside-a-large-value`, `clones/old-row-shares-a-commits-id`.

@@ -56,6 +56,14 @@ record CloneQuarantine(Database server) {
               AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'cron.launch_active_jobs' AND setting = 'off')
           """;
 
+  /** The commands that turn each such event trigger off, and on again. */
+  private static final String FIRING_ON_REPLICAS =
+      """
+      SELECT format('ALTER EVENT TRIGGER %I DISABLE', evtname),
+        format('ALTER EVENT TRIGGER %I ENABLE %s', evtname, CASE evtenabled WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END)
+      FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND pg_has_role(evtowner, 'USAGE')
+      """;
+
   private static final String ARCHIVING =
       """
       SELECT name, source FROM pg_settings WHERE name IN ('archive_command', 'archive_library')
@@ -126,7 +134,13 @@ record CloneQuarantine(Database server) {
     } catch (Failure denied) {
       LOG.warn("event triggers will see what follows: {}", Failure.describe(denied));
     }
-    work.run();
+    Map<String, String> unmuted = database.pairs(FIRING_ON_REPLICAS);
+    unmuted.keySet().forEach(database::execute);
+    try {
+      work.run();
+    } finally {
+      unmuted.values().forEach(database::execute);
+    }
     if (!database.text("SHOW session_replication_role").equals(role)) {
       database.execute("SET session_replication_role = " + role);
     }

@@ -21,11 +21,17 @@ import reprise.postgres.state.scan.ScanSession;
 import tools.jackson.core.type.TypeReference;
 
 /**
- * One row of a clone's logged tables for each table and each of the last transactions that wrote
+ * A sample of a clone's logged tables, for each table and each of the last transactions that wrote
  * it.
  */
 final class NewestRows {
   private static final int CHARACTERS = 64;
+
+  /**
+   * Once IDs have wrapped around, an old transaction's rows may show the same 32 bits. So this many
+   * are taken from each end of the table, in place of one.
+   */
+  private static final int ROWS_AFTER_WRAPAROUND = 4;
 
   /** Row changes have null for a virtual column. */
   private static final String TABLES =
@@ -123,15 +129,20 @@ final class NewestRows {
     List<String> columns = List.of(Json.MAPPER.readValue(table.get(2), String[].class));
     String query =
         """
-        SELECT DISTINCT ON (1) (xmin::text::bigint - %1$d) & 4294967295, pg_catalog.json_object(ARRAY[%2$s]::text[], ARRAY[%3$s]::text[])
-        FROM ONLY %4$s WHERE (xmin::text::bigint - %1$d) & 4294967295 < %5$d
+        SELECT place, cells FROM (
+          SELECT place, cells, row_number() OVER (PARTITION BY place ORDER BY at) AS n, count(*) OVER (PARTITION BY place) AS total
+          FROM (
+            SELECT (xmin::text::bigint - %1$d) & 4294967295, ctid, pg_catalog.json_object(ARRAY[%2$s]::text[], ARRAY[%3$s]::text[])
+            FROM ONLY %4$s WHERE (xmin::text::bigint - %1$d) & 4294967295 < %5$d) AS newest (place, at, cells)) AS numbered
+        WHERE n = 1::bigint OR least(n, total - n + 1::bigint) <= %6$d::bigint
         """
             .formatted(
                 from,
                 columns.stream().map(Database::literal).collect(joining(", ")),
                 columns.stream().map(NewestRows::startOf).collect(joining(", ")),
                 name,
-                count);
+                count,
+                from + count < 1L << 32 ? 0 : ROWS_AFTER_WRAPAROUND);
     ScanSession scan = ScanSession.of(session);
     scan.open("ONLY " + name);
     return scan.plan(name, _ -> query, session::rows).stream()
