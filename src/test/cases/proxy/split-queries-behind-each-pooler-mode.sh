@@ -1,4 +1,4 @@
-# Queries that begin and end transactions, and writes that fail or meet a new rule, go through a PgBouncer that hands a connection on whenever it may.
+# Queries that begin and end transactions, and writes that fail, stay suspended or meet a new rule, go through a PgBouncer that hands a connection on whenever it may.
 # Right: in each mode, clients get what they would with no capture, and each query keeps one server process.
 . "$CASES_LIB"
 before_finish() { kill "$pooler"; }
@@ -33,6 +33,8 @@ for opens_a_block in False, True:
             "BEGIN; INSERT INTO t (n) VALUES (1); COMMIT; SELECT 'too far'",
             "INSERT INTO t (n) VALUES (4); COMMIT; SELECT 1 / 0", "INSERT INTO t (n) VALUES (5); COMMIT",
             "INSERT INTO t (n) VALUES ('bad')", "INSERT INTO t (n) VALUES (1)", "SELECT n FROM t ORDER BY n", "DELETE FROM t")
+        take = bind("", "") + execute("", 1)
+        print(wires[user].say(ran("INSERT INTO t (n) VALUES (1)"), parse("", "UPDATE t SET n = n + 1 RETURNING n"), take * 3, ran("DELETE FROM t"), SYNC))
         if opens_a_block: continue
         with psycopg.connect(sys.argv[2], autocommit=True) as direct:
             direct.execute("CREATE RULE answer AS ON INSERT TO t DO ALSO SELECT NEW.n")

@@ -26,10 +26,8 @@ public final class Pipe {
     /** The server will not answer, because an earlier request failed. */
     default void skipped() {}
 
-    /** Takes a later part of a large row. Returns whether it goes to the client. */
-    default boolean passesRest(Frame part) {
-      return true;
-    }
+    /** Takes a later part of a large row. */
+    default void rest(Frame part) {}
 
     /** Whether the notices that come while the server works on the request are dropped. */
     default boolean mutesNotices() {
@@ -135,9 +133,11 @@ public final class Pipe {
     }
   }
 
-  /** As {@link Listener#passesRest}, after the row's first part was {@link #received}. */
-  public boolean passesRest(Frame part) {
-    return awaited.isEmpty() || awaited.getFirst().listener.passesRest(part);
+  /** As {@link Listener#rest}, after the row's first part was {@link #received}. */
+  public void receivedRest(Frame part) {
+    if (!awaited.isEmpty()) {
+      awaited.getFirst().listener.rest(part);
+    }
   }
 
   /** Whether the next reply is to a {@link #muted} request. */

@@ -114,14 +114,14 @@ public final class Probes {
   private final Deallocation deallocation;
   private final Set<String> prepared = new HashSet<>();
 
+  /** The statements that {@link #keepCommand} has parsed, while that holds. */
+  private List<ProbeStatement> kept = List.of();
+
   /** The latest answers, which stand for a probe that does not ask. */
   private long now;
 
   private String isolation = "";
   private String timeout = "0";
-
-  /** See {@link #keepCommand}. */
-  private boolean keepsCommand;
 
   public Probes(Pipe pipe, Deallocation deallocation) {
     this.pipe = pipe;
@@ -147,22 +147,26 @@ public final class Probes {
    * here, and stop at their last row.
    */
   public void keepCommand(boolean countsDraws, Consumer<Frame> failed) {
-    Pipe.Listener listener = listener(failed, _ -> {});
-    prepare(SnapshotProbe.of(SnapshotProbe.ALL), listener);
-    if (countsDraws) {
-      ProbeQuery.range(ProbeQuery.BEFORE_DRAW, ProbeQuery.AFTER_DRAWS)
-          .forEach(it -> prepare(it, listener));
+    if (deallocation.isPossibleInATransaction()) {
+      endCommand();
+      return;
     }
-    keepsCommand = true;
+    var needed = new ArrayList<>(List.of(SnapshotProbe.of(SnapshotProbe.ALL)));
+    if (countsDraws) {
+      ProbeQuery.range(ProbeQuery.BEFORE_DRAW, ProbeQuery.AFTER_DRAWS).forEach(needed::add);
+    }
+    Pipe.Listener listener = listener(failed, _ -> {});
+    needed.forEach(it -> prepare(it, listener));
+    kept = needed;
   }
 
   /** The client's own messages have begun a new command. */
   public void endCommand() {
-    keepsCommand = false;
+    kept = List.of();
   }
 
   public boolean keepsCommand() {
-    return keepsCommand;
+    return !kept.isEmpty();
   }
 
   /** Parses ahead what a first recorded statement needs. */
@@ -177,7 +181,7 @@ public final class Probes {
   public void snapshot(
       Observer observer, int parts, Consumer<Frame> failed, Consumer<Reading> found) {
     long floor = observer.earliestServerTime();
-    int sent = keepsCommand ? SnapshotProbe.ALL : parts;
+    int sent = keepsCommand() ? SnapshotProbe.ALL : parts;
     run(
         SnapshotProbe.of(sent),
         List.of(),
@@ -353,7 +357,7 @@ public final class Probes {
   private void run(ProbeStatement query, List<byte @Nullable []> values, Pipe.Listener listener) {
     prepare(query, listener);
     pipe.send(new Frontend.Bind(PORTAL, query.name(), List.of(), values, BINARY), listener);
-    pipe.send(keepsCommand ? EXECUTE_ONE : EXECUTE, listener);
+    pipe.send(keepsCommand() ? EXECUTE_ONE : EXECUTE, listener);
     pipe.send(CLOSE, listener);
   }
 
@@ -379,7 +383,9 @@ public final class Probes {
   }
 
   private void prepare(ProbeStatement query, Pipe.Listener listener) {
-    if (!prepared.add(query.name()) && !deallocation.isPossible()) {
+    boolean mayBeGone =
+        kept.contains(query) ? deallocation.isPossibleInATransaction() : deallocation.isPossible();
+    if (!prepared.add(query.name()) && !mayBeGone) {
       return;
     }
     pipe.send(new Frontend.Close(false, query.name()), listener);

@@ -277,8 +277,8 @@ public final class Proxy implements FrontDoor.Service {
   public void prepare(GatewayControl.Survey next) {
     survey = next;
     if (recording == null) {
-      // Behind a pooler, the next transaction's process may lack the probes' statements.
-      deallocation.setPossible(next.hazards().deallocatesUnnamed() || next.hazards().pooled());
+      deallocation.setPossible(next.hazards().deallocatesUnnamed());
+      deallocation.setPooled(next.hazards().pooled());
       captured.expectCapture(next.hazards().pooled());
       veto.reset();
       exposures.reset(next.hazards());

@@ -90,6 +90,8 @@ public final class KnownState {
       probes.forget();
     } else if (frame.type() == 'P' && changes == null) {
       outdate();
+    } else if (frame.type() == 'C') {
+      probes.forget();
     }
   }
 

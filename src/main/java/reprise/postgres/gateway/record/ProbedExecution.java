@@ -138,7 +138,6 @@ public final class ProbedExecution {
    */
   void parse(OutgoingMessage piece, SessionMemory.Parsing parsing) {
     parsed = true;
-    prepared.parsedAt = pipe.readiesAsked();
     if (tokens().is(0, "prepare")) {
       recorder.notePrepare(prepared.sql.text());
     }
@@ -440,9 +439,8 @@ public final class ProbedExecution {
       }
 
       @Override
-      public boolean passesRest(Frame part) {
+      public void rest(Frame part) {
         transcript.addRest(part);
-        return true;
       }
 
       @Override

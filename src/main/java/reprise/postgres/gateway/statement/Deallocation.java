@@ -24,14 +24,24 @@ public final class Deallocation {
 
   private final Supplier<CompletableFuture<Done>> tellPeers;
   private volatile boolean possible;
+  private volatile boolean pooled;
   private volatile @Nullable CompletableFuture<Done> announced;
 
   public Deallocation(Supplier<CompletableFuture<Done>> tellPeers) {
     this.tellPeers = tellPeers;
   }
 
+  /** Behind a pooler, the next transaction's process may lack the probes' statements too. */
   public boolean isPossible() {
+    return possible || pooled;
+  }
+
+  public boolean isPossibleInATransaction() {
     return possible;
+  }
+
+  public void setPooled(boolean now) {
+    pooled = now;
   }
 
   public void setPossible(boolean now) {

@@ -25,9 +25,6 @@ public final class ParsedStatement {
   /** The numbers of the parameters that name a setting which it changes for the session. */
   public List<Integer> settingNames = List.of();
 
-  /** How many Syncs its session had sent at its Parse, if that was recorded. */
-  public long parsedAt = -1;
-
   /** Whether a capture has an execution of it. */
   public boolean recorded;
 

@@ -48,7 +48,8 @@ public final class LargeReplies {
     if (gathered != null) {
       pass(frame);
       gather(gathered, frame.bytes(), frame.offset(), frame.length());
-    } else if (pipe.passesRest(frame)) {
+    } else {
+      pipe.receivedRest(frame);
       client.forward(frame);
     }
   }
