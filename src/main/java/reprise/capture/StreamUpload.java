@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ final class StreamUpload {
   /** When each block that is not confirmed yet was begun. */
   private final NavigableMap<Long, Instant> unconfirmed = new TreeMap<>();
 
+  private final PriorityQueue<Batch> encoding =
+      new PriorityQueue<>(Comparator.comparingLong(Batch::bytes).reversed());
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final List<Room> rooms = new ArrayList<>();
   private final StreamTotals confirmed = new StreamTotals();
@@ -73,20 +77,25 @@ final class StreamUpload {
     long number = batch.number;
     long rawBytes = batch.bytes();
     heldBytes += rawBytes;
+    encoding.add(batch);
     Futures.detach(
         env,
         env.offload(batch::encode)
             .thenAccept(
                 encoded -> {
+                  encoding.remove(batch);
                   heldBytes += encoded.block().bytes().length - rawBytes;
                   waiting.add(new Waiting(number, encoded));
                   advance();
                 }));
   }
 
-  /** The memory of the batches that were sent and are not confirmed. */
-  long heldBytes() {
-    return heldBytes;
+  /**
+   * The memory of the batches that were sent and are not confirmed, less the largest that is still
+   * being encoded. Until then, one statement of many values can outweigh any buffer.
+   */
+  long backlogBytes() {
+    return heldBytes - (encoding.isEmpty() ? 0 : encoding.element().bytes());
   }
 
   /** Fails if the capture was deleted. */

@@ -62,7 +62,7 @@ public final class StreamWriter {
     if (!order.grows(request)) {
       markGap(Cause.DISORDER, "a session's requests were stamped out of order");
     }
-    if (upload.heldBytes() + ordinary.bytes() + late.bytes() >= bufferBytes) {
+    if (upload.backlogBytes() + ordinary.bytes() + late.bytes() >= bufferBytes) {
       markGap(Cause.OVERFLOW, OVERFLOW);
       return false;
     }

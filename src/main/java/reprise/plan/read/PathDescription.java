@@ -2,7 +2,6 @@ package reprise.plan.read;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -90,37 +89,8 @@ public record PathDescription(long length, List<Hop> hops) {
               request.statement,
               link.source() == 0
                   ? null
-                  : conflict(byId.apply(link.source()).touches, request.touches)));
+                  : Conflicts.narrowest(byId.apply(link.source()).touches, request.touches)));
     }
     return new PathDescription(path.length(), hops);
-  }
-
-  /**
-   * The narrowest, since the edge would stay if the wider ones went. With no true conflict, the
-   * edge is from an object that is wider than the touches: a cell of keys, or one of {@code
-   * --objects}.
-   */
-  private static Conflict conflict(List<Touch> earlier, List<Touch> later) {
-    record Candidate(boolean apart, Extent extent, String table) {}
-    var order = Comparator.comparing(Candidate::apart).thenComparing(Candidate::extent);
-    Candidate best = null;
-    for (Touch one : later) {
-      for (Touch other : earlier) {
-        boolean conflicts = one.conflictsWith(other);
-        if (conflicts && one.isRow() && other.isRow()) {
-          return new Conflict(one.table(), Extent.ROW);
-        }
-        if (conflicts || (best == null && one.table().equals(other.table()))) {
-          boolean range =
-              !one.isWholeTable() && !other.isWholeTable() && !(one.isRow() && other.isRow());
-          String table = one.table().equals(other.table()) ? one.table() : Touch.EVERY_TABLE;
-          var found = new Candidate(!conflicts, range ? Extent.RANGE : Extent.TABLE, table);
-          best = best == null || order.compare(found, best) < 0 ? found : best;
-        }
-      }
-    }
-    return best == null
-        ? new Conflict(Touch.EVERY_TABLE, Extent.TABLE)
-        : new Conflict(best.table, best.extent);
   }
 }

@@ -34,6 +34,9 @@ final class Portal implements RowSink {
   /** What an array costs besides its bytes. */
   private static final int ARRAY_BYTES = 24;
 
+  /** What a named portal costs besides its name, text, arguments and formats. */
+  private static final int PORTAL_BYTES = 768;
+
   static final String STALE_COLUMNS = "cached plan must not change result type";
 
   final Parsed parsed;
@@ -46,7 +49,7 @@ final class Portal implements RowSink {
   private final @Nullable List<ResultColumn> described;
   private final ArrayDeque<byte[]> held = new ArrayDeque<>(0);
   private long heldBytes;
-  private long argumentBytes;
+  private long keptBytes;
   private long wanted;
   private long sent;
   private boolean begun;
@@ -99,22 +102,23 @@ final class Portal implements RowSink {
     return description(described == null ? List.of() : described, statement.resultFormats());
   }
 
-  /** Counts its arguments until {@link #release}, or throws. */
-  void keep() {
-    long bytes = statement.text().length();
+  /** Counts its memory until {@link #release}, or throws. A session has room for its unnamed one. */
+  void keep(String name) {
+    long bytes = statement.text().length() + (long) Integer.BYTES * statement.resultFormats().size();
+    bytes += name.isEmpty() ? 0 : PORTAL_BYTES + (long) Character.BYTES * name.length();
     for (byte[] argument : arguments) {
       bytes += ARRAY_BYTES + (argument == null ? 0 : argument.length);
     }
     connection.memory.reserve(bytes);
-    argumentBytes = bytes;
+    keptBytes = bytes;
   }
 
   /** Gives its memory back. If its statement is still running, that keeps no more rows. */
   void release() {
     rest = Rest.IS_DROPPED;
     dropHeld();
-    connection.memory.giveBack(argumentBytes);
-    argumentBytes = 0;
+    connection.memory.giveBack(keptBytes);
+    keptBytes = 0;
   }
 
   /** Call it at the Bind. */

@@ -139,7 +139,7 @@ final class QueryProtocol {
             prepared.bind(bind),
             bind.arguments(),
             prepared.description.columns());
-    portal.keep();
+    portal.keep(name);
     return drop(portals.put(name, portal))
         .thenCompose(_ -> unlessClosed(portal::open))
         .thenRun(() -> wire.send(Backend.Signal.BIND_COMPLETE));
