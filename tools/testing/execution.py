@@ -45,8 +45,9 @@ def admissions():
 
 
 def judge_open_case(code, lines, marker, known_issues):
-    """The marker has the words that admit the bug, and then a pattern for the case's last line."""
-    issue, _, pattern = marker.strip().partition("\n")
+    """The marker has the words that admit the bug, a pattern for the case's last line, and any for other lines that it must print."""
+    issue, _, patterns = marker.strip().partition("\n")
+    pattern, *others = patterns.split("\n")
     result = judge(code, lines)
     if code == 0:
         return failed("the bug is gone, so delete its marker")
@@ -54,6 +55,8 @@ def judge_open_case(code, lines, marker, known_issues):
         return failed(f"it did not get to its bug: {result.message}")
     if not pattern or not re.search(pattern, result.message):
         return failed(f"its marker's second line does not match: {result.message}")
+    if absent := [it for it in others if not any(re.search(it, line) for line in lines)]:
+        return failed(f"it fails in another way, since it did not print: {absent[0]}")
     if issue not in known_issues:
         return failed(f"the README's known issues lack: {issue}")
     return Result(Counter(known=1), issue)

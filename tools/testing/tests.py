@@ -21,6 +21,12 @@ class Judging(unittest.TestCase):
         for code, line in [(0, "got regressions"), (TIMED_OUT, "got regressions"), (1, "set-up: got regressions"), (1, "up: no port")]:
             self.assertEqual(self.outcome(code, line), ["failed"], line)
 
+    def test_a_marker_can_name_the_regression(self):
+        marker = "a bug\ngot regressions$\n^First cause: MERGE\n"
+        for cause, outcome in [("MERGE", "known"), ("SELECT", "failed")]:
+            result = execution.judge_open_case(1, [f"First cause: {cause}", "got regressions"], marker, "There is a bug.")
+            self.assertEqual(list(result.counts), [outcome])
+
     def test_a_marker_needs_a_message_and_a_known_issue(self):
         for marker in ["", "a bug\n", "another bug\ngot regressions\n"]:
             self.assertEqual(self.outcome(1, "got regressions", marker), ["failed"], marker)

@@ -17,13 +17,18 @@ import reprise.plan.read.PathDescription.Extent;
 class ConflictsTest {
   @Test
   void theNarrowestTrueConflictIsNamed() {
-    List<Touch> writes = List.of(Touch.row(WRITE, "a", 9), Touch.row(WRITE, "a", 5), Touch.row(WRITE, "b", 1));
+    List<Touch> writes =
+        List.of(Touch.row(WRITE, "a", 9), Touch.row(WRITE, "a", 5), Touch.row(WRITE, "b", 1));
     Touch scan = Touch.wholeTable(READ, "b");
     assertThat(Conflicts.narrowest(writes, List.of(scan, Touch.row(READ, "a", 5))))
         .isEqualTo(new Conflict("a", Extent.ROW));
-    assertThat(Conflicts.narrowest(writes, List.of(scan, new Touch(READ, "a", 7, 8), new Touch(READ, "a", 6, 20))))
+    assertThat(
+            Conflicts.narrowest(
+                writes, List.of(scan, new Touch(READ, "a", 7, 8), new Touch(READ, "a", 6, 20))))
         .isEqualTo(new Conflict("a", Extent.RANGE));
-    assertThat(Conflicts.narrowest(writes, List.of(Touch.row(READ, "a", 6), Touch.row(AMEND, "a", 5), scan)))
+    assertThat(
+            Conflicts.narrowest(
+                writes, List.of(Touch.row(READ, "a", 6), Touch.row(AMEND, "a", 5), scan)))
         .isEqualTo(new Conflict("b", Extent.TABLE));
     assertThat(Conflicts.narrowest(writes, List.of(Touch.wholeTable(READ, Touch.EVERY_TABLE))))
         .isEqualTo(new Conflict(Touch.EVERY_TABLE, Extent.TABLE));

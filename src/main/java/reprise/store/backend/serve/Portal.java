@@ -102,9 +102,12 @@ final class Portal implements RowSink {
     return description(described == null ? List.of() : described, statement.resultFormats());
   }
 
-  /** Counts its memory until {@link #release}, or throws. A session has room for its unnamed one. */
+  /**
+   * Counts its memory until {@link #release}, or throws. A session has room for its unnamed one.
+   */
   void keep(String name) {
-    long bytes = statement.text().length() + (long) Integer.BYTES * statement.resultFormats().size();
+    long bytes =
+        statement.text().length() + (long) Integer.BYTES * statement.resultFormats().size();
     bytes += name.isEmpty() ? 0 : PORTAL_BYTES + (long) Character.BYTES * name.length();
     for (byte[] argument : arguments) {
       bytes += ARRAY_BYTES + (argument == null ? 0 : argument.length);
