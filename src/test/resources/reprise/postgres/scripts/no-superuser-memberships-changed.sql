@@ -1,4 +1,4 @@
--- The test URL's user keeps a role that the client's user loses, so SET ROLE still succeeds.
+-- The test URL's user keeps a role that the client's user loses, so SET ROLE still succeeds, other than in code.
 \with row-changes no-superuser same-version
 \servers
 CREATE ROLE staff; GRANT staff TO shop, admin; CREATE ROLE boss
@@ -17,15 +17,18 @@ CREATE OR REPLACE FUNCTION work() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET L
 \again
 \test
 CREATE OR REPLACE FUNCTION work() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL ROLE admin; RETURN 1; END $$
+\expect regressions
+\again
+\test
+CREATE OR REPLACE FUNCTION work() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL ROLE shop; RETURN 1; END $$
 \expect inconclusive
 \says
 work() uses its session's login
 \again
 \test
 RESET ROLE; REVOKE staff FROM shop
-\expect inconclusive
-\says
-shop may no longer take the role staff
+\expect regressions
+\counts mismatches=1
 \again
 \test-server
 GRANT staff, boss TO shop

@@ -118,12 +118,18 @@ final class ReplaySession implements ReplayBackend.Session {
     if (directions.is(Directions.Flag.SEEKS_PLACE)) {
       PlaceSearch current = search == null ? new PlaceSearch(link) : search;
       search = directions.is(Directions.Flag.PROVISIONAL) ? current : null;
-      return current.run(directions, its -> send(link, position, work, directions, shape, its));
+      return admitted(
+          shape,
+          () -> current.run(directions, its -> send(link, position, work, directions, shape, its)));
     }
     if (onSnapshot != null && directions.is(Directions.Flag.BINDS_SECOND_QUERIES)) {
-      return new SecondQueries(
-              new Sender(attempt, link, directions), work.call(), new Answer(directions))
-          .bindAndRun(its -> send(link, position, work, directions, shape, its), onSnapshot);
+      return admitted(
+          shape,
+          () ->
+              new SecondQueries(
+                      new Sender(attempt, link, directions), work.call(), new Answer(directions))
+                  .bindAndRun(
+                      its -> send(link, position, work, directions, shape, its), onSnapshot));
     }
     boolean alone = keptBack || shape.sampling.nextGoesAlone();
     keptBack = false;

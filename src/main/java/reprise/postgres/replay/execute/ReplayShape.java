@@ -76,7 +76,7 @@ public final class ReplayShape {
   ReplayShape(String captured, boolean inline, DatabaseName database) {
     Tokens sql = Tokens.of(captured);
     String rewritten = Repeatable.rewrite(captured, database);
-    unfenced = UnfencedCode.isIn(rewritten.equals(captured) ? sql : Tokens.of(rewritten));
+    unfenced = UnfencedCode.isIn(rewritten.equals(captured) ? sql : Tokens.of(rewritten), database);
     this.inline = inline;
     Function<List<byte @Nullable []>, String> whole =
         inline ? Template.splicer(rewritten) : _ -> rewritten;

@@ -70,7 +70,7 @@ public final class Fences {
 
   /** Fails if the run has code with which a session could go back to the test URL's login. */
   public static void admitLowered(Database database) {
-    if (database.isSuperuser() && database.rows(TRUSTS_LOGINS).isEmpty()) {
+    if (database.rows(TRUSTS_LOGINS).isEmpty()) {
       raise(database, "reprise.lowered", "reprise.unfenced");
     }
   }

@@ -40,13 +40,13 @@ final class FencedCode {
   }
 
   /** {@code body} is that of the statement. It stays as it is after an earlier rewrite. */
-  static String of(Tokens statement, String body) {
+  static String of(Tokens statement, String body, boolean borrowsRoles) {
     String language = languageOf(statement);
     if (!language.equals("plpgsql") && !language.equals("sql")) {
       return body;
     }
     var fenced = new FencedCode(body);
-    fenced.replaceChangesOfUser();
+    fenced.replaceChangesOfUser(borrowsRoles);
     if (language.equals("plpgsql")) {
       fenced.checkDynamicSql();
       fenced.restoreContexts();
@@ -154,11 +154,14 @@ final class FencedCode {
         .anyMatch(it -> it.text().equals(literal(Repeatable.STAND_IN)));
   }
 
-  private void replaceChangesOfUser() {
+  private void replaceChangesOfUser(boolean borrowsRoles) {
     for (int i = 0; i < code.size(); i++) {
       if ((i == 0 || code.isAny(i - 1, Tokens.BEFORE_COMMAND))
           && code.isAny(i, Set.of("set", "reset"))) {
         Tokens command = code.slice(i, code.find(i, Set.of(";")));
+        if (borrowsRoles && !checksRoleAt(code, i)) {
+          prefix(command.get(0).start(), roleCheck(command));
+        }
         SetCommand.named(SetCommand.USER, command)
             .map(
                 it ->
@@ -171,6 +174,19 @@ final class FencedCode {
                         command.get(0).start(), new Edit(command.list().getLast().end(), call)));
       }
     }
+  }
+
+  /** Whether the command at the index takes no role, or comes behind the check of that. */
+  static boolean checksRoleAt(Tokens code, int index) {
+    Tokens check = Tokens.of(roleCheck(code.from(index)));
+    return code.slice(index - check.size(), index).text().equals(check.text());
+  }
+
+  private static String roleCheck(Tokens command) {
+    return SetCommand.named(SetCommand.ROLE, command)
+        .flatMap(SetCommand::exactValue)
+        .map(role -> "CALL reprise.may_take(%s); ".formatted(literal(role)))
+        .orElse("");
   }
 
   private void prefix(int position, String words) {

@@ -70,7 +70,10 @@ public final class Repeatable {
         replacement = code.equals(sql.string(i)) ? null : dollarQuoted(code);
       } else if (isBody(sql, i) || database.isParsed(sql, i)) {
         String code = rewrite(sql.string(i), database, standIns && isBody(sql, i), true);
-        code = standIns && isBody(sql, i) && database.known() ? FencedCode.of(sql, code) : code;
+        code =
+            standIns && isBody(sql, i) && database.known()
+                ? FencedCode.of(sql, code, database.borrowsRoles())
+                : code;
         replacement = code.equals(sql.string(i)) ? null : dollarQuoted(code);
       } else if (database.qualifies(sql, i)) {
         last++;

@@ -25,10 +25,6 @@ public final class UnfencedCode {
     return isIn(Tokens.of(rewritten), database);
   }
 
-  public static boolean isIn(Tokens rewritten) {
-    return isIn(rewritten, DatabaseName.UNKNOWN);
-  }
-
   /** A statement that is itself a change of user is the replay's to check. */
   public static boolean isIn(Tokens rewritten, DatabaseName database) {
     return new UnfencedCode(database.borrowsRoles()).isIn(rewritten, false);
@@ -63,8 +59,20 @@ public final class UnfencedCode {
     Tokens command = sql.from(index);
     return ((isCode || index > 0) && SetCommand.named(SetCommand.USER, command).isPresent())
         || (borrowsRoles
-            && SetCommand.named(SetCommand.ROLE, command).filter(it -> !it.resets()).isPresent()
-            && !assignsColumns(sql, index));
+            && !assignsColumns(sql, index)
+            && SetCommand.named(SetCommand.ROLE, command)
+                .filter(it -> !it.resets())
+                .filter(
+                    it ->
+                        !namesARole(it)
+                            || ((isCode || index > 0) && !FencedCode.checksRoleAt(sql, index)))
+                .isPresent());
+  }
+
+  /** If so, production has checked it. A replay undoes a statement that failed there. */
+  private static boolean namesARole(SetCommand command) {
+    String role = command.exactValue().orElse("");
+    return !role.isEmpty() && !role.equals("none") && !role.contains("\\");
   }
 
   private static boolean assignsColumns(Tokens sql, int set) {

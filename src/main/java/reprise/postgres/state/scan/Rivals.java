@@ -108,7 +108,7 @@ public final class Rivals {
                           role,
                           muting.isEmpty()
                               ? "it cannot mute an event trigger, such as one that is enabled"
-                                    + " ALWAYS"
+                                  + " ALWAYS"
                               : "it lacks that role, or the role lacks TEMP on the database or"
                                   + " USAGE on a schema that the table's functions call into"));
             });

@@ -40,6 +40,33 @@ BEGIN
   PERFORM reprise.require_own_logins();
 END $$;
 
+-- The captured user of a session that has the test URL's login, and only that user's role. The session may have set another.
+CREATE OR REPLACE FUNCTION reprise.borrower() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('reprise.borrowed', true) IS NULL THEN
+    RETURN NULL;
+  END IF;
+  SET LOCAL reprise.borrowed TO DEFAULT;
+  RETURN nullif(nullif(current_setting('reprise.borrowed'), ''), session_user);
+END $$;
+
+CREATE OR REPLACE FUNCTION reprise."SET ROLE"() RETURNS void LANGUAGE plpgsql AS 'BEGIN RAISE insufficient_privilege; END';
+REVOKE ALL ON FUNCTION reprise."SET ROLE" FROM PUBLIC;
+
+-- The server checks a change of role against the login.
+CREATE OR REPLACE FUNCTION reprise.require_role(wanted text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  borrower text := reprise.borrower();
+  needed text := CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END;
+BEGIN
+  IF EXISTS (SELECT FROM pg_roles WHERE rolname = wanted::name AND NOT pg_has_role(borrower, oid, needed)) THEN
+    -- The error that this gets is the server's own, as production's was.
+    PERFORM reprise."SET ROLE"();
+  END IF;
+END $$;
+
+CREATE OR REPLACE PROCEDURE reprise.may_take(wanted text) LANGUAGE sql AS 'SELECT reprise.require_role(wanted)';
+
 -- A command in runs, each all code or all one string or comment. No regular expression can end a dollar quote.
 CREATE OR REPLACE FUNCTION reprise.runs(command text) RETURNS TABLE (run text, code boolean)
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $body$
@@ -95,12 +122,22 @@ DECLARE
   outside CONSTANT text COLLATE "C" := {outside};
   words text COLLATE "C" := command;
   has_code boolean;
+  taken text[] COLLATE "C";
 BEGIN
   -- No change of user can do without one of these words, however its quotes are read.
-  IF words ~* $$set_config|authorization|u&|{runners}|{other runners}|\m(do|function|procedure|routine)\M(?!\s+(nothing|update)\M)$$
-    OR (current_setting('reprise.borrowed', true) IS NOT NULL AND words ~* $$\mset\M.*\mrole\M$$)
-  THEN
+  IF words ~* $$set_config|authorization|u&|{runners}|{other runners}$$ THEN
     PERFORM reprise.require_own_logins();
+  ELSIF words ~* $$\m(do|function|procedure|routine|role)\M$$
+    AND words !~* $$^[\s(]*(select|insert|update|delete|merge|with)\M[^;]*;?\s*\Z$$
+  THEN
+    taken := regexp_match(words, $$^(\s*set\s+(?:local\s+|session\s+)?role\s+)(?:to\s+|=\s*)?(?:(\w+)|"([^"]+)"|'([^'\\]+)')[\s;]*\Z$$, 'i');
+    IF taken IS NULL THEN
+      PERFORM reprise.require_own_logins();
+    ELSIF coalesce(lower(taken[2]), taken[3], taken[4]) <> 'none' THEN
+      PERFORM reprise.require_role(coalesce(lower(taken[2]), taken[3], taken[4]) COLLATE "default");
+    ELSIF reprise.borrower() IS NOT NULL THEN
+      RETURN taken[1] || quote_ident(reprise.borrower());
+    END IF;
   END IF;
   -- Reading runs takes a second a megabyte, so a glance that sees too much rules most commands out.
   words := replace(CASE WHEN words ~ '[$]\w*[$]' THEN words || ';' || regexp_replace(words, comment, ' ', 'g')
@@ -181,10 +218,11 @@ BEGIN
     -- The session may have set another. This resets it to what the gateway gave at the login.
     login := pg_catalog.set_config('reprise.login', NULL, true);
   END IF;
-  IF pg_catalog.lower($1) OPERATOR(pg_catalog.=) ANY ('{role, session_authorization}') AND borrowed IS NOT NULL AND $2 IS NOT NULL THEN
-    PERFORM reprise.require_own_logins();
+  IF pg_catalog.lower($1 COLLATE "C") OPERATOR(pg_catalog.=) ANY ('{role, session_authorization}') AND borrowed IS NOT NULL THEN
+    borrowed := coalesce(reprise.borrower(), session_user);
+    PERFORM reprise.require_role($2);
   END IF;
-  IF pg_catalog.lower($1) = 'role' AND $2 = 'none' THEN
+  IF pg_catalog.lower($1) OPERATOR(pg_catalog.=) 'role' AND $2 OPERATOR(pg_catalog.=) 'none' THEN
     PERFORM pg_catalog.set_config($1, coalesce(borrowed, $2), $3);
     RETURN $2;
   ELSIF (pg_catalog.lower($1) OPERATOR(pg_catalog.=) 'session_authorization' AND login OPERATOR(pg_catalog.<>) '') IS NOT TRUE THEN
@@ -206,4 +244,5 @@ $$;
 
 -- The database's default privileges may say otherwise.
 GRANT EXECUTE ON ROUTINE reprise.refuse, reprise.refuse_outside, reprise.runs, reprise.checked(text), reprise.checked(anyelement),
-  reprise.set_config, reprise.become, reprise.require_own_logins, reprise.admit_unfenced TO PUBLIC;
+  reprise.set_config, reprise.become, reprise.borrower, reprise.require_role, reprise.may_take,
+  reprise.require_own_logins, reprise.admit_unfenced TO PUBLIC;

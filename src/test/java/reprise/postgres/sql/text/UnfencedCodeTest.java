@@ -60,16 +60,15 @@ class UnfencedCodeTest {
   }
 
   @Test
-  void aBorrowedLoginMayTakeNoRole() {
+  void aBorrowedLoginMayTakeNoUncheckedRole() {
     var borrowing = new DatabaseName("app", "copy", Set.of(), true, false, false);
     Predicate<String> unfenced =
         it -> UnfencedCode.isIn(Repeatable.rewrite(it, borrowing), borrowing);
     assertThat(unfenced)
-        .accepts(
+        .accepts("SET ROLE \"none\"", "SET ROLE U&'none'", "ALTER FUNCTION update SET role = boss")
+        .rejects(
             "SET ROLE boss",
             "DO 'BEGIN SET LOCAL role = boss; END'",
-            "ALTER FUNCTION update SET role = boss")
-        .rejects(
             "RESET ROLE",
             "SET ROLE NONE",
             "UPDATE app.users u SET role = $1",
