@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `capture/switchover-leaves-a-capture-unstoppable`.
+**Tests.** `capture/switchover-leaves-a-capture-unstoppable`, `capture/switchover-in-a-capture-with-no-copy`.

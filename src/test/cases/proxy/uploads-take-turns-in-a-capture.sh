@@ -9,12 +9,12 @@ def upload(size):
     return parse("", "INSERT INTO document VALUES (length($1::bytea))") + message(b"B", struct.pack("!HHHHI", 0, 1, 1, 1, size) + bytes(size + 2)) + execute("")
 hog, client = (Wire(psycopg2.connect(sys.argv[1], sslmode="disable")) for _ in range(2))
 # The start of one message takes all the room, until its client leaves.
-hog.say(SYNC, upload(66_900_000)[:1000])
+hog.say(SYNC, upload(22_300_000)[:1000])
 client.say(SYNC, upload(1_000_000)[:1000])
 threading.Thread(target=hog.socket.shutdown, args=[2]).start()
 assert client.say(upload(1_000_000)[1000:], SYNC) == "1 2 C:INSERT 0 1 Z:I"
 hog = Wire(psycopg2.connect(sys.argv[1], sslmode="disable"))
-hog.say(SYNC, upload(64_000_000)[:1000])
+hog.say(SYNC, upload(20_000_000)[:1000])
 assert client.say(upload(1_000_000) * 10, SYNC).count("INSERT 0 1") == 10
 PY
 stop

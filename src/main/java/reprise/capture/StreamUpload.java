@@ -49,6 +49,7 @@ final class StreamUpload {
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final List<Room> rooms = new ArrayList<>();
   private final StreamTotals confirmed = new StreamTotals();
+  private CompletableFuture<Done> allEncoded = Futures.done();
   private long lastBlock;
   private long lastNote;
   private long heldBytes;
@@ -78,8 +79,7 @@ final class StreamUpload {
     long rawBytes = batch.bytes();
     heldBytes += rawBytes;
     encoding.add(batch);
-    Futures.detach(
-        env,
+    CompletableFuture<?> queued =
         env.offload(batch::encode)
             .thenAccept(
                 encoded -> {
@@ -87,7 +87,14 @@ final class StreamUpload {
                   heldBytes += encoded.block().bytes().length - rawBytes;
                   waiting.add(new Waiting(number, encoded));
                   advance();
-                }));
+                });
+    Futures.detach(env, queued);
+    allEncoded = allEncoded.thenCombine(queued, (done, _) -> done);
+  }
+
+  /** Completes once the batches that were sent so far are blocks. */
+  CompletableFuture<Done> encoded() {
+    return allEncoded;
   }
 
   /**

@@ -86,6 +86,14 @@ public final class StreamWriter {
     return upload.changes;
   }
 
+  /**
+   * Completes once the blocks that were cut so far are encoded, which takes several times their
+   * size.
+   */
+  public CompletableFuture<Done> encoded() {
+    return upload.encoded();
+  }
+
   /** Says that something was served unrecorded just now. */
   public void markGap(Cause code, String cause) {
     markGap(now(), code, cause);

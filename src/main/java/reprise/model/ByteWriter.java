@@ -16,6 +16,8 @@ public final class ByteWriter {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int LARGE_BYTES = 4 << 20;
+
   private byte[] buffer;
   private int size;
 
@@ -130,7 +132,10 @@ public final class ByteWriter {
   /** Makes room for that many more bytes. */
   public void reserve(int bytes) {
     if (bytes > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), buffer.length * 2));
+      // Or the few bytes behind a large value would double the buffer.
+      int slack = bytes > LARGE_BYTES ? LARGE_BYTES / 16 : 0;
+      buffer =
+          Arrays.copyOf(buffer, Math.max(Math.addExact(size + slack, bytes), buffer.length * 2));
     }
   }
 }

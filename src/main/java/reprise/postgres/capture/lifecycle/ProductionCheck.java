@@ -42,6 +42,7 @@ public final class ProductionCheck {
         production,
         Database.script(ProductionCheck.class, "problems.sql")
             .replace("{users own}", ContentDigests.USERS_OWN)
+            .replace("{closed large objects}", LastSnapshot.HAS_CLOSED_LARGE_OBJECTS)
             .replace("{no row changes}", NO_ROW_CHANGES));
     Slot.obstacles(production)
         .forEach(it -> found.weakens(NO_ROW_CHANGES + it.getFirst(), it.getLast()));

@@ -135,7 +135,9 @@ final class Stop {
           Cause.PRODUCTION_LOST,
           "PostgreSQL recovered from a crash, which empties unlogged tables and may lose commits");
     }
-    endRowChanges(beginning);
+    if (gaps.isEmpty() || !visit(SnapshotReader::isOnAStandby)) {
+      endRowChanges(beginning);
+    }
     Remains.save(
         loop,
         vault,

@@ -237,6 +237,9 @@ public enum ProbeQuery {
             ELSE unit IS NULL AND pg_catalog.lower(given) <> pg_catalog.lower(reset_val) END AS older
           FROM pg_catalog.pg_settings LEFT JOIN today ON key = pg_catalog.lower(name)
           WHERE name !~~ 'transaction%' AND name <> 'jit_expressions'
+        ), prepares AS (
+          SELECT coalesce(pg_catalog.sum(pg_catalog.octet_length(statement)) > '16777216', false) AS too_large
+          FROM (SELECT DISTINCT statement FROM pg_catalog.pg_prepared_statements WHERE from_sql) AS texts
         ), asked AS (
           SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ',')) AS name, true AS own
           UNION ALL SELECT pg_catalog.unnest(pg_catalog.string_to_array($3, ',')), false
@@ -265,12 +268,14 @@ public enum ProbeQuery {
             UNKNOWN_DEFAULTS),
           'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (
             SELECT statement, pg_catalog.array_agg(name) AS names
-            FROM pg_catalog.pg_prepared_statements WHERE from_sql GROUP BY statement) AS queries),
+            FROM pg_catalog.pg_prepared_statements WHERE from_sql
+              AND NOT (SELECT too_large FROM prepares) GROUP BY statement) AS queries),
           'parameter_types', (SELECT coalesce(pg_catalog.json_object_agg(name,
               parameter_types::pg_catalog.oid[]::pg_catalog.int4[]), '{}')
             FROM pg_catalog.pg_prepared_statements WHERE NOT from_sql AND name ~ '^[ -~]+$'),
           'cursors', ARRAY(SELECT name FROM pg_catalog.pg_cursors WHERE is_holdable AND name ~ '^[ -~]{1,59}$'),
           'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable AND NOT name ~ '^[ -~]{1,59}$')
+            OR (SELECT too_large FROM prepares)
             OR CASE WHEN $2 THEN EXISTS (SELECT FROM pg_catalog.pg_locks
               WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid()) ELSE false END
             OR pg_catalog.pg_my_temp_schema() <> '0' AND EXISTS (SELECT FROM pg_catalog.pg_depend

@@ -63,7 +63,7 @@ final class MessageScreen {
       obstacle =
           next.length() + next.missingBytes() - 1 > Wire.MAX_MESSAGE_BYTES
               ? "a client sent a message of over 64 MiB, which cannot be recorded"
-              : "clients sent more large messages at once than fit in the gateway's heap: raise its"
+              : "clients' large messages did not fit in the gateway's heap: raise its"
                   + " heap_mib";
     } else if (!begun) {
       text = text == null ? textOf(next, recorder) : text;

@@ -331,7 +331,7 @@ final class ProxySession {
         && server.writable()
         && pipe.isAnswered()
         && (recorder == null || !recorder.isRestating())) {
-      large.release();
+      releaseLarge();
     }
     if (!holdsBack()) {
       cancel.lapse();
@@ -353,6 +353,11 @@ final class ProxySession {
             client.parameters().get("user"),
             handshake.process(),
             client.parameters().getOrDefault("application_name", "no application name"));
+  }
+
+  private void releaseLarge() {
+    Recording recording = worker.recording();
+    large.release(recording == null || !large.isCharged() ? Futures.done() : recording.encoded());
   }
 
   /** Behind a slow client, the statement may have ended unseen, so it is left to the server. */
@@ -929,7 +934,7 @@ final class ProxySession {
       over.complete(Done.DONE);
       dropRecorder();
       large.end();
-      large.release();
+      releaseLarge();
       memory.close();
       waiting.clear();
       client.wire().close();

@@ -14,6 +14,7 @@ import reprise.capture.Uncertainty.Cause;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.probe.Loss;
 import reprise.postgres.gateway.probe.ServerClock;
 import reprise.postgres.raw.CopyData;
@@ -186,6 +187,10 @@ public final class RawWriter {
             records++;
             noteDrop(cause);
           });
+    }
+
+    CompletableFuture<Done> encoded() {
+      return new OffLoop(env).start(stream::encoded);
     }
 
     int drops() {

@@ -191,6 +191,11 @@ public final class Recording implements Probes.Observer {
     lasting.merge(loss, since, Math::min);
   }
 
+  /** Completes, on any loop, once its large records so far have been handed over and encoded. */
+  public CompletableFuture<Done> encoded() {
+    return Futures.sleep(env, HAND_OVER).thenCompose(_ -> feed.encoded());
+  }
+
   /** How often its stream has dropped records. */
   int drops() {
     return feed.drops();

@@ -2,6 +2,7 @@ package reprise.postgres.gateway.wire;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
 import reprise.pgwire.Frame;
@@ -24,6 +25,9 @@ public final class LargeRequests {
   /** The message, and the text or arguments that are read from it. */
   private static final int COPIES = 2;
 
+  /** With those for running it again, and for encoding its record. */
+  private static final int RECORDED_COPIES = 6;
+
   /** The session whose messages they are. */
   public interface Owner {
     boolean mayBeRecorded();
@@ -41,6 +45,7 @@ public final class LargeRequests {
   private final ArrayDeque<Frame> stalled = new ArrayDeque<>(0);
 
   private @Nullable ByteWriter gathered;
+  private long cost;
   private long deadline;
   private boolean polling;
   private boolean ended;
@@ -78,10 +83,11 @@ public final class LargeRequests {
     return charged > 0;
   }
 
-  /** Call it when nothing holds the complete messages any more. */
-  public void release() {
-    budget.giveBack(charged);
+  /** The session is done with the complete messages, and nothing holds them after that future. */
+  public void release(CompletableFuture<?> after) {
+    long bytes = charged;
     charged = 0;
+    after.whenComplete((_, _) -> budget.giveBack(bytes));
   }
 
   /** The client sends no more. A message that it has cut short is dropped. */
@@ -89,7 +95,7 @@ public final class LargeRequests {
     ended = true;
     retry();
     if (gathered != null) {
-      budget.giveBack(cost(gathered.array().length));
+      budget.giveBack(cost);
       gathered = null;
     }
   }
@@ -117,9 +123,10 @@ public final class LargeRequests {
   private boolean passes(Frame frame, boolean mayWait) {
     if (gathered == null && isWorthGathering(frame)) {
       int size = frame.length() + frame.missingBytes();
-      if (budget.take(cost(size))) {
+      cost = (long) size * (owner.mayBeRecorded() ? RECORDED_COPIES : COPIES);
+      if (budget.take(cost)) {
         gathered = new ByteWriter(size);
-      } else if (mayWait && owner.mayBeRecorded()) {
+      } else if (mayWait && owner.mayBeRecorded() && cost <= budget.total) {
         return false;
       }
     }
@@ -128,7 +135,7 @@ public final class LargeRequests {
     } else if (gathered.raw(frame.bytes(), frame.offset(), frame.length()).size()
         == gathered.array().length) {
       unsent.keep(new Frame(gathered.array(), 0, gathered.size()));
-      charged += cost(gathered.size());
+      charged += cost;
       gathered = null;
     }
     return true;
@@ -140,9 +147,5 @@ public final class LargeRequests {
         && frame.type() != 'd'
         && frame.missingBytes() > 0
         && frame.length() + frame.missingBytes() - 1 <= Wire.MAX_MESSAGE_BYTES;
-  }
-
-  private static long cost(int size) {
-    return (long) COPIES * size;
   }
 }

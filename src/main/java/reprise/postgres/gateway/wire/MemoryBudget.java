@@ -7,9 +7,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * ask.
  */
 public final class MemoryBudget {
+  final long total;
   private final AtomicLong left;
 
   public MemoryBudget(long bytes) {
+    total = bytes;
     left = new AtomicLong(bytes);
   }
 

@@ -18,9 +18,7 @@ SELECT true, format('production''s user may not read %s', names), format('on pro
 FROM me, some_of WHERE kind = 'unreadable'
 UNION ALL
 SELECT true, 'production''s user may not read all large objects', format('on production, give %s the roles of their owners', name)
-FROM me WHERE EXISTS (SELECT FROM pg_largeobject_metadata WHERE NOT pg_has_role(lomowner, 'USAGE') AND NOT EXISTS (
-  SELECT FROM aclexplode(lomacl) WHERE privilege_type = 'SELECT' AND (grantee = 0 OR pg_has_role(grantee, 'USAGE'))))
-  AND NOT current_setting('lo_compat_privileges')::bool
+FROM me WHERE ({closed large objects})
 UNION ALL
 SELECT true, 'production''s user may not run PL/pgSQL', format('on production, GRANT USAGE ON LANGUAGE plpgsql TO %s', name)
 FROM me WHERE NOT EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE'))
