@@ -1,7 +1,7 @@
 -- The test URL's user keeps a role that the client's user loses, so SET ROLE still succeeds, other than in code.
 \with row-changes no-superuser same-version
 \servers
-CREATE ROLE staff; GRANT staff TO shop, admin; CREATE ROLE boss
+CREATE ROLE staff; CREATE ROLE spare; GRANT staff, spare TO shop, admin; CREATE ROLE boss
 \schema
 CREATE TABLE t (id int PRIMARY KEY); GRANT ALL ON t TO staff; GRANT USAGE ON SCHEMA public TO staff;
 CREATE FUNCTION work() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL ROLE staff; RETURN 1; END $$;
@@ -35,3 +35,9 @@ GRANT staff, boss TO shop
 \expect inconclusive
 \says
 shop may now take the role boss
+\again
+\test
+RESET ROLE; REVOKE spare FROM shop
+\expect inconclusive
+\says
+shop may no longer take the role spare
