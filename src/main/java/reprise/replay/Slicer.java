@@ -63,16 +63,25 @@ public interface Slicer {
     CompletableFuture<Cut> cutBelow(Manifest capture, Slice stretch, long judged);
 
     /**
-     * The tables in which a lost attempt left other rows than the next one begins with, as far as
-     * that can be told.
+     * @param differing the tables in which a lost attempt left other rows than production's
+     * @param uncompared the first request whose rows may hide a difference, and which must run again
+     */
+    record Comparison(List<String> differing, long uncompared) {}
+
+    /**
+     * Compares a lost attempt's rows with those that the next one begins with. If their servers are
+     * unlike, the run gets a remark.
      *
      * @param furthest the lost one ran no later request
      */
-    CompletableFuture<List<String>> differingInLost(
+    CompletableFuture<Comparison> compareLost(
         Manifest capture, String lost, String next, long furthest);
 
-    /** What may explain a lost attempt's mismatches, apart from the loss itself. */
-    CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt);
+    /**
+     * Saves as remarks what only a lost attempt's database shows. It gives what may explain that
+     * attempt's mismatches, apart from the loss itself.
+     */
+    CompletableFuture<List<Uncertainty>> keepFindingsOfLost(Manifest capture, String attempt);
   }
 
   /**

@@ -90,7 +90,7 @@ public final class Database implements AutoCloseable {
     Properties properties = url.driverProperties();
     // An error's detail may quote a row.
     properties.put("logServerErrorDetail", "false");
-    var waits = new WatchedSockets.Waits();
+    var waits = new WatchedSockets.Waits(url.isOfACapture());
     watch = url.isOfACapture() ? new LinkWatch(url, waits::current, waits::cut) : null;
     properties.put("socketFactory", WatchedSockets.class.getName());
     try {

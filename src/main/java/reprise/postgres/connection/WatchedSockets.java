@@ -1,5 +1,6 @@
 package reprise.postgres.connection;
 
+import jdk.net.ExtendedSocketOptions;
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -18,10 +19,18 @@ public final class WatchedSockets extends SocketFactory {
   /** The driver makes its factory by name, on the thread that logs in. */
   static final ScopedValue<Waits> WAITS = ScopedValue.newInstance();
 
+  private static final int PROBE_SECONDS = 15;
+  private static final int PROBES = 8;
+
   /** One connection's reads and writes. */
   static final class Waits {
     private final AtomicLong calls = new AtomicLong();
     private volatile @Nullable Socket waiting;
+    private final boolean watched;
+
+    Waits(boolean watched) {
+      this.watched = watched;
+    }
 
     long current() {
       return waiting == null ? LinkWatch.NO_WAIT : calls.get();
@@ -55,8 +64,19 @@ public final class WatchedSockets extends SocketFactory {
 
   private final Waits waits = WAITS.get();
 
+  /** Without a watch, only keepalives end a wait for a machine that has lost its power. */
   @Override
-  public Socket createSocket() {
+  public Socket createSocket() throws IOException {
+    Socket socket = reportingSocket();
+    if (!waits.watched && socket.supportedOptions().contains(ExtendedSocketOptions.TCP_KEEPIDLE)) {
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, PROBE_SECONDS);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, PROBE_SECONDS);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, PROBES);
+    }
+    return socket;
+  }
+
+  private Socket reportingSocket() {
     // The default kind times its connect by the wall clock, and fails if that jumps.
     return new Socket(Proxy.NO_PROXY) {
       @Override

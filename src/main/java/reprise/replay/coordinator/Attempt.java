@@ -275,7 +275,7 @@ final class Attempt {
       agentsSeenNanos = env.nanoTime();
     }
     long compared = ledger.compared();
-    if (sliceEnd == null ? compared == Mark.END.compared() : sliceEnd.isPassed(ledger)) {
+    if (sliceEnd == null ? compared == Mark.END.compared() : hasPassed(sliceEnd)) {
       ended.complete(new Ending.Complete());
     } else if (compared >= job.until() && job.until() < job.info().plan().requests()) {
       ended.complete(new Ending.Stopped("it reached request " + job.until(), true));
@@ -283,6 +283,12 @@ final class Attempt {
       ended.complete(new Ending.Stopped("no agent answers", true));
     }
     return Futures.done();
+  }
+
+  /** An attempt from a cut must also have repeated the requests that were judged before. */
+  private boolean hasPassed(SliceEnd end) {
+    boolean repeats = job.resumesAtCuts() && ledger.standing().attempts() > 1;
+    return end.isPassed(ledger) && (!repeats || earliestUnfinished() >= end.cut.position());
   }
 
   /** Only a checkpoint that every gateway took from this coordinator counts. */

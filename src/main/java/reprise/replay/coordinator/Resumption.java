@@ -3,6 +3,7 @@ package reprise.replay.coordinator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import reprise.replay.Cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -69,23 +70,39 @@ final class Resumption {
     if (lossesThere > MOST_LOSSES_IN_ONE_PLACE) {
       return completedFuture(new Ending.Stopped(lost.why(), true));
     }
-    long settled = ledger.settled();
     var slicer = (Slicer.Resuming) job.database().slicer();
     return job.checkInCharge()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
         .thenCompose(_ -> awaitServer(lost.why()))
         .thenCompose(_ -> slicer.cutBelow(job.capture(), stretch(), ledger.compared()))
+        // An attempt that was repeating requests has not got as far as they are judged.
         .thenCompose(
             cut ->
-                rewind(slicer, cut.position())
-                    .thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost))
-                    .thenCompose(
-                        next ->
-                            (cut.position() - 1 <= settled
-                                    ? compareRows(slicer, next)
-                                    : Futures.done())
-                                .thenApply(_ -> next)))
+                cut.position() - 1 <= ledger.settled()
+                    ? completedFuture(cut)
+                    : slicer.cutBelow(job.capture(), stretch(), ledger.settled()))
+        .thenCompose(cut -> keepFindings(slicer, cut.position()).thenApply(_ -> cut))
+        .thenCompose(cut -> beginAtOrBefore(slicer, cut, lost))
         .thenCompose(drive);
+  }
+
+  /** Requests whose rows cannot be compared at the cut run again too. */
+  private CompletableFuture<String> beginAtOrBefore(Slicer.Resuming slicer, Cut cut, Ending.Lost lost) {
+    return beginAt(slicer, cut, lost)
+        .thenCompose(
+            next ->
+                compareRows(slicer, next, cut)
+                    .thenCompose(
+                        uncompared ->
+                            uncompared >= cut.position()
+                                ? completedFuture(next)
+                                : slicer
+                                    .cutBelow(job.capture(), stretch(), uncompared - 1)
+                                    .thenCompose(earlier -> beginAt(slicer, earlier, lost))));
+  }
+
+  private CompletableFuture<String> beginAt(Slicer.Resuming slicer, Cut cut, Ending.Lost lost) {
+    return rewind(cut.position()).thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost));
   }
 
   private Slice stretch() {
@@ -148,10 +165,9 @@ final class Resumption {
                                     why + ", and the test server does not answer"))));
   }
 
-  private CompletableFuture<Done> rewind(Slicer.Resuming slicer, long cut) {
+  private CompletableFuture<Done> rewind(long cut) {
     LOG.warn("going on from production's rows at request {}", cut);
-    return doubtMismatches(slicer, cut)
-        .thenCompose(_ -> runs.note(job.info().run(), Runs.RESUMED_AT_A_CUT))
+    return runs.note(job.info().run(), Runs.RESUMED_AT_A_CUT)
         .thenCompose(_ -> RunLedger.origin(job, cut))
         .thenCompose(
             origin -> {
@@ -164,9 +180,29 @@ final class Resumption {
    * A session that was lost while idle freed its locks before anyone knew. It took them after the
    * cut, so the mismatches before that stand, unless the lost database shows another cause.
    */
-  private CompletableFuture<Done> doubtMismatches(Slicer.Resuming slicer, long cut) {
+  private CompletableFuture<Done> keepFindings(Slicer.Resuming slicer, long cut) {
     Checkpoint.Standing lost = ledger.standing();
-    if (lost.counts().mismatches() == 0 || lost.gateways().isEmpty()) {
+    if (lost.gateways().isEmpty()) {
+      return Futures.done();
+    }
+    return outlast(() -> slicer.keepFindingsOfLost(job.capture(), lost.attempt()))
+        .thenApply(doubts -> doubts.stream().mapToLong(Uncertainty::first).reduce(cut, Math::min))
+        .exceptionallyCompose(error -> remarkOnUnread(error).thenApply(_ -> 1L))
+        .thenCompose(this::doubtMismatchesFrom);
+  }
+
+  /** A server that is only away may still have the database, once the run is resumed. */
+  private CompletableFuture<Done> remarkOnUnread(Throwable error) {
+    return Failure.is(Failure.Kind.UNREACHABLE, error)
+        ? failedFuture(error)
+        : runs.remark(
+            job.info().run(),
+            "the database of an attempt that was lost could not be checked (%s): replay again"
+                .formatted(Failure.describe(Failure.expect(error))));
+  }
+
+  private CompletableFuture<Done> doubtMismatchesFrom(long first) {
+    if (ledger.standing().counts().mismatches() == 0) {
       return Futures.done();
     }
     String run = job.info().run();
@@ -181,47 +217,40 @@ final class Resumption {
                     batch -> completedFuture(last.getAndSet(batch.getLast().request()))))
         .thenCompose(
             _ ->
-                slicer
-                    .doubtsOfLost(job.capture(), lost.attempt())
-                    .handle(
-                        (doubts, gone) ->
-                            gone != null
-                                ? 1
-                                : doubts.stream()
-                                    .mapToLong(Uncertainty::first)
-                                    .reduce(cut, Math::min)))
-        .thenCompose(
-            first ->
                 first > last.get()
                     ? Futures.done()
                     : runs.note(run, DOUBTED + first + "-" + last.get()));
   }
 
-  /** A difference proves no regression, since a crash may lose commits that were not durable. */
-  private CompletableFuture<Done> compareRows(Slicer.Resuming slicer, String next) {
+  /**
+   * Gives {@link Slicer.Resuming.Comparison#uncompared}. A difference proves no regression, since a
+   * crash may lose commits that were not durable.
+   */
+  private CompletableFuture<Long> compareRows(Slicer.Resuming slicer, String next, Cut cut) {
     String lost = ledger.standing().attempt();
-    if (lost.isEmpty() || job.info().asyncCommit()) {
-      return Futures.done();
+    if (lost.isEmpty()) {
+      return completedFuture(cut.position());
     }
     job.progress().update("comparing the lost attempt's rows", 0, 0, "");
     long furthest = Math.min(ledger.compared(), job.info().plan().requests()) + Attempt.RUN_AHEAD;
     return slicer
-        .differingInLost(job.capture(), lost, next, furthest)
+        .compareLost(job.capture(), lost, next, furthest)
         .exceptionally(
             error -> {
               LOG.warn(
                   "the lost attempt's rows are not compared: {}",
                   Failure.expect(error).getMessage());
-              return List.of();
+              return new Slicer.Resuming.Comparison(List.of(), stretch().from());
             })
         .thenCompose(
-            tables ->
-                tables.isEmpty()
-                    ? Futures.done()
-                    : runs.remark(
-                        job.info().run(),
-                        "an attempt that was lost had left other rows than production's in %s: replay again"
-                            .formatted(TableDigests.some(tables))));
+            found ->
+                (found.differing().isEmpty()
+                        ? Futures.done()
+                        : runs.remark(
+                            job.info().run(),
+                            "an attempt that was lost had left other rows than production's in %s: replay again"
+                                .formatted(TableDigests.some(found.differing()))))
+                    .thenApply(_ -> found.uncompared()));
   }
 
   private CompletableFuture<String> begin(TestDatabase atCut, Ending.Lost lost) {

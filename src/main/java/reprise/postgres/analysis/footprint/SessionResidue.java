@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.footprint;
 
+import java.util.stream.IntStream;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -17,6 +18,7 @@ public record SessionResidue(Footprint footprint) {
   private static final Set<String> OF_POSITIONS =
       Tokens.words("setval last_value pg_sequence_last_value pg_sequences");
   private static final Set<String> OF_BOUNDS = Tokens.words("minvalue maxvalue as type increment");
+  private static final Set<String> AFTER_A_NAME = Set.of("(", "as", "of", "on", "partition");
 
   /** Whether it may take an advisory lock that outlasts its transaction. */
   public boolean keepsLock() {
@@ -89,6 +91,24 @@ public record SessionResidue(Footprint footprint) {
             && !sql.is(name + 1, ".")
         ? Optional.of(sql.name(name))
         : Optional.empty();
+  }
+
+  /** Whether it may make a temporary object that {@link #temporaryTable} does not name. */
+  public boolean makesUnnamedTemporary() {
+    Tokens sql = footprint.effects.command;
+    if (sql.is(0, "create")) {
+      Tokens head = sql.slice(0, sql.find(0, AFTER_A_NAME));
+      return temporaryTable().isEmpty() && isTemporary(head);
+    }
+    return sql.has("into")
+        && IntStream.range(1, sql.size())
+            .filter(i -> sql.is(i, "into") && !sql.is(i - 1, "insert") && !sql.is(i - 1, "merge"))
+            .filter(i -> !sql.is(i + 2, "from"))
+            .anyMatch(i -> isTemporary(sql.slice(i, Math.min(sql.size(), i + 3))));
+  }
+
+  private static boolean isTemporary(Tokens target) {
+    return DdlCommands.makesTemporary(target) || target.has("pg_temp", ".");
   }
 
   /** Whether it is a definition whose outcome may depend on where a sequence stands. */

@@ -446,7 +446,9 @@ public final class CutSurvey {
         // No row change shows that, so it is run again like a schema change.
         redefine(action);
       }
-      if (wrote && action.verb == Verb.SCHEMA) {
+      if (wrote && residue.makesUnnamedTemporary() && !residue.changesTemporaryRoutine()) {
+        hold("a temporary object");
+      } else if (wrote && action.verb == Verb.SCHEMA) {
         followDefinition(action, residue);
       }
       for (Footprint.Cells cells :

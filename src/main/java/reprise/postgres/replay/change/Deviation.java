@@ -1,6 +1,7 @@
 package reprise.postgres.replay.change;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -54,6 +55,14 @@ public record Deviation(Kind kind, String name, String detail) {
   /** All but the versions. */
   public static List<String> inWords(List<Deviation> all) {
     return all.stream().filter(it -> it.kind != Kind.VERSION).map(Deviation::detail).toList();
+  }
+
+  /** Those that may alter a result, and that only one of two servers has, in words. */
+  public static List<String> ofOnlyOne(List<Deviation> a, List<Deviation> b) {
+    return Stream.concat(a.stream(), b.stream())
+        .filter(it -> !it.onlyTunes() && a.contains(it) != b.contains(it))
+        .map(Deviation::detail)
+        .toList();
   }
 
   public boolean isSetting(String setting) {

@@ -25,6 +25,12 @@ public final class Errors {
   /** No disk space, memory, files or connections, a failed read or write, and damaged pages. */
   private static final Pattern OF_MACHINE = Pattern.compile("53[0-3]00|58030|XX00[12]");
 
+  /** What a read-only or missing disk gives, and the server's source files that then report it. */
+  private static final Set<String> OF_FILES = Set.of("XX000", "42501", "58P01");
+
+  private static final Set<String> STORAGE = Set.of("fd.c", "md.c", "buffile.c", "slru.c");
+
+  public static final String ADMIN_SHUTDOWN = "57P01";
   private static final String NOT_ALLOWED = "42501";
   private static final String SYNTAX = "42601";
 
@@ -52,9 +58,16 @@ public final class Errors {
     return OF_LOOKUP.matcher(state).matches() && !inRoutinesText ? Difference.LOOKUP_ERROR : other;
   }
 
-  /** Whether the server's machine failed the statement. A handler may raise that again. */
-  public static boolean isFault(Outcome outcome) {
-    return outcome.failed() && OF_MACHINE.matcher(outcome.sqlState()).matches();
+  /**
+   * Whether the server's machine failed the statement, or an administrator ended its parallel worker.
+   * A handler may raise that again.
+   */
+  public static boolean isFault(Outcome outcome, Map<Character, String> fields) {
+    String state = outcome.sqlState();
+    return outcome.failed()
+        && (OF_MACHINE.matcher(state).matches()
+            || (state.equals(ADMIN_SHUTDOWN) && "ERROR".equals(fields.get('V')))
+            || (OF_FILES.contains(state) && STORAGE.contains(fields.getOrDefault('F', ""))));
   }
 
   /** The server's own hint for a fault, which names a setting to raise. */

@@ -1,5 +1,9 @@
 package reprise.postgres.replay.coordinate;
 
+import reprise.run.Slice;
+import reprise.replay.Slicer.Resuming.Comparison;
+import reprise.postgres.connection.ServerUrl;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,33 +20,61 @@ import reprise.postgres.state.scan.ContentDigests;
 
 /**
  * Compares a lost attempt's database with the next attempt's, which is at a cut. The lost one has
- * had every commit before the cut and some after it, so the rows that those touch are left out.
+ * had every commit before the cut and some after it, so a difference in the rows that those touch proves nothing either way.
  *
  * @param beyond no request from this one on has run
  */
-record LostRows(Cuts cuts, long cut, long beyond) {
+record LostRows(Cuts cuts, ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next, long beyond) {
   /** A crash empties them. */
   private static final String UNLOGGED =
       "SELECT coalesce(pg_partition_root(oid), oid)::regclass FROM pg_class WHERE relpersistence ="
           + " 'u'";
 
-  boolean canBeCompared() {
-    return cut > 1 && beyond <= cuts.reach() && cuts.redefinitions(cut, beyond).isEmpty();
+  static long startOf(ReplayAttempt.Ticket attempt) {
+    Slice slice = attempt.slice();
+    return slice == null ? 1 : slice.from();
   }
 
-  /** Those of the tables, without those rows. */
-  TableDigests digestsOf(Database database, ReplayAttempt.Ticket ticket) {
+  Comparison compare(ServerUrl server, boolean asyncCommit) {
+    long cut = startOf(next);
+    var equal = new Comparison(List.of(), cut);
+    var unknown = new Comparison(List.of(), startOf(lost));
+    if (cut <= startOf(lost)) {
+      return equal;
+    }
+    try (var old = new Database(server.withDatabase(lost.database()));
+        var fresh = new Database(server.withDatabase(next.database()))) {
+      TableDigests left = digestsOf(old);
+      TableDigests atCut = digestsOf(fresh);
+      if (left.differences(atCut).isEmpty()) {
+        return equal;
+      }
+      if (beyond > cuts.reach()
+          || !cuts.redefinitions(cut, beyond).isEmpty()
+          || asyncCommit
+          || old.text("SHOW synchronous_commit").equals("off")) {
+        return unknown;
+      }
+      List<String> differing = untouched(old, lost, left).differences(untouched(fresh, next, atCut));
+      return differing.isEmpty() && !lost.unchanged() ? unknown : new Comparison(differing, cut);
+    }
+  }
+
+  private static TableDigests digestsOf(Database database) {
     Catalog catalog = Catalog.read(database);
-    TableDigests all =
-        new Contents(database, TableDigests.NONE, new TableMapping(catalog, catalog), Set.of())
-            .digests();
+    return new Contents(database, TableDigests.NONE, new TableMapping(catalog, catalog), Set.of())
+        .digests();
+  }
+
+  /** Takes the rows that later commits touch out of {@code all}. */
+  private TableDigests untouched(Database database, ReplayAttempt.Ticket ticket, TableDigests all) {
     var touched = new TouchedRows(database, cuts.rows().keys.asIn(database));
     // Reading a value may run a domain's check. None of this outlasts the transaction.
     database.text("SELECT set_config('reprise.run', ?, false)", ticket.token());
     database.execute("SET reprise.applying = 'on'; BEGIN");
     new OwnersRights(database).lend();
     cuts.index
-        .commits(cut, beyond)
+        .commits(startOf(next), beyond)
         .forEachOrdered(xid -> cuts.changesOf(xid).forEach(touched::add));
     var rest = new TreeMap<>(ContentDigests.sum(all, touched.leftOut()).tables());
     database.execute("ROLLBACK");

@@ -1,5 +1,9 @@
 package reprise.postgres.replay.coordinate;
 
+import reprise.runtime.Futures;
+import reprise.postgres.replay.change.Deviation;
+import reprise.postgres.replay.verdict.LostFindings;
+import reprise.postgres.replay.verdict.Notifications;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +16,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +67,7 @@ final class ServerSlicer implements Slicer.Resuming {
   private static final String PROVED = "cuts-proved";
 
   /** By server and run, so that the slices of one command look for it once. */
-  private static final Map<String, AtomicReference<@Nullable CutProof>> PROOFS =
+  private static final Map<String, CompletableFuture<CutProof>> PROOFS =
       new ConcurrentHashMap<>();
 
   /** A database that has been restored for a cut, and production's digests at later positions. */
@@ -130,42 +133,51 @@ final class ServerSlicer implements Slicer.Resuming {
     return loop.env()
         .offload(
             () ->
-                Math.max(
+                // Nothing tells which of the notifications that were heard are from before a cut.
+                stretch.from() == 1 && Notifications.areRecorded(loop, vault, capture.folder())
+                    ? 1
+                    : Math.max(
                     stretch.from(), open(capture).below(Math.min(judged, stretch.until() - 1))))
         .thenApply(cut -> cutAt(cut, cut));
   }
 
   @Override
-  public CompletableFuture<List<String>> differingInLost(
+  public CompletableFuture<Comparison> compareLost(
       Manifest capture, String lost, String next, long furthest) {
-    return server.onServer(
-        any -> {
-          ReplayAttempt.Ticket before = ReplayAttempt.Ticket.parse(lost);
-          ReplayAttempt.Ticket after = ReplayAttempt.Ticket.parse(next);
-          Cuts cuts = open(capture);
-          var rows =
-              new LostRows(
-                  cuts,
-                  Objects.requireNonNull(after.slice()).from(),
-                  Math.min(cuts.end, furthest + 1));
-          try (var old = new Database(any.url().withDatabase(before.database()));
-              var fresh = new Database(any.url().withDatabase(after.database()))) {
-            return rows.canBeCompared() && !old.text("SHOW synchronous_commit").equals("off")
-                ? rows.digestsOf(old, before).differences(rows.digestsOf(fresh, after))
-                : List.of();
-          }
-        });
+    ReplayAttempt.Ticket before = ReplayAttempt.Ticket.parse(lost);
+    ReplayAttempt.Ticket after = ReplayAttempt.Ticket.parse(next);
+    return remarkIfUnlike(before, after)
+        .thenCompose(_ -> runs.info(after.run()))
+        .thenCompose(
+            info ->
+                server.onServer(
+                    any -> {
+                      Cuts cuts = open(capture);
+                      return new LostRows(cuts, before, after, Math.min(cuts.end, furthest + 1))
+                          .compare(any.url(), info.asyncCommit());
+                    }));
   }
 
-  /** A crash is none, since no session of the attempt has run anything after one. */
+  private CompletableFuture<Done> remarkIfUnlike(ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next) {
+    List<String> unlike = Deviation.ofOnlyOne(lost.changes(), next.changes());
+    return unlike.isEmpty()
+        ? Futures.done()
+        : runs.remark(
+            next.run(),
+            "the test server changed during the run, and for only a part of it %s: replay again"
+                .formatted(String.join(", and ", unlike)));
+  }
+
   @Override
-  public CompletableFuture<List<Uncertainty>> doubtsOfLost(Manifest capture, String attempt) {
+  public CompletableFuture<List<Uncertainty>> keepFindingsOfLost(Manifest capture, String attempt) {
     return server.atEnd(
         capture,
         attempt,
         (finish, database) -> {
-          database.execute("INSERT INTO reprise.no_crash DEFAULT VALUES");
-          return finish.doubtsSoFar(database);
+          long start = LostRows.startOf(finish.ticket());
+          Cuts cuts = open(capture);
+          return new LostFindings(finish, database)
+              .keep(start == 1 ? _ -> true : cuts.commitsBetween(start, cuts.end));
         });
   }
 
@@ -439,19 +451,26 @@ final class ServerSlicer implements Slicer.Resuming {
         : Json.MAPPER.readValue(forecast, TableDigests.class);
   }
 
+  /** The proof needs workers, and their pool replaces only those that wait for a future. */
   private CutProof proof(ServerUrl url, Cuts cuts, RunInfo info) {
-    AtomicReference<@Nullable CutProof> known =
-        PROOFS.computeIfAbsent(url.address() + " " + info.wholeRun(), _ -> new AtomicReference<>());
-    synchronized (known) {
-      CutProof proof = known.get();
-      if (proof == null) {
-        proof =
-            loop.call(() -> runs.anyHasNote(cuts.capture.folder(), PROVED))
-                ? CutProof.SOUND
-                : prove(cuts, info);
-        known.set(proof);
+    String key = url.address() + " " + info.wholeRun();
+    var own = new CompletableFuture<CutProof>();
+    for (CompletableFuture<CutProof> other; (other = PROOFS.putIfAbsent(key, own)) != null; ) {
+      if (other.handle((_, error) -> error == null).join()) {
+        return other.join();
       }
-      return proof;
+    }
+    try {
+      own.complete(
+          loop.call(() -> runs.anyHasNote(cuts.capture.folder(), PROVED))
+              ? CutProof.SOUND
+              : prove(cuts, info));
+      return own.join();
+    } finally {
+      if (!own.isDone()) {
+        PROOFS.remove(key, own);
+        own.cancel(false);
+      }
     }
   }
 

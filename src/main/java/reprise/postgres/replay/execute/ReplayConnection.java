@@ -2,6 +2,7 @@ package reprise.postgres.replay.execute;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import reprise.postgres.replay.change.Errors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,6 +83,10 @@ public final class ReplayConnection implements Wire.Handler {
   private final CompletableFuture<Done> closed = new CompletableFuture<>();
   private final ArrayDeque<RoundTrip> unanswered = new ArrayDeque<>();
   private String lastWords = "it closed the connection";
+
+  /** If so, no request that was running is to blame. */
+  private boolean endedByAdministrator;
+
   private long names;
   private int preparing;
   private int fetching;
@@ -350,15 +355,17 @@ public final class ReplayConnection implements Wire.Handler {
   public void closed() {
     onLoss.accept(lost(Failure.Code.SESSION_LOST));
     closed.complete(Done.DONE);
-    unanswered.forEach(
-        batch -> batch.answered.completeExceptionally(lost(Failure.Code.REQUEST_LOST)));
+    Failure.Code code = endedByAdministrator ? Failure.Code.SESSION_LOST : Failure.Code.REQUEST_LOST;
+    unanswered.forEach(batch -> batch.answered.completeExceptionally(lost(code)));
   }
 
+  /** An immediate shutdown is announced by a warning. */
   private void noteFatal(Frame frame) {
-    if (frame.type() == 'E'
+    if ((frame.type() == 'E' || frame.type() == 'N')
         && Backend.parse(frame) instanceof Backend.Report report
         && !"ERROR".equals(report.fields().get('V'))) {
-      lastWords = report.message();
+      endedByAdministrator = Errors.ADMIN_SHUTDOWN.equals(report.fields().get('C'));
+      lastWords = frame.type() == 'E' ? report.message() : lastWords;
     }
   }
 

@@ -51,7 +51,7 @@ record Waits(
               + " line \\d+ at [\\w ]+|SQL function \"[^\"]*\" statement \\d+");
 
   CompletableFuture<Outcome> judge(Outcome outcome) {
-    if (Errors.isFault(outcome)
+    if (Errors.isFault(outcome, answer.errorFields())
         && !outcome.sqlState().equals(batch.owner.work().expected().sqlState())) {
       throw Failure.failed(
           "%s met a fault of the test server, such as a full disk or too little memory (%s: %s)%s"

@@ -1,5 +1,6 @@
 package reprise.postgres.replay.prepare;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -96,6 +97,15 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
 
   /** {@code changesSchema} tells whether the run's own requests may have. */
   public static Disturbances of(Database database, boolean changesSchema, LeftAlone leftAlone) {
+    return read(database, changesSchema, kept -> leftAlone.changedIn(database, kept));
+  }
+
+  /** Only their {@link #commits}. */
+  public static long commitsIn(Database database, boolean changesSchema) {
+    return read(database, changesSchema, _ -> Optional.empty()).commits;
+  }
+
+  private static Disturbances read(Database database, boolean changesSchema, Function<RestoredCode, Optional<String>> unasked) {
     long writes = database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
     if (database.text("SELECT to_regclass('reprise.begun')").isEmpty()) {
       // An earlier release began the run.
@@ -117,7 +127,7 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
     return new Disturbances(
         writes + changes.size(),
         changes.stream().distinct().sorted().map("Someone else %s."::formatted).toList(),
-        doubt(database, gone, () -> leftAlone.changedIn(database, kept))
+        doubt(database, gone, () -> unasked.apply(kept))
             .map(it -> Uncertainty.whole(Cause.TEST_DISTURBED, it)));
   }
 

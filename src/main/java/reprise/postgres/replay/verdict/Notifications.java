@@ -108,6 +108,10 @@ public final class Notifications {
         .forEach(it -> expect(it, it.time() < surelyBefore ? State.DUE : State.LATE));
   }
 
+  public static boolean areRecorded(OffLoop loop, Vault vault, String folder) {
+    return !loop.call(() -> vault.keys(folder, ReceivedNotifications.KEYS)).isEmpty();
+  }
+
   private void expect(ReceivedNotifications.Notification heard, State state) {
     var payloads = states.computeIfAbsent(heard.channel(), _ -> new Long2ObjectOpenHashMap<>());
     if (payloads.putIfAbsent(heard.payloadHash(), state) != null) {
@@ -132,10 +136,9 @@ public final class Notifications {
     pool = new Pool(runs, attempt);
   }
 
-  /** Takes over what a lost attempt of the same run has heard. */
+  /** Takes the place of a lost attempt's. The next one sends them all again. */
   public void follow(Notifications earlier) {
     earlier.stopListening();
-    add(earlier.share(1, Set.of()));
   }
 
   private void stopListening() {

@@ -68,15 +68,16 @@ public final class CutIndexWriter {
 
   /** Keeps cuts from between two steps, while a session has {@code what}. */
   public void pin(long first, long last, String what) {
+    if (first >= last) {
+      return;
+    }
     var pin = new CutIndex.Pin(first, last, what);
     for (Map.Entry<Long, CutIndex.Pin> other;
         (other = pins.lowerEntry(pin.last())) != null && other.getValue().last() > pin.first(); ) {
       pin = pin.and(other.getValue());
       pins.remove(other.getKey());
     }
-    if (first < last) {
-      pins.put(pin.first(), pin);
-    }
+    pins.put(pin.first(), pin);
   }
 
   /** Keeps cuts from after this step. */
