@@ -43,7 +43,7 @@ public final class Outages implements AutoCloseable {
                     .thenApply(value -> !result.complete(value))
                     .exceptionallyCompose(
                         error -> {
-                          if (closed || !Failure.is(Failure.Kind.UNREACHABLE, error)) {
+                          if (closed || !isOutage(error)) {
                             return failedFuture(error);
                           }
                           waiting.put(key, target + " (" + Failure.describe(error) + ")");
@@ -57,6 +57,12 @@ public final class Outages implements AutoCloseable {
               }
             });
     return result;
+  }
+
+  /** A control connection reports one as the server's fault. */
+  private static boolean isOutage(Throwable error) {
+    return Failure.is(Failure.Kind.UNREACHABLE, error)
+        || Failure.codeOf(error) == Failure.Code.SERVER_FAULT;
   }
 
   List<String> outOfReach() {
