@@ -1,4 +1,4 @@
-# Right: a change under which the workload crashes the test server again and again is not `consistent` (PS10, PS11; the brief: engineers judge config changes before going live).
+# Right: a change under which the workload crashes the test server again and again is not `consistent`.
 # Takes: plain use, with a server bug that depends on a session's history. Here a faulty function is reached only by a generic plan, which a prepared statement gets at its sixth run.
 . "$CASES_LIB"
 before_start() { echo 'plan_cache_mode = force_custom_plan' >>"$W/production/postgresql.conf"; }

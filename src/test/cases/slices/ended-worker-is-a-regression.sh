@@ -1,4 +1,4 @@
-# Right: a fault of the test side makes no false regression (PS10, PR9; docs/guarantees.md: a test database with no bug gives no mismatch, under any fault).
+# Right: a fault of the test side makes no false regression.
 # Takes: an ordinary fault: someone ends a busy process on the test server, with pg_terminate_backend or kill, and it is a query's parallel worker.
 . "$CASES_LIB"
 servers "-c wal_level=logical -c max_slot_wal_keep_size=256MB"

@@ -1,4 +1,4 @@
-# Right: no cut lies behind a session's cursor WITH HOLD, so a sliced replay of an unchanged server has no mismatch (PS5; postgres-slices.md, "Sessions at a cut").
+# Right: no cut lies behind a session's cursor WITH HOLD, so a sliced replay of an unchanged server has no mismatch.
 # Takes: plain use with --slices or --from: one session asks for lastval() in the transaction that drew it, as PDO's lastInsertId does, while another has a held cursor or anything else that pins a cut.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'

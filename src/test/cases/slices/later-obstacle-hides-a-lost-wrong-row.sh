@@ -1,4 +1,4 @@
-# Right: wrong rows in a lost database give at best `inconclusive`. docs/postgres-resuming.md skips that only for a schema change, asynchronous commits or a database that is gone.
+# Right: wrong rows in a lost database give at best `inconclusive`.
 # Takes: an ordinary fault: one lost connection, in a capture that later writes to an unlogged table.
 . "$CASES_LIB"
 NEW=$P18

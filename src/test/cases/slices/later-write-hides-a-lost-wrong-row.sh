@@ -1,4 +1,4 @@
-# Right: a fault costs time, and never a right answer (docs/guarantees.md). A wrong row in a lost database gives at best `inconclusive`. K23
+# Right: a fault costs time, and never a right answer. A wrong row in a lost database gives at best `inconclusive`.
 # Takes: an ordinary fault: one lost connection, and a later update of another column of the wrong row.
 . "$CASES_LIB"
 NEW=$P18

@@ -1,4 +1,4 @@
-# Right: a lost notification is named, and gives at best `inconclusive`, also after a lost connection (PV10, PS8: each request is judged once).
+# Right: a lost notification is named, and gives at best `inconclusive`, also after a lost connection.
 # Takes: an ordinary fault: one lost connection, and notifications whose payloads hold a UUID or the clock.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
 NEW=$P18

@@ -1,4 +1,4 @@
-# Right: after 2 minutes without the test server a run stops, resumably, and it goes on if the server is back (PS8, PS9, docs/replay.md "Limits").
+# Right: after 2 minutes without the test server a run stops, resumably, and it goes on if the server is back.
 # Takes: an ordinary fault: the test server's machine loses power and boots again while the command waits for it, as in a restore or the final comparison.
 [ -n "${OWN_NETWORK:-}" ] || OWN_NETWORK=1 exec unshare -n sh -c 'ip link set lo up && exec bash "$0"' "$0"
 . "$CASES_LIB"

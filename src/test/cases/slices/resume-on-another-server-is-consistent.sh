@@ -1,4 +1,4 @@
-# Right: `consistent` means that the test server gave production's result for every read (docs/replay.md "Verdicts"; PS4 refuses such a mix for slices). So the resume is refused, starts over, or is `inconclusive`.
+# Right: `consistent` means that the test server gave production's result for every read. So the resume is refused, starts over, or is `inconclusive`.
 # Takes: plain use: a run is stopped, `up --test` names a server of another version, and the run is resumed.
 . "$CASES_LIB"
 servers "-c wal_level=logical -c max_slot_wal_keep_size=256MB"

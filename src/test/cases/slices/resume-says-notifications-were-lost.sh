@@ -1,4 +1,4 @@
-# Right: after `--resume`, the earlier command's notifications count as not compared (docs/postgres-resuming.md "The verdict"). Only a lost one is named as lost.
+# Right: after `--resume`, only a lost notification is named as lost.
 # Takes: an ordinary fault: a stopped replay loses a connection, and is resumed.
 . "$CASES_LIB"
 servers "-c wal_level=logical -c max_slot_wal_keep_size=256MB"

@@ -1,4 +1,4 @@
-# Right: `--resume` finishes a `--from` stretch, and an unchanged server is `consistent` (reference/postgres-resuming.md, R2, R12).
+# Right: `--resume` finishes a `--from` stretch, and an unchanged server is `consistent`.
 # Takes: the command is killed while it compares a stretch's last rows, and then `--resume`.
 . "$CASES_LIB"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'

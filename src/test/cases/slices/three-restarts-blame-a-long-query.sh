@@ -1,4 +1,4 @@
-# Right: a loss makes no false regression. PS11 blames a request for three crashes, and here the server says each time that an administrator has ended the session.
+# Right: a loss makes no false regression. A request is blamed for three crashes, and here the server says each time that an administrator has ended the session.
 # Takes: something rare: three orderly restarts of the test server, each within one long query. A job there that ends long queries does it every time.
 . "$CASES_LIB"
 servers "-c wal_level=logical -c max_slot_wal_keep_size=256MB"
