@@ -64,7 +64,8 @@ public interface Slicer {
 
     /**
      * @param differing the tables in which a lost attempt left other rows than production's
-     * @param uncompared the first request whose rows may hide a difference, and which must run again
+     * @param uncompared the first request whose rows may hide a difference, and which must run
+     *     again
      */
     record Comparison(List<String> differing, long uncompared) {}
 

@@ -1,6 +1,5 @@
 package reprise.postgres.connection;
 
-import jdk.net.ExtendedSocketOptions;
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.SocketFactory;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the driver sockets that tell a {@link LinkWatch} when they wait. */

@@ -3,7 +3,6 @@ package reprise.replay.coordinator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import reprise.replay.Cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -20,6 +19,7 @@ import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
 import reprise.model.Sensitive;
 import reprise.model.TableDigests;
+import reprise.replay.Cut;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
@@ -87,7 +87,8 @@ final class Resumption {
   }
 
   /** Requests whose rows cannot be compared at the cut run again too. */
-  private CompletableFuture<String> beginAtOrBefore(Slicer.Resuming slicer, Cut cut, Ending.Lost lost) {
+  private CompletableFuture<String> beginAtOrBefore(
+      Slicer.Resuming slicer, Cut cut, Ending.Lost lost) {
     return beginAt(slicer, cut, lost)
         .thenCompose(
             next ->
@@ -102,7 +103,8 @@ final class Resumption {
   }
 
   private CompletableFuture<String> beginAt(Slicer.Resuming slicer, Cut cut, Ending.Lost lost) {
-    return rewind(cut.position()).thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost));
+    return rewind(cut.position())
+        .thenCompose(_ -> begin(slicer.startingAt(cut, List.of(cut)), lost));
   }
 
   private Slice stretch() {

@@ -1,9 +1,9 @@
 package reprise.postgres.analysis.footprint;
 
-import java.util.stream.IntStream;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import reprise.postgres.analysis.catalog.TemporaryVersions;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.generated.CurrentValues;

@@ -1,11 +1,11 @@
 package reprise.postgres.replay.change;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import reprise.postgres.state.describe.ServerSettings;
 
 /**

@@ -59,8 +59,8 @@ public final class Errors {
   }
 
   /**
-   * Whether the server's machine failed the statement, or an administrator ended its parallel worker.
-   * A handler may raise that again.
+   * Whether the server's machine failed the statement, or an administrator ended its parallel
+   * worker. A handler may raise that again.
    */
   public static boolean isFault(Outcome outcome, Map<Character, String> fields) {
     String state = outcome.sqlState();

@@ -1,8 +1,5 @@
 package reprise.postgres.replay.coordinate;
 
-import reprise.run.Slice;
-import reprise.replay.Slicer.Resuming.Comparison;
-import reprise.postgres.connection.ServerUrl;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -10,6 +7,7 @@ import java.util.TreeMap;
 import reprise.model.TableDigests;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.replay.database.Contents;
 import reprise.postgres.replay.database.TableMapping;
 import reprise.postgres.replay.execute.ReplayAttempt;
@@ -17,10 +15,13 @@ import reprise.postgres.state.advance.TouchedRows;
 import reprise.postgres.state.base.OwnersRights;
 import reprise.postgres.state.cut.Cuts;
 import reprise.postgres.state.scan.ContentDigests;
+import reprise.replay.Slicer.Resuming.Comparison;
+import reprise.run.Slice;
 
 /**
  * Compares a lost attempt's database with the next attempt's, which is at a cut. The lost one has
- * had every commit before the cut and some after it, so a difference in the rows that those touch proves nothing either way.
+ * had every commit before the cut and some after it, so a difference in the rows that those touch
+ * proves nothing either way.
  *
  * @param beyond no request from this one on has run
  */
@@ -55,7 +56,8 @@ record LostRows(Cuts cuts, ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next,
           || old.text("SHOW synchronous_commit").equals("off")) {
         return unknown;
       }
-      List<String> differing = untouched(old, lost, left).differences(untouched(fresh, next, atCut));
+      List<String> differing =
+          untouched(old, lost, left).differences(untouched(fresh, next, atCut));
       return differing.isEmpty() && !lost.unchanged() ? unknown : new Comparison(differing, cut);
     }
   }

@@ -1,9 +1,5 @@
 package reprise.postgres.replay.coordinate;
 
-import reprise.runtime.Futures;
-import reprise.postgres.replay.change.Deviation;
-import reprise.postgres.replay.verdict.LostFindings;
-import reprise.postgres.replay.verdict.Notifications;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,10 +27,13 @@ import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.replay.change.Deviation;
 import reprise.postgres.replay.database.Contents;
 import reprise.postgres.replay.database.Restored;
 import reprise.postgres.replay.database.TableMapping;
 import reprise.postgres.replay.execute.ReplayAttempt;
+import reprise.postgres.replay.verdict.LostFindings;
+import reprise.postgres.replay.verdict.Notifications;
 import reprise.postgres.replay.verdict.RunFinisher;
 import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.advance.Templates;
@@ -52,6 +51,7 @@ import reprise.run.RunInfo;
 import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.runtime.Cluster;
+import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
@@ -67,8 +67,7 @@ final class ServerSlicer implements Slicer.Resuming {
   private static final String PROVED = "cuts-proved";
 
   /** By server and run, so that the slices of one command look for it once. */
-  private static final Map<String, CompletableFuture<CutProof>> PROOFS =
-      new ConcurrentHashMap<>();
+  private static final Map<String, CompletableFuture<CutProof>> PROOFS = new ConcurrentHashMap<>();
 
   /** A database that has been restored for a cut, and production's digests at later positions. */
   private record Ready(
@@ -137,7 +136,7 @@ final class ServerSlicer implements Slicer.Resuming {
                 stretch.from() == 1 && Notifications.areRecorded(loop, vault, capture.folder())
                     ? 1
                     : Math.max(
-                    stretch.from(), open(capture).below(Math.min(judged, stretch.until() - 1))))
+                        stretch.from(), open(capture).below(Math.min(judged, stretch.until() - 1))))
         .thenApply(cut -> cutAt(cut, cut));
   }
 
@@ -158,7 +157,8 @@ final class ServerSlicer implements Slicer.Resuming {
                     }));
   }
 
-  private CompletableFuture<Done> remarkIfUnlike(ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next) {
+  private CompletableFuture<Done> remarkIfUnlike(
+      ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next) {
     List<String> unlike = Deviation.ofOnlyOne(lost.changes(), next.changes());
     return unlike.isEmpty()
         ? Futures.done()

@@ -2,7 +2,6 @@ package reprise.postgres.replay.execute;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import reprise.postgres.replay.change.Errors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +25,7 @@ import reprise.postgres.connection.Pipe;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.directions.UnnamedPortals;
 import reprise.postgres.raw.CopyData;
+import reprise.postgres.replay.change.Errors;
 import reprise.postgres.replay.compare.Answer;
 import reprise.postgres.replay.compare.StatementDescription;
 import reprise.postgres.sql.text.Sql;
@@ -355,7 +355,8 @@ public final class ReplayConnection implements Wire.Handler {
   public void closed() {
     onLoss.accept(lost(Failure.Code.SESSION_LOST));
     closed.complete(Done.DONE);
-    Failure.Code code = endedByAdministrator ? Failure.Code.SESSION_LOST : Failure.Code.REQUEST_LOST;
+    Failure.Code code =
+        endedByAdministrator ? Failure.Code.SESSION_LOST : Failure.Code.REQUEST_LOST;
     unanswered.forEach(batch -> batch.answered.completeExceptionally(lost(code)));
   }
 

@@ -1,10 +1,10 @@
 package reprise.postgres.replay.prepare;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reprise.capture.Uncertainty;
@@ -105,7 +105,8 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
     return read(database, changesSchema, _ -> Optional.empty()).commits;
   }
 
-  private static Disturbances read(Database database, boolean changesSchema, Function<RestoredCode, Optional<String>> unasked) {
+  private static Disturbances read(
+      Database database, boolean changesSchema, Function<RestoredCode, Optional<String>> unasked) {
     long writes = database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
     if (database.text("SELECT to_regclass('reprise.begun')").isEmpty()) {
       // An earlier release began the run.

@@ -1,14 +1,13 @@
 package reprise.postgres.replay.verdict;
 
-import reprise.postgres.replay.prepare.Disturbances;
-import reprise.postgres.state.describe.Needs;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import reprise.capture.Uncertainty;
 import reprise.model.TableDigests;
 import reprise.postgres.connection.Database;
+import reprise.postgres.replay.prepare.Disturbances;
+import reprise.postgres.state.describe.Needs;
 import reprise.run.Runs;
 
 /** Keeps for a run's verdict what only a lost attempt's database shows. */
