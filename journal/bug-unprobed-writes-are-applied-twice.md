@@ -12,4 +12,6 @@
 
 **Cost.** One probe for each `FETCH`, in the same round trip.
 
+**Left.** A later model-run test found that a held cursor over a function or view that is newer than the start still gets no ID.
+
 **Tests.** `proxy/cursors-writes-are-applied-twice`, `proxy/held-cursors-writes-are-applied-twice` and `proxy/escaped-quote-makes-a-write-apply-twice`.
