@@ -6,8 +6,10 @@ Found by an independent model-run test of resuming.
 
 **Cause.** Only triggers fenced such sessions, and a table that the test URL's user does not own has none.
 
-**Fix.** Preparing first withdraws the earlier token, which each login checks. If any table or the schema is unguarded, it then ends the sessions that began since the database's first replay, and waits for them to go.
+**Fix.** Preparing first withdraws the earlier token, which an attempt's first login on each loop checks. If any table or the schema is unguarded, it then ends the sessions that began since the database's first replay, and waits for them to go.
 
 **Cost.** No session can see another's token, so a user's own session that began since then is ended too.
+
+**Left.** From reading: later logins skip that check (`ReplayAttempt.hasRightDatabase`), so a waking gateway can still open a new session.
 
 **Tests.** `replay/earlier-run-writes-to-an-unguarded-table`.

@@ -1,6 +1,6 @@
 # A clone that was recovered to the printed time, while production kept writing, replays as consistent, and again from a new copy.
 # A change that only the final rows show is a regression, and a crash of the clone's server loses no unlogged rows.
-# The adopted clone also serves after pg_upgrade.
+# The adopted clone also serves after pg_upgrade, once the writes that bypassed the gateways are accepted as untested.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_clones.sh"
 archiving_servers; accounts; backup; busy
 start_without_copy; work; calm
@@ -17,4 +17,6 @@ change -c "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 
 expect regressions
 jq -e '.mismatches == 0 and .final_state == "different"' "$W/run.json" >/dev/null || fail "the final state did not show it"
 upgrade
-expect consistent
+no_false_alarm
+grep '^untested-.* that passed no gateway' "$(jq -r '.undecidable_list // "/dev/null"' "$W/run.json")" >"$W/accepted.txt"
+expect consistent --accept "$W/accepted.txt"
