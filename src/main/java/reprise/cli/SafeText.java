@@ -21,19 +21,7 @@ final class SafeText {
   private SafeText() {}
 
   static String of(String text) {
-    var safe = new StringBuilder(text.length());
-    text.codePoints()
-        .forEach(
-            point -> {
-              if (point == '\n' || point == '\t' || !Words.isHidden(point)) {
-                safe.appendCodePoint(point);
-                return;
-              }
-              for (char unit : Character.toChars(point)) {
-                safe.append("\\u%04x".formatted((int) unit));
-              }
-            });
-    return safe.toString();
+    return Words.escaped(text);
   }
 
   static Writer to(Writer target) {

@@ -1,5 +1,6 @@
 package reprise.model;
 
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Marks the captured values within a verdict's words, so that an output can leave them out. */
@@ -22,6 +23,11 @@ public final class Sensitive {
 
   public static String hidden(String text) {
     return VALUE.matcher(text).replaceAll("…");
+  }
+
+  /** Splits only outside the values. {@code separator} is a regular expression. */
+  public static List<String> split(String text, String separator) {
+    return List.of(text.split("(?:%s)(?![^%s%s]*+%3$s)".formatted(separator, OPEN, CLOSE), -1));
   }
 
   public static String shownIf(boolean values, String text) {

@@ -53,6 +53,13 @@ public record Headroom(
     /** An overload makes requests ever later, whereas a cold start or a checkpoint delays few. */
     private static final int ON_TIME_PERCENT = 90;
 
+    /** Of a trial's length. That share of lateness is about the overload that causes it. */
+    private static final double MOST_LATE_SHARE = 0.05;
+
+    static boolean isOnTime(long lateMicros, double seconds) {
+      return lateMicros < Math.min(Speed.ON_TIME_MICROS, Math.round(Math.max(seconds, PaceSearch.SHORTEST_SECONDS) * 1e6 * MOST_LATE_SHARE));
+    }
+
     static Trial of(EndedRun run, double productionSeconds) {
       Histogram all = Timings.histogram();
       run.timings().shapes().forEach(shape -> all.add(shape.replay()));
@@ -66,7 +73,7 @@ public record Headroom(
       return new Trial(
           run.info().run(),
           speed,
-          speed > 0 && late < Speed.ON_TIME_MICROS,
+          speed > 0 && isOnTime(late, productionSeconds / speed),
           seconds,
           Math.round((double) result.counts().requests() / Math.max(0.001, seconds)),
           late,

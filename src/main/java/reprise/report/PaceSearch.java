@@ -8,8 +8,8 @@ import java.util.OptionalDouble;
 public final class PaceSearch {
   private static final double PRECISION = 1.1;
 
-  /** A shorter trial could be overloaded by a fifth, and still be on time. */
-  private static final double SHORTEST_SECONDS = 0.5;
+  /** In a shorter trial, a brief pause would look like an overload. */
+  static final double SHORTEST_SECONDS = 0.5;
 
   /** What is late at a smaller share of the flat-out rate is not late for its load. */
   private static final double LEAST_SHARE = 1 / 20.0;

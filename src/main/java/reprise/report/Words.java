@@ -123,4 +123,21 @@ public final class Words {
     return " The capture was salvaged. It is missing requests %s%s."
         .formatted(visible(missing.getLast().toString()), others);
   }
+
+  /** Keeps line breaks and tabs. The escapes are JSON's, so JSON keeps its meaning. */
+  public static String escaped(String text) {
+    var safe = new StringBuilder(text.length());
+    text.codePoints()
+        .forEach(
+            point -> {
+              if (point == '\n' || point == '\t' || !isHidden(point)) {
+                safe.appendCodePoint(point);
+                return;
+              }
+              for (char unit : Character.toChars(point)) {
+                safe.append("\\u%04x".formatted((int) unit));
+              }
+            });
+    return safe.toString();
+  }
 }

@@ -37,4 +37,19 @@ class PaceSearchTest {
     }
     return tried;
   }
+
+  /** One session is busy for a fifth of its 2.8 s, so its last request is due after 0.56 s of work. */
+  @Test
+  void aShortTrialKeepsNoPaceThatItsWorkForbids() {
+    var search = new PaceSearch(2.8, 0.9);
+    double kept = 0;
+    for (var next = search.next(); next.isPresent(); next = search.next()) {
+      double speed = next.getAsDouble();
+      long late = Math.round(Math.max(0, 0.56 - 2.8 / speed) * 1e6);
+      boolean onTime = Headroom.Trial.isOnTime(late, 2.8 / speed);
+      search.note(speed, onTime);
+      kept = onTime ? Math.max(kept, speed) : kept;
+    }
+    assertThat(kept).isBetween(4.5, 5.5);
+  }
 }

@@ -19,6 +19,7 @@ import reprise.run.RunResult.Verdict;
 import reprise.run.Runs;
 import reprise.run.SliceLedger;
 import reprise.run.SliceLedger.Finished;
+import reprise.run.SliceReasons;
 import reprise.run.TimingsSum;
 import reprise.runtime.Futures;
 
@@ -171,7 +172,7 @@ final class Totals {
           Verdict.INCONCLUSIVE,
           "it judged " + counts.requests() + " of " + capture.requests() + " requests");
     }
-    List<RunResult> unsure = all().filter(one -> one.verdict() == Verdict.INCONCLUSIVE).toList();
+    
     boolean regressed =
         all()
             .takeWhile(
@@ -182,24 +183,16 @@ final class Totals {
     if (regressed) {
       return new Judgement(Verdict.REGRESSIONS, reasons(all()));
     }
-    if (!unsure.isEmpty()) {
-      return new Judgement(Verdict.INCONCLUSIVE, reasons(unsure.stream()));
+    if (all().anyMatch(one -> one.verdict() == Verdict.INCONCLUSIVE)) {
+ return new Judgement(Verdict.INCONCLUSIVE, reasons(all().filter(one -> one.verdict() != Verdict.REGRESSIONS)));
     }
     String why = Verdicts.unsure(info, counts, accepted, List.of());
-    return why.isEmpty()
-        ? new Judgement(Verdict.CONSISTENT, reasons(all()))
-        : new Judgement(Verdict.INCONCLUSIVE, why);
+    String notes = reasons(all());
+ return why.isEmpty() ? new Judgement(Verdict.CONSISTENT, notes) : new Judgement(Verdict.INCONCLUSIVE, notes.isEmpty() ? why : why + ". " + notes);
   }
 
-  /** Leaves out each that another has in it, since all repeat what holds of the whole capture. */
   private static String reasons(Stream<RunResult> some) {
-    List<String> all = some.map(RunResult::reason).distinct().toList();
-    return String.join(
-        "; ",
-        all.stream()
-            .filter(why -> all.stream().filter(other -> other.contains(why)).count() == 1)
-            .limit(3)
-            .toList());
+    return SliceReasons.of(some.map(RunResult::reason).toList());
   }
 
   private Stream<RunResult> all() {

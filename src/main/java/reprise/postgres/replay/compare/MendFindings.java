@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import reprise.model.Sensitive;
 import reprise.postgres.connection.Database;
+import reprise.run.SliceReasons;
 
 /** What a run's verdict says of the statements that were mended. */
 public record MendFindings(Database database) {
@@ -20,7 +21,7 @@ public record MendFindings(Database database) {
   public Optional<String> count() {
     long mended = database.number("SELECT count(*) FROM reprise.mended");
     return Optional.of(
-            "Statements whose writes were mended with production's rows: " + mended + ".")
+            SliceReasons.MENDED + mended + ".")
         .filter(_ -> mended > 0);
   }
 

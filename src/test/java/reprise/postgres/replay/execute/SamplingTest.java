@@ -2,6 +2,7 @@ package reprise.postgres.replay.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,27 @@ class SamplingTest {
     assertThat(sampling.isQuick()).isTrue();
     sampling.latency(5000, true);
     assertThat(sampling.isQuick()).isFalse();
+  }
+
+  @Test
+  void slowExecutionsAmongQuickOnesCountOnce() {
+    var random = new SplittableRandom(1);
+    long real = 0;
+    long counted = 0;
+    for (int i = 0; i < 12_000; i++) {
+      long micros = random.nextInt(20) == 0 ? 10_000 : 100;
+      boolean alone = sampling.nextGoesAlone();
+      real += micros;
+      counted += sampling.latency(alone || micros > 100 ? micros : 1, alone);
+    }
+    assertThat(counted).isEqualTo(real);
+  }
+
+  @Test
+  void aStatementThatIsAlwaysSlowStaysSoInAClump() {
+    sampling.latency(100, true);
+    IntStream.range(0, 8).forEach(_ -> sampling.latency(5000, true));
+    assertThat(sampling.latency(1, false)).isEqualTo(5000);
   }
 
   private long countAlone(int executions) {
