@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import reprise.model.Hashes;
 import reprise.model.Outcome;
 import reprise.pgwire.Backend;
@@ -33,6 +34,7 @@ public final class NoticeDigest {
   private static final String COMPARED = "VCMDH";
 
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\w.:+-]+");
+  private static final int MOST_COPIES = 100_000;
   private static final long LOWER_HALF = 0xFFFF_FFFFL;
 
   private NoticeDigest() {}
@@ -74,7 +76,7 @@ public final class NoticeDigest {
     }
     // Columns of many tables have one name.
     String table = error.fields().containsKey('n') ? null : error.fields().get('t');
-    return ofViolation(error.sqlState(), table == null ? name : table + "." + name);
+    return ofViolation(table == null ? name : table + "." + name);
   }
 
   /** Whether it is that error as captures before format 5 have it: by its column alone. */
@@ -83,14 +85,32 @@ public final class NoticeDigest {
     return column != null
         && !error.containsKey('n')
         && !RAISERS.contains(error.getOrDefault('R', ""))
-        && captured.digest() == ofViolation(captured.sqlState(), column);
+        && captured.digest() == ofViolation(column);
   }
 
   /** The digest of one of the server's errors that names this constraint or column. */
-  public static long ofViolation(String sqlState, String name) {
-    // A key to a partitioned table has a copy for each partition, which a restore numbers afresh.
-    boolean numbered = sqlState.equals(FOREIGN_KEY_VIOLATION);
-    return Hashes.of(numbered ? name.replaceFirst("_?\\d+$", "") : name) & LOWER_HALF;
+  public static long ofViolation(String name) {
+    return Hashes.of(name) & LOWER_HALF;
+  }
+
+  /** Whether it is that key's violation as an earlier gateway records it: without its number. */
+  public static boolean lacksOnlyNumber(Outcome captured, String key) {
+    return captured.sqlState().equals(FOREIGN_KEY_VIOLATION) && captured.digest() == ofViolation(stem(key));
+  }
+
+  /**
+   * Whether it names that key with another number. A key to a partitioned table has a copy for each
+   * partition, which a restore numbers afresh.
+   */
+  public static boolean hasOtherNumber(Outcome captured, String key) {
+    String stem = stem(key);
+    return captured.sqlState().equals(FOREIGN_KEY_VIOLATION)
+        && IntStream.rangeClosed(1, MOST_COPIES)
+            .anyMatch(n -> captured.digest() == ofViolation(stem + n) || captured.digest() == ofViolation(stem + "_" + n));
+  }
+
+  private static String stem(String key) {
+    return key.replaceFirst("_?\\d+$", "");
   }
 
   /** Whether it is an error that the database's own code raised. */

@@ -61,7 +61,7 @@ record SpareValues(Schema schema, Table table, String column) {
     }
     List<Catalog.Index> named =
         schema.catalog().indexes().stream()
-            .filter(it -> NoticeDigest.ofViolation(error.sqlState(), it.name()) == error.digest())
+            .filter(it -> NoticeDigest.ofViolation(it.name()) == error.digest())
             .toList();
     return named.isEmpty() || named.stream().anyMatch(it -> it.columns().contains(column));
   }

@@ -129,6 +129,9 @@ final class UnseenEffects {
     varying.addAll(drawing(restored.definitions).varying());
     Set<String> otherDraws = drawing.steeredOtherwise(restored, computing);
     otherDraws.retainAll(varying);
+    Set<String> otherPositions =
+        new CodeWithUnseenEffects(restored.original.only(COMPUTING), sql -> scan(sql).sets())
+            .steeredOtherwise(restored, computing);
     var lostLocks = new ArrayList<String>();
     var lostDraws = new ArrayList<String>();
     var otherSettings = new ArrayList<String>();
@@ -162,6 +165,7 @@ final class UnseenEffects {
             finding(order + "may now lock other rows", movedLocks),
             finding(values + "draws from sequences in fewer places", lostDraws),
             finding(values + "may now draw from sequences less often", otherDraws),
+ finding(values + "may now set a sequence elsewhere", otherPositions),
             finding(
                 "a replay does not apply the isolation level or timeout that this changed code"
                     + " sets",

@@ -1,5 +1,6 @@
 package reprise.postgres.replay.change;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Hashes;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.postgres.analysis.catalog.ChangedCode;
@@ -32,6 +34,7 @@ import reprise.run.UntestedPart;
  * @param demotesUser whether one of the capture's users is no longer a superuser
  * @param settings the changed ones that can alter a result, in words
  * @param upgrade null on production's versions
+ * @param edition a hash of the changed definitions, so that accepting one change covers no other
  */
 public record Untested(
     ChangeReach reach,
@@ -43,7 +46,9 @@ public record Untested(
     ResultReach results,
     List<String> settings,
     ComputedColumns computedColumns,
-    @Nullable UpgradeReach upgrade) {
+    @Nullable UpgradeReach upgrade,
+ DefiningCode defining,
+ String edition) {
   public static final Untested NONE =
       new Untested(
           ChangeReach.NONE,
@@ -54,15 +59,16 @@ public record Untested(
           false,
           new ResultReach(Set.of(), null),
           List.of(),
-          ComputedColumns.NONE,
-          null);
+          ComputedColumns.NONE, null, DefiningCode.NONE, "");
 
   private static final String NOT_SUPPORTED = "0A000";
 
   /** A run that an earlier release began lacks some. */
   public Untested {
     results = Objects.requireNonNullElse(results, new ResultReach(computing, null));
-    settings = Objects.requireNonNullElse(settings, List.of());
+    defining = Objects.requireNonNullElse(defining, DefiningCode.NONE);
+ edition = Objects.requireNonNullElse(edition, "");
+ settings = Objects.requireNonNullElse(settings, List.of());
     computedColumns = Objects.requireNonNullElse(computedColumns, ComputedColumns.NONE);
   }
 
@@ -70,7 +76,7 @@ public record Untested(
    * @param sessions the most that the capture has at once
    */
   public static Untested of(
-      AsRestored restored, Schema production, List<Deviation> changes, Users users, int sessions) {
+      AsRestored restored, Schema production, Schema test, List<Deviation> changes, Users users, int sessions) {
     Set<String> computing = UnseenEffects.computing(restored);
     return new Untested(
         ChangeReach.ofWrites(restored, Deviation.inWords(changes)),
@@ -92,8 +98,12 @@ public record Untested(
                         RestoredCode.Definition::text,
                         (a, b) -> a + ";" + b))),
         Deviation.upgradeIn(changes)
-            .map(it -> UpgradeReach.of(it, restored, production))
-            .orElse(null));
+            .map(it -> UpgradeReach.of(it, restored, production)).orElse(null),
+        DefiningCode.of(restored, production.catalog(), test.catalog()),
+        Integer.toHexString(
+            Stream.concat(restored.changed().all().stream(), restored.replaced().all().stream())
+                .mapToInt(it -> (int) Hashes.of(it.id() + " " + it.text()))
+                .sum()));
   }
 
   /** What a replay answers for such a request. */
@@ -128,8 +138,12 @@ public record Untested(
   public Optional<String> changeBehindError(String statement) {
     return reach
         .from(statement)
-        .map("it may meet a change (%s)"::formatted)
+        .map(this::meets)
         .or(() -> upgradeIf(it -> it.reaches(statement)));
+  }
+
+  private String meets(String change) {
+    return "it may meet a change (%s, edition %s)".formatted(change, edition);
   }
 
   /** The upgrade, in words. */
@@ -141,11 +155,21 @@ public record Untested(
     return Optional.ofNullable(upgrade).filter(reaches).map(UpgradeReach::change);
   }
 
-  /** What production's values stand in for in a step, and an upgrade may reach. */
-  public List<UntestedPart> replacedIn(Directions directions, String statement, boolean isBlock) {
-    return upgrade == null
-        ? List.of()
-        : upgrade.behind(directions.inputs.given, statement, isBlock);
+  /** What a step does that a change may reach, and that nothing compares. */
+  public List<UntestedPart> partsOf(Directions directions, String statement, boolean isBlock) {
+    var parts = new ArrayList<UntestedPart>();
+    if (upgrade != null) {
+      parts.addAll(upgrade.behind(directions.inputs.given, statement, isBlock));
+      defining.definerIn(statement, isBlock).filter(_ -> upgrade.reaches(statement))
+          .ifPresent(it -> parts.add(UntestedPart.of("what " + it + " does to the schema", upgrade.change())));
+    }
+    defining.changeBehind(statement, isBlock).ifPresent(it -> parts.add(UntestedPart.of("what code does to the schema", meets(it))));
+    return parts;
+  }
+
+  /** The upgrade, if it may alter a materialized view's rows. */
+  public Optional<String> upgradeBehind(String view) {
+    return upgradeIf(it -> it.reachesResultOf(view));
   }
 
   /**
@@ -157,6 +181,8 @@ public record Untested(
         || directions.is(Directions.Flag.VERSION_IS_STALE)) {
       return reach
           .thatMayWrite()
+          // Something else may have turned the row away, and the replay does not ask it.
+          .or(() -> directions.is(Directions.Flag.VERSION_IS_STALE) ? reach.from(statement) : Optional.empty())
           .map(
               "a check of a row's xmin got production's answer, though writes may use %s"
                   ::formatted);

@@ -357,7 +357,7 @@ public final class TestServer implements TestDatabase {
         replaced.untested(),
         unlike(capture, beginning, layout, asRestored),
         Overrides.of(defaults, roles, needs, asRestored, changes),
-        Untested.of(asRestored, production, changes, roles, needs.connections()),
+        Untested.of(asRestored, production, test, changes, roles, needs.connections()),
         ChangedRules.of(asRestored),
         StandIns.nameOf(database),
         borrowing(capture, asRestored, roles, startups),

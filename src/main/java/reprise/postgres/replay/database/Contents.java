@@ -107,11 +107,11 @@ public final class Contents {
   }
 
   /** Leaves out the materialized views that differ though the capture left them as they were. */
-  public void excuseStaleViews(TableDigests opening) {
+  public void excuseStaleViews(TableDigests opening, Predicate<String> mayBeStale) {
     digests().differences(expected).stream()
         .filter(views()::contains)
         .filter(name -> Objects.equals(opening.tables().get(name), expected.tables().get(name)))
-        .forEach(this::excuse);
+.filter(mayBeStale).forEach(this::excuse);
   }
 
   /** Leaves out those of some views that differ. */

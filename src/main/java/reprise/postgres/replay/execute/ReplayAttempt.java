@@ -29,6 +29,7 @@ import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.replay.change.ChangedRules;
 import reprise.postgres.replay.change.ChangedTypes;
+import reprise.postgres.replay.change.DefiningCode;
 import reprise.postgres.replay.change.Deviation;
 import reprise.postgres.replay.change.Overrides;
 import reprise.postgres.replay.change.Untested;
@@ -172,6 +173,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
   private final BorrowedRoles borrowedRoles;
   private final Set<String> remarks = new HashSet<>();
   private final Set<UntestedPart> untested = new HashSet<>();
+  private final Set<String> refreshed = new HashSet<>();
   private final Set<String> provisional = new HashSet<>();
   private final Set<String> withdrawn = new HashSet<>();
   private final Watchdog watchdog;
@@ -367,6 +369,12 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
     }
     return untested.add(part)
         ? outages.outlast(Outages.RECORDERS, () -> runs.leaveUntested(ticket.run, part))
+        : Futures.done();
+  }
+
+  CompletableFuture<Done> noteRefresh(String view) {
+    return refreshed.add(view)
+        ? outages.outlast(Outages.RECORDERS, () -> runs.note(ticket.run, DefiningCode.noteOfRefresh(view)))
         : Futures.done();
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -300,12 +301,12 @@ final class ReplaySession implements ReplayBackend.Session {
                     ? CompletableFuture.completedFuture(judged)
                     : mending.judge(judged, work))
         .thenCompose(judged -> attempt.judgeLogin(work, directions.action, text, judged))
-        .thenCompose(judged -> noteStandIns(work, directions, text).thenApply(_ -> judged))
+        .thenCompose(judged -> noteUnseen(work, directions, text).thenApply(_ -> judged))
         .thenCompose(judged -> attempt.divergence.judge(position, work.expected(), judged));
   }
 
-  /** Notes the changes that production's values may have hidden in a step. */
-  private CompletableFuture<Done> noteStandIns(Step.Work work, Directions directions, String text) {
+  /** Notes the changes that a step may have met, and that its answer does not show. */
+  private CompletableFuture<Done> noteUnseen(Step.Work work, Directions directions, String text) {
     Untested untested = attempt.ticket.untested();
     if (directions.action == Directions.Action.APPLY) {
       return untested.anyUpgrade().map(attempt::leaveBypassesUntested).orElseGet(Futures::done);
@@ -313,10 +314,11 @@ final class ReplaySession implements ReplayBackend.Session {
     CompletableFuture<Done> noted =
         untested.despiteStandIn(directions, text).map(attempt::remark).orElseGet(Futures::done);
     boolean isBlock = attempt.shapeOf(work.call().statement()).isBlock;
-    for (UntestedPart part : untested.replacedIn(directions, text, isBlock)) {
+    for (UntestedPart part : untested.partsOf(directions, text, isBlock)) {
       noted = noted.thenCompose(_ -> attempt.leaveUntested(part));
     }
-    return noted;
+    Optional<String> view = untested.defining().refreshedBy(text);
+    return view.isEmpty() ? noted : noted.thenCompose(_ -> attempt.noteRefresh(view.get()));
   }
 
   @Override

@@ -24,6 +24,7 @@ import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.PreparedTransactions;
+import reprise.postgres.replay.change.DefiningCode;
 import reprise.postgres.replay.change.Deviation;
 import reprise.postgres.replay.compare.Races;
 import reprise.postgres.replay.compare.RowErrors;
@@ -33,6 +34,7 @@ import reprise.postgres.replay.database.TableMapping;
 import reprise.postgres.replay.execute.ReplayAttempt;
 import reprise.postgres.replay.prepare.Disturbances;
 import reprise.postgres.replay.prepare.LeftAlone;
+import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureFormat;
@@ -46,6 +48,7 @@ import reprise.run.Finding;
 import reprise.run.Runs;
 import reprise.run.StatementName;
 import reprise.run.Undecidable;
+import reprise.run.UntestedPart;
 import reprise.vault.Vault;
 
 /** Ends a run on the test database, off the loop. */
@@ -81,17 +84,13 @@ public record RunFinisher(
         format.hasEnd() ? End.read(loop, vault, capture.folder()).moment().catalog() : catalog;
     TableMapping layout = earlier != null ? earlier : new TableMapping(last, catalog);
     var contents = new Contents(database, expected, layout, ticket.added());
-    contents.excuseStaleViews(base(database).first());
+    contents.excuseStaleViews(base(database).first(), view -> !isRefreshedAfterChange(view));
     Needs.Causes causes = Needs.read(loop, vault, capture.folder()).causes();
     // Such a view only repeats tables that are compared, as of a moment that is not known.
     contents.excuseViews(
         view ->
             (isInDoubt(closing, view) || (causes.of(view) & Needs.Causes.RACES) != 0)
-                && ticket
-                    .untested()
-                    .reach()
-                    .from(view.substring(ContentDigests.VIEW.length()))
-                    .isEmpty());
+                && leavesOut(view));
     var notes = new ArrayList<>(format.caveat());
     var doubtful = new ArrayList<>(contents.views());
     Disturbances disturbances = disturbances(database);
@@ -168,6 +167,27 @@ public record RunFinisher(
         String.join(" ", notes),
         doubts(database, disturbances, rows, RowErrors.mayExplainAll(unexplained, causes, last)),
         untested);
+  }
+
+  /** A refresh that leaves production's rows as they were may still give other ones here. */
+  private boolean isRefreshedAfterChange(String digestName) {
+    String view = digestName.substring(ContentDigests.VIEW.length());
+    var runs = new Runs(loop.env(), vault);
+    return ticket.untested().reach().from(view).or(() -> ticket.untested().upgradeBehind(view)).isPresent()
+        && Stream.of(Tokens.of(view).lastName(), DefiningCode.ANY_VIEW)
+            .anyMatch(it -> loop.call(() -> runs.hasNote(ticket.run(), DefiningCode.noteOfRefresh(it))));
+  }
+
+  /** Whether a view in doubt can go uncompared. It is then untested, if an upgrade reaches it. */
+  private boolean leavesOut(String digestName) {
+    String view = digestName.substring(ContentDigests.VIEW.length());
+    if (ticket.untested().reach().from(view).isPresent()) {
+      return false;
+    }
+    ticket.untested().upgradeBehind(view)
+        .map(it -> UntestedPart.of("the refresh of " + view, it))
+        .ifPresent(it -> loop.call(() -> new Runs(loop.env(), vault).leaveUntested(ticket.run(), it)));
+    return true;
   }
 
   /** Settles the races that it can, and gives those of the others that may have been lost. */
