@@ -8,6 +8,6 @@
 
 **Fix.** A capture keeps a digest of each custom setting that its code names. An unlisted setting that alters results reaches every default but a plain one.
 
-**Cost.** The start reads the catalog once more. Earlier captures lack the digests, and names that code computes from rows are not asked for.
+**Left.** Earlier captures lack the digests, and names that code computes from rows are not asked for.
 
 **Tests.** `judging/servers-own-setting-hidden-in-a-default`.

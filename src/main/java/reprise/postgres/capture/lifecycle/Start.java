@@ -151,7 +151,7 @@ final class Start {
       endPause(begun);
     }
     Inventory inventory = found.resultNow();
-    DatabaseProperties shell = reader.read(DatabaseProperties::of);
+    DatabaseProperties shell = reader.read(it -> DatabaseProperties.of(it, inventory.catalog()));
     if (recovery == null) {
       base.copyOthers(reader);
     } else {

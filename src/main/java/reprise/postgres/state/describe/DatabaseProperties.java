@@ -53,7 +53,7 @@ public record DatabaseProperties(
     omissions = Objects.requireNonNullElse(omissions, List.of());
   }
 
-  public static DatabaseProperties of(Database database) {
+  public static DatabaseProperties of(Database database, Catalog catalog) {
     return new DatabaseProperties(
         database.text(
             """
@@ -92,7 +92,7 @@ public record DatabaseProperties(
         extensionsOf(database),
         PublicSchema.of(database),
         RoleList.of(database).withoutDefaults(),
-        CustomSettings.of(database, Catalog.read(database)));
+        CustomSettings.of(database, catalog));
   }
 
   public static List<String> extensionsOf(Database database) {
