@@ -15,5 +15,5 @@ refused 'GRANT SET ON PARAMETER'
 q "$CLONE" -c 'GRANT SET ON PARAMETER session_replication_role TO admin'
 adopt
 jq -e '.commits_applied > 0' "$W/adopt.json" >/dev/null || fail "no top-up"
-expect consistent
+expect_consistent_once_upgraded
 jq -e '.reason | contains("Not compared") | not' "$W/run.json" >/dev/null || fail "not all was compared: $(jq .reason "$W/run.json")"

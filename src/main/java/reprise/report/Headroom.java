@@ -57,7 +57,10 @@ public record Headroom(
     private static final double MOST_LATE_SHARE = 0.05;
 
     static boolean isOnTime(long lateMicros, double seconds) {
-      return lateMicros < Math.min(Speed.ON_TIME_MICROS, Math.round(Math.max(seconds, PaceSearch.SHORTEST_SECONDS) * 1e6 * MOST_LATE_SHARE));
+      return lateMicros
+          < Math.min(
+              Speed.ON_TIME_MICROS,
+              Math.round(Math.max(seconds, PaceSearch.SHORTEST_SECONDS) * 1e6 * MOST_LATE_SHARE));
     }
 
     static Trial of(EndedRun run, double productionSeconds) {

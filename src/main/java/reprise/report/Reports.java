@@ -425,6 +425,7 @@ public final class Reports {
   }
 
   private static String json(Object value) {
-    return Words.escaped(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value)) + "\n";
+    return Words.escaped(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value))
+        + "\n";
   }
 }

@@ -11,7 +11,8 @@ import reprise.model.Sensitive;
 /** Joins the reasons of a run's slices, which repeat what holds of the whole capture. */
 public final class SliceReasons {
   /** A count and a full stop follow. */
-  public static final String MENDED = "Statements whose writes were mended with production's rows: ";
+  public static final String MENDED =
+      "Statements whose writes were mended with production's rows: ";
 
   /** Of sentences that differ only in their numbers and values. */
   private static final int MOST_ALIKE = 3;
@@ -42,7 +43,9 @@ public final class SliceReasons {
       sentences.add("Later slices have more of the same.");
     }
     return sentences.stream()
-        .reduce((a, b) -> a + (!Character.isUpperCase(b.charAt(0)) ? "; " : a.endsWith(".") ? " " : ". ") + b)
+        .reduce(
+            (a, b) ->
+                a + (!Character.isUpperCase(b.charAt(0)) ? "; " : a.endsWith(".") ? " " : ". ") + b)
         .orElse("");
   }
 }

@@ -38,7 +38,9 @@ class PaceSearchTest {
     return tried;
   }
 
-  /** One session is busy for a fifth of its 2.8 s, so its last request is due after 0.56 s of work. */
+  /**
+   * One session is busy for a fifth of its 2.8 s, so its last request is due after 0.56 s of work.
+   */
   @Test
   void aShortTrialKeepsNoPaceThatItsWorkForbids() {
     var search = new PaceSearch(2.8, 0.9);

@@ -95,7 +95,8 @@ public final class NoticeDigest {
 
   /** Whether it is that key's violation as an earlier gateway records it: without its number. */
   public static boolean lacksOnlyNumber(Outcome captured, String key) {
-    return captured.sqlState().equals(FOREIGN_KEY_VIOLATION) && captured.digest() == ofViolation(stem(key));
+    return captured.sqlState().equals(FOREIGN_KEY_VIOLATION)
+        && captured.digest() == ofViolation(stem(key));
   }
 
   /**
@@ -106,7 +107,10 @@ public final class NoticeDigest {
     String stem = stem(key);
     return captured.sqlState().equals(FOREIGN_KEY_VIOLATION)
         && IntStream.rangeClosed(1, MOST_COPIES)
-            .anyMatch(n -> captured.digest() == ofViolation(stem + n) || captured.digest() == ofViolation(stem + "_" + n));
+            .anyMatch(
+                n ->
+                    captured.digest() == ofViolation(stem + n)
+                        || captured.digest() == ofViolation(stem + "_" + n));
   }
 
   private static String stem(String key) {

@@ -172,7 +172,7 @@ final class Totals {
           Verdict.INCONCLUSIVE,
           "it judged " + counts.requests() + " of " + capture.requests() + " requests");
     }
-    
+
     boolean regressed =
         all()
             .takeWhile(
@@ -184,11 +184,14 @@ final class Totals {
       return new Judgement(Verdict.REGRESSIONS, reasons(all()));
     }
     if (all().anyMatch(one -> one.verdict() == Verdict.INCONCLUSIVE)) {
- return new Judgement(Verdict.INCONCLUSIVE, reasons(all().filter(one -> one.verdict() != Verdict.REGRESSIONS)));
+      return new Judgement(
+          Verdict.INCONCLUSIVE, reasons(all().filter(one -> one.verdict() != Verdict.REGRESSIONS)));
     }
     String why = Verdicts.unsure(info, counts, accepted, List.of());
     String notes = reasons(all());
- return why.isEmpty() ? new Judgement(Verdict.CONSISTENT, notes) : new Judgement(Verdict.INCONCLUSIVE, notes.isEmpty() ? why : why + ". " + notes);
+    return why.isEmpty()
+        ? new Judgement(Verdict.CONSISTENT, notes)
+        : new Judgement(Verdict.INCONCLUSIVE, notes.isEmpty() ? why : why + ". " + notes);
   }
 
   private static String reasons(Stream<RunResult> some) {

@@ -28,7 +28,12 @@ public final class ChangedCode {
   /** Spares most statements the lexer. A quote in a name is doubled in the text. */
   private static boolean mentions(String statement, Set<String> names) {
     String lower = statement.toLowerCase(Locale.ROOT);
-    return names.stream().anyMatch(it -> lower.contains(it.toLowerCase(Locale.ROOT)) || it.contains("\"") || it.contains("'"));
+    return names.stream()
+        .anyMatch(
+            it ->
+                lower.contains(it.toLowerCase(Locale.ROOT))
+                    || it.contains("\"")
+                    || it.contains("'"));
   }
 
   /** A block of code is a string, and so is the dynamic SQL in it. */

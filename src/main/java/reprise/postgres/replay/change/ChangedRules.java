@@ -24,8 +24,13 @@ import reprise.postgres.state.base.RestoredCode.Definition;
  * @param singleKeys the foreign keys that have no copies for partitions
  */
 public record ChangedRules(
-    Set<String> constraints, Set<String> domains, Set<String> secured, Set<String> dropped, Set<String> singleKeys) {
-  public static final ChangedRules NONE = new ChangedRules(Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
+    Set<String> constraints,
+    Set<String> domains,
+    Set<String> secured,
+    Set<String> dropped,
+    Set<String> singleKeys) {
+  public static final ChangedRules NONE =
+      new ChangedRules(Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
 
   private static final String SINGLE_KEYS =
       """
@@ -53,18 +58,19 @@ public record ChangedRules(
   /** Whether production's error is from the same foreign key, though its digest differs. */
   public boolean isFromKey(Outcome captured, String key) {
     if (!singleKeys.contains(key)) {
-      return NoticeDigest.lacksOnlyNumber(captured, key) || NoticeDigest.hasOtherNumber(captured, key);
+      return NoticeDigest.lacksOnlyNumber(captured, key)
+          || NoticeDigest.hasOtherNumber(captured, key);
     }
     // With no number, it may also be from another key that has changed or is gone.
     return NoticeDigest.lacksOnlyNumber(captured, key)
-        && Stream.concat(dropped.stream(), constraints.stream().map(it -> it.substring(it.indexOf('.') + 1)))
+        && Stream.concat(
+                dropped.stream(), constraints.stream().map(it -> it.substring(it.indexOf('.') + 1)))
             .noneMatch(it -> NoticeDigest.lacksOnlyNumber(captured, it));
   }
 
   /** Whether production's error came from a constraint that is gone, and so cannot come again. */
   public boolean preclude(Outcome error) {
-    return dropped.stream()
-        .anyMatch(it -> NoticeDigest.ofViolation(it) == error.digest());
+    return dropped.stream().anyMatch(it -> NoticeDigest.ofViolation(it) == error.digest());
   }
 
   /** Whether one of them gave a statement the error with these fields. */

@@ -24,7 +24,11 @@ import reprise.postgres.state.base.RestoredCode.Definition;
  * @param eventTrigger the routine of a new, dropped or changed one that is among those, or null
  * @param refreshers the names that may lead to a refresh
  */
-public record DefiningCode(Set<String> definers, Set<String> changed, @Nullable String eventTrigger, Set<String> refreshers) {
+public record DefiningCode(
+    Set<String> definers,
+    Set<String> changed,
+    @Nullable String eventTrigger,
+    Set<String> refreshers) {
   /** Stands for the view that some code refreshes. */
   public static final String ANY_VIEW = "";
 
@@ -43,17 +47,29 @@ public record DefiningCode(Set<String> definers, Set<String> changed, @Nullable 
 
   static DefiningCode of(AsRestored restored, Catalog production, Catalog test) {
     List<Definition> all =
-        Stream.concat(restored.definitions.all().stream(), restored.replaced().all().stream()).toList();
+        Stream.concat(restored.definitions.all().stream(), restored.replaced().all().stream())
+            .toList();
     var leads = new RestoredCode(all.stream().flatMap(ChangeReach::leads).toList());
     Set<String> definers =
         leads.withUsers(
-            all.stream().filter(it -> it.kind().equals("routine") && defines(it.text().replaceFirst("^CREATE ", ""))).map(Definition::name).toList());
-    Set<String> changed = leads.withUsers(ChangeReach.changes(restored).filter(it -> ResultReach.shapes(it) || it.kind().equals("trigger")).map(Definition::name).toList());
+            all.stream()
+                .filter(
+                    it ->
+                        it.kind().equals("routine")
+                            && defines(it.text().replaceFirst("^CREATE ", "")))
+                .map(Definition::name)
+                .toList());
+    Set<String> changed =
+        leads.withUsers(
+            ChangeReach.changes(restored)
+                .filter(it -> ResultReach.shapes(it) || it.kind().equals("trigger"))
+                .map(Definition::name)
+                .toList());
     List<String> before = production.eventTriggers();
     List<String> after = test.eventTriggers();
     return new DefiningCode(
         definers,
- changed,
+        changed,
         Stream.concat(before.stream(), after.stream())
             .filter(definers::contains)
             .filter(it -> changed.contains(it) || before.contains(it) != after.contains(it))
@@ -71,7 +87,9 @@ public record DefiningCode(Set<String> definers, Set<String> changed, @Nullable 
     }
     boolean inCode =
         definerIn(statement, isBlock).isPresent() || (eventTrigger != null && defines(statement));
-    return inCode ? Optional.ofNullable(eventTrigger).or(() -> ChangedCode.usedBy(statement, changed)) : Optional.empty();
+    return inCode
+        ? Optional.ofNullable(eventTrigger).or(() -> ChangedCode.usedBy(statement, changed))
+        : Optional.empty();
   }
 
   /** The code by which a statement may change the schema, or the table that leads to it. */
@@ -86,7 +104,8 @@ public record DefiningCode(Set<String> definers, Set<String> changed, @Nullable 
       return Optional.empty();
     }
     Tokens sql = Tokens.of(statement);
-    return Optional.of(sql.is(0, REFRESH) ? sql.name(sql.find(0, Set.of("with", ";")) - 1) : ANY_VIEW);
+    return Optional.of(
+        sql.is(0, REFRESH) ? sql.name(sql.find(0, Set.of("with", ";")) - 1) : ANY_VIEW);
   }
 
   /** The note that a run has once a step may have refreshed the view. */
@@ -96,7 +115,13 @@ public record DefiningCode(Set<String> definers, Set<String> changed, @Nullable 
 
   /** Commands in strings count too, since dynamic SQL may run those. */
   private static boolean defines(String code) {
-    Set<String> temporary = Stream.concat(Stream.of("pg_temp"), TEMPORARY.matcher(code).results().map(it -> it.group(1))).collect(Collectors.toSet());
-    return COMMAND.matcher(code).results().anyMatch(it -> !new Definition("", "", "", it.group()).mayUse(temporary));
+    Set<String> temporary =
+        Stream.concat(
+                Stream.of("pg_temp"), TEMPORARY.matcher(code).results().map(it -> it.group(1)))
+            .collect(Collectors.toSet());
+    return COMMAND
+        .matcher(code)
+        .results()
+        .anyMatch(it -> !new Definition("", "", "", it.group()).mayUse(temporary));
   }
 }

@@ -165,7 +165,7 @@ final class UnseenEffects {
             finding(order + "may now lock other rows", movedLocks),
             finding(values + "draws from sequences in fewer places", lostDraws),
             finding(values + "may now draw from sequences less often", otherDraws),
- finding(values + "may now set a sequence elsewhere", otherPositions),
+            finding(values + "may now set a sequence elsewhere", otherPositions),
             finding(
                 "a replay does not apply the isolation level or timeout that this changed code"
                     + " sets",

@@ -47,8 +47,8 @@ public record Untested(
     List<String> settings,
     ComputedColumns computedColumns,
     @Nullable UpgradeReach upgrade,
- DefiningCode defining,
- String edition) {
+    DefiningCode defining,
+    String edition) {
   public static final Untested NONE =
       new Untested(
           ChangeReach.NONE,
@@ -59,7 +59,10 @@ public record Untested(
           false,
           new ResultReach(Set.of(), null),
           List.of(),
-          ComputedColumns.NONE, null, DefiningCode.NONE, "");
+          ComputedColumns.NONE,
+          null,
+          DefiningCode.NONE,
+          "");
 
   private static final String NOT_SUPPORTED = "0A000";
 
@@ -67,8 +70,8 @@ public record Untested(
   public Untested {
     results = Objects.requireNonNullElse(results, new ResultReach(computing, null));
     defining = Objects.requireNonNullElse(defining, DefiningCode.NONE);
- edition = Objects.requireNonNullElse(edition, "");
- settings = Objects.requireNonNullElse(settings, List.of());
+    edition = Objects.requireNonNullElse(edition, "");
+    settings = Objects.requireNonNullElse(settings, List.of());
     computedColumns = Objects.requireNonNullElse(computedColumns, ComputedColumns.NONE);
   }
 
@@ -76,7 +79,12 @@ public record Untested(
    * @param sessions the most that the capture has at once
    */
   public static Untested of(
-      AsRestored restored, Schema production, Schema test, List<Deviation> changes, Users users, int sessions) {
+      AsRestored restored,
+      Schema production,
+      Schema test,
+      List<Deviation> changes,
+      Users users,
+      int sessions) {
     Set<String> computing = UnseenEffects.computing(restored);
     return new Untested(
         ChangeReach.ofWrites(restored, Deviation.inWords(changes)),
@@ -98,7 +106,8 @@ public record Untested(
                         RestoredCode.Definition::text,
                         (a, b) -> a + ";" + b))),
         Deviation.upgradeIn(changes)
-            .map(it -> UpgradeReach.of(it, restored, production)).orElse(null),
+            .map(it -> UpgradeReach.of(it, restored, production))
+            .orElse(null),
         DefiningCode.of(restored, production.catalog(), test.catalog()),
         Integer.toHexString(
             Stream.concat(restored.changed().all().stream(), restored.replaced().all().stream())
@@ -136,10 +145,7 @@ public record Untested(
 
   /** A change that may decide whether a statement fails. */
   public Optional<String> changeBehindError(String statement) {
-    return reach
-        .from(statement)
-        .map(this::meets)
-        .or(() -> upgradeIf(it -> it.reaches(statement)));
+    return reach.from(statement).map(this::meets).or(() -> upgradeIf(it -> it.reaches(statement)));
   }
 
   private String meets(String change) {
@@ -160,10 +166,17 @@ public record Untested(
     var parts = new ArrayList<UntestedPart>();
     if (upgrade != null) {
       parts.addAll(upgrade.behind(directions.inputs.given, statement, isBlock));
-      defining.definerIn(statement, isBlock).filter(_ -> upgrade.reaches(statement))
-          .ifPresent(it -> parts.add(UntestedPart.of("what " + it + " does to the schema", upgrade.change())));
+      defining
+          .definerIn(statement, isBlock)
+          .filter(_ -> upgrade.reaches(statement))
+          .ifPresent(
+              it ->
+                  parts.add(
+                      UntestedPart.of("what " + it + " does to the schema", upgrade.change())));
     }
-    defining.changeBehind(statement, isBlock).ifPresent(it -> parts.add(UntestedPart.of("what code does to the schema", meets(it))));
+    defining
+        .changeBehind(statement, isBlock)
+        .ifPresent(it -> parts.add(UntestedPart.of("what code does to the schema", meets(it))));
     return parts;
   }
 
@@ -182,7 +195,11 @@ public record Untested(
       return reach
           .thatMayWrite()
           // Something else may have turned the row away, and the replay does not ask it.
-          .or(() -> directions.is(Directions.Flag.VERSION_IS_STALE) ? reach.from(statement) : Optional.empty())
+          .or(
+              () ->
+                  directions.is(Directions.Flag.VERSION_IS_STALE)
+                      ? reach.from(statement)
+                      : Optional.empty())
           .map(
               "a check of a row's xmin got production's answer, though writes may use %s"
                   ::formatted);

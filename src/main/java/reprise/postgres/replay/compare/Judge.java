@@ -282,7 +282,10 @@ public final class Judge {
         expected.digest() != NoticeDigest.NONE
             || (!directions.isFromEarlierFormat() && NoticeDigest.isByCode(outcome));
     String key = answer.errorFields().getOrDefault('n', "");
-    if (!recorded || expected.digest() == outcome.digest() || attempt.ticket.changedRules().isFromKey(expected, key) || NoticeDigest.lacksOnlyTable(expected, answer.errorFields())
+    if (!recorded
+        || expected.digest() == outcome.digest()
+        || attempt.ticket.changedRules().isFromKey(expected, key)
+        || NoticeDigest.lacksOnlyTable(expected, answer.errorFields())
         || !compareRaised(expected.digest(), outcome.digest())) {
       return compareNotices(outcome.withDigest(expected.digest()), notices);
     }
@@ -290,7 +293,9 @@ public final class Judge {
       return outcome;
     }
     // On an unchanged database, a row broke two constraints that the restore has in another order.
-    return attempt.ticket.unchanged() || NoticeDigest.lacksOnlyNumber(expected, key) ? outcome.undecided() : outcome;
+    return attempt.ticket.unchanged() || NoticeDigest.lacksOnlyNumber(expected, key)
+        ? outcome.undecided()
+        : outcome;
   }
 
   /** Returns whether they differ. */

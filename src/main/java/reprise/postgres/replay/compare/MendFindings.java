@@ -20,9 +20,7 @@ public record MendFindings(Database database) {
 
   public Optional<String> count() {
     long mended = database.number("SELECT count(*) FROM reprise.mended");
-    return Optional.of(
-            SliceReasons.MENDED + mended + ".")
-        .filter(_ -> mended > 0);
+    return Optional.of(SliceReasons.MENDED + mended + ".").filter(_ -> mended > 0);
   }
 
   /** Those that may reach a change, in words. */

@@ -111,7 +111,8 @@ public final class Contents {
     digests().differences(expected).stream()
         .filter(views()::contains)
         .filter(name -> Objects.equals(opening.tables().get(name), expected.tables().get(name)))
-.filter(mayBeStale).forEach(this::excuse);
+        .filter(mayBeStale)
+        .forEach(this::excuse);
   }
 
   /** Leaves out those of some views that differ. */

@@ -374,7 +374,8 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
 
   CompletableFuture<Done> noteRefresh(String view) {
     return refreshed.add(view)
-        ? outages.outlast(Outages.RECORDERS, () -> runs.note(ticket.run, DefiningCode.noteOfRefresh(view)))
+        ? outages.outlast(
+            Outages.RECORDERS, () -> runs.note(ticket.run, DefiningCode.noteOfRefresh(view)))
         : Futures.done();
   }
 

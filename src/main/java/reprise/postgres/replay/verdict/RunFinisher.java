@@ -173,9 +173,15 @@ public record RunFinisher(
   private boolean isRefreshedAfterChange(String digestName) {
     String view = digestName.substring(ContentDigests.VIEW.length());
     var runs = new Runs(loop.env(), vault);
-    return ticket.untested().reach().from(view).or(() -> ticket.untested().upgradeBehind(view)).isPresent()
+    return ticket
+            .untested()
+            .reach()
+            .from(view)
+            .or(() -> ticket.untested().upgradeBehind(view))
+            .isPresent()
         && Stream.of(Tokens.of(view).lastName(), DefiningCode.ANY_VIEW)
-            .anyMatch(it -> loop.call(() -> runs.hasNote(ticket.run(), DefiningCode.noteOfRefresh(it))));
+            .anyMatch(
+                it -> loop.call(() -> runs.hasNote(ticket.run(), DefiningCode.noteOfRefresh(it))));
   }
 
   /** Whether a view in doubt can go uncompared. It is then untested, if an upgrade reaches it. */
@@ -184,9 +190,12 @@ public record RunFinisher(
     if (ticket.untested().reach().from(view).isPresent()) {
       return false;
     }
-    ticket.untested().upgradeBehind(view)
+    ticket
+        .untested()
+        .upgradeBehind(view)
         .map(it -> UntestedPart.of("the refresh of " + view, it))
-        .ifPresent(it -> loop.call(() -> new Runs(loop.env(), vault).leaveUntested(ticket.run(), it)));
+        .ifPresent(
+            it -> loop.call(() -> new Runs(loop.env(), vault).leaveUntested(ticket.run(), it)));
     return true;
   }
 

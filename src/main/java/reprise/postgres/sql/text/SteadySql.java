@@ -13,10 +13,10 @@ public final class SteadySql {
   /** What a bracket can follow, and is no call. */
   private static final Set<String> KEYWORDS =
       Tokens.words(
-          "all and any array as between by case cast check conflict default distinct else elsif except exists"
-              + " filter from group having if in intersect join key lateral like limit materialized not"
-              + " offset on or over perform query return returning row select set some table then"
-              + " union unique using values when where while");
+          "all and any array as between by case cast check conflict default distinct else elsif"
+              + " except exists filter from group having if in intersect join key lateral like"
+              + " limit materialized not offset on or over perform query return returning row"
+              + " select set some table then union unique using values when where while");
 
   private static final Set<String> FUNCTIONS =
       Tokens.words(
