@@ -89,7 +89,7 @@ class ObjectsIT {
   }
 
   @Test
-  void aTakePassesOnlyTheCommitsThatCannotChangeIt() throws Exception {
+  void aTakeFollowsEveryCommitOfItsTable() throws Exception {
     RIG.reset(QueueWorkers.SCHEMA);
     String take = "SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
     String capture =
@@ -107,7 +107,7 @@ class ObjectsIT {
     assertThat(having(requests, "COMMIT").subList(0, 4))
         .map(
             it -> it.touches().stream().anyMatch(one -> last.stream().anyMatch(one::conflictsWith)))
-        .containsExactly(false, false, true, true);
+        .containsExactly(true, true, true, true);
   }
 
   @Test

@@ -277,12 +277,4 @@ public final class Schema {
     String parent = roots.get(name);
     return parent == null ? name : rootOf(parent, roots);
   }
-
-  /** The tables in which common statements skip locked rows. */
-  public List<Table> queues() {
-    return common.stream()
-        .flatMap(it -> it.locking.skipping.stream())
-        .filter(it -> it.namesakes == null)
-        .toList();
-  }
 }

@@ -240,11 +240,6 @@ public final class Table {
     return line.equals(name) || line.startsWith(name + "#");
   }
 
-  /** Its lines of objects on which rows lie by their keys. */
-  public List<String> rowLines() {
-    return List.of(name, steadyLine, checksLine);
-  }
-
   public boolean isPartitioned() {
     return partitioned;
   }

@@ -46,10 +46,10 @@ public final class Claim {
   public final List<Touch> obstacles;
 
   /** Whether, besides, a row that it passes over can neither make it fail nor run code. */
-  public final boolean onlyTestsRows;
+  private final boolean onlyTestsRows;
 
   /** A read of the keys among which it looked. */
-  public final Touch scanned;
+  private final Touch scanned;
 
   private final Table source;
   private final Optional<Catalog.Relation> relation;
@@ -101,11 +101,6 @@ public final class Claim {
                     ? new Footprint.Cells(scanned, it.columns())
                     : it)
         .toList();
-  }
-
-  /** Whether a touch of a row of its table stands for no other. */
-  public boolean tellsRowsApart() {
-    return source.key().size() == 1;
   }
 
   /** One for each table in which it skips locked rows. */

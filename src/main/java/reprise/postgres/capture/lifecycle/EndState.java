@@ -42,8 +42,8 @@ record EndState(
 
   static final Codec<EndState> CODEC = Codec.json(EndState.class);
 
-  /** The same under an earlier snapshot. Rows tell their writers only on the {@code sameServer}. */
-  EndState earlier(Snapshot last, long clock, TableDigests unknown, boolean sameServer) {
+  /** The same under an earlier snapshot. Unknown statements may have changed the rows since. */
+  EndState earlier(Snapshot last, long clock, TableDigests unknown) {
     return new EndState(
         new CaptureBoundary(last, moment.catalog(), moment.versions()),
         clock,
@@ -53,7 +53,7 @@ record EndState(
         null,
         false,
         heirFlags,
-        sameServer ? written : null,
+        null,
         UNLISTED_EARLIER,
         null,
         surroundings,

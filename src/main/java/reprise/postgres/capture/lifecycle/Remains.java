@@ -48,13 +48,16 @@ record Remains(List<String> streams, List<String> keys, @Nullable Long servingSi
 
   /**
    * When the server last began to take writes, as far as this user may see. The WAL writer starts
-   * after a crash recovery or a promotion too.
+   * after a crash recovery or a promotion too. A recovery since {@code began} comes first: it
+   * resets the statistics, whose time outlasts later restarts.
    */
-  static long servingSince(Database database) {
+  static long servingSince(Database database, long began) {
     return database.number(
         """
-        SELECT (extract(epoch FROM greatest(pg_postmaster_start_time(), max(backend_start))) * 1e6)::bigint
+        SELECT (extract(epoch FROM least(greatest(pg_postmaster_start_time(), max(backend_start)),
+          (SELECT stats_reset FROM pg_stat_archiver WHERE extract(epoch FROM stats_reset) * 1e6 > %s))) * 1e6)::bigint
         FROM pg_stat_activity WHERE backend_type = 'walwriter'
-        """);
+        """
+            .formatted(began));
   }
 }

@@ -238,8 +238,7 @@ final class Salvage {
     var unknown = new TreeMap<>(capture.opening().digests().tables());
     unknown.putAll(ending.digests().tables());
     unknown.replaceAll((_, _) -> ContentDigests.UNKNOWN);
-    return ending.earlier(
-        last, search.until(), new TableDigests(unknown), remains.servingSince() == null);
+    return ending.earlier(last, search.until(), new TableDigests(unknown));
   }
 
   private BitSet secondsNearGaps(List<StreamRepair> surveyed) {

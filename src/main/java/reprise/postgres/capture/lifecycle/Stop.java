@@ -143,7 +143,10 @@ final class Stop {
         vault,
         folder,
         Objects.requireNonNullElse(answers.streams(), roster.streams()),
-        () -> gaps.isEmpty() ? null : visit(it -> Remains.servingSince(it.present())));
+        () ->
+            gaps.isEmpty()
+                ? null
+                : visit(it -> Remains.servingSince(it.present(), opening.wallMicros())));
     List<RawBlocks> streams = roster.sealedStreams(answers, opening, end, gaps::add);
     if (gaps.isEmpty() && ending.misdated() != null) {
       gap.accept(Cause.DISORDER, ending.misdated());

@@ -45,7 +45,6 @@ import reprise.postgres.order.output.Indexing;
 import reprise.postgres.order.output.SerialStage;
 import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.order.session.Intake;
-import reprise.postgres.order.stamp.QueueStamps;
 import reprise.postgres.order.stamp.Stamper;
 import reprise.postgres.order.stamp.VisibilityHorizons;
 import reprise.postgres.raw.ClockJumps;
@@ -146,17 +145,13 @@ public final class Ordering {
     horizons = new VisibilityHorizons(first, last);
     var causeTaints = new CauseTaints(schema);
     causeTaints.followUnlogged(unlogged);
-    var queues = new QueueStamps(schema);
     output =
         new StepOutput(
             new ClockJumps(first.clock(), jumps),
             rows == null
                 ? null
                 : new Indexing(rows.authors, new CutSurvey(schema, rows.index, rows.cuts)),
-            (step, place) -> {
-              queues.restamp(step);
-              causeTaints.placed(step, place);
-            },
+            causeTaints::placed,
             batches);
     doubts =
         new Doubts(

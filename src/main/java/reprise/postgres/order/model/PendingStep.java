@@ -2,7 +2,6 @@ package reprise.postgres.order.model;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.OrderKey;
@@ -61,25 +60,6 @@ public final class PendingStep {
   public PendingStep touch(List<Touch> more) {
     touches.add(more);
     return this;
-  }
-
-  public boolean touchesAnyOf(Set<String> lines) {
-    for (List<Touch> some : touches) {
-      for (Touch touch : some) {
-        if (lines.contains(touch.table())) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  /** Leaves it with none. */
-  public List<Touch> takeTouches() {
-    var all = new ArrayList<Touch>();
-    touches.forEach(all::addAll);
-    touches.clear();
-    return all;
   }
 
   /** Steps must be settled in their order: the first of a transaction begins it. */

@@ -80,7 +80,7 @@ final class Queues {
     return Touch.wholeTable(mode, locksLine(claim.table));
   }
 
-  static String locksLine(String table) {
+  private static String locksLine(String table) {
     return table + "#row locks";
   }
 
@@ -231,20 +231,18 @@ final class Queues {
     }
   }
 
-  /** Has a statement that has not ended amend the keys that it locks, or else all. */
+  /** Has a statement that has not ended amend the table's locks, if it may take any. */
   private static void order(Action locker, Claim any) {
     if (isOrdered(locker, any)) {
       return;
     }
     Effects effects = locker.footprint.effects;
-    List<Touch> amended =
-        effects.isOpaque() || effects.isExclusive()
-            ? List.of(locks(Touch.Mode.AMEND, any))
-            : locker.locks().stream()
-                .filter(any::isOfItsLocks)
-                .map(it -> QueueStamps.locks(Touch.Mode.AMEND, any.table, it))
-                .toList();
-    locker.queueLocks = TouchSet.union(List.of(locker.queueLocks, amended));
+    if (effects.isOpaque()
+        || effects.isExclusive()
+        || locker.locks().stream().anyMatch(any::isOfItsLocks)) {
+      locker.queueLocks =
+          TouchSet.union(List.of(locker.queueLocks, List.of(locks(Touch.Mode.AMEND, any))));
+    }
   }
 
   private static boolean isOrdered(Action locker, Claim any) {
@@ -353,7 +351,7 @@ final class Queues {
   }
 
   /** A replay frees such a statement's locks where it began. */
-  static boolean undoes(Action action) {
+  private static boolean undoes(Action action) {
     return action.failed() || action.verb == Verb.ROLLBACK_TO;
   }
 

@@ -251,13 +251,28 @@ public final class Explainer {
       return ask(IF_GENERIC);
     }
 
-    /** A generic plan looks at its parameters only to leave partitions out. */
+    /**
+     * A generic plan looks at its parameters only to leave partitions out. Nulls leave all out, so
+     * such a plan is made again without pruning.
+     */
     private CompletableFuture<JsonNode> explainGeneric(String nameAndCount) {
       String[] parts = nameAndCount.split(" ", -1);
       String nulls = String.join(", ", Collections.nCopies(Integer.parseInt(parts[1]), "NULL"));
       link.send("SET LOCAL plan_cache_mode = force_generic_plan", List.of(), Pipe.UNHEARD);
-      return ask("EXPLAIN (FORMAT JSON) EXECUTE %s(%s)".formatted(Database.quote(parts[0]), nulls))
-          .thenApply(Explainer::parse);
+      String explain =
+          "EXPLAIN (FORMAT JSON) EXECUTE %s(%s)".formatted(Database.quote(parts[0]), nulls);
+      return ask(explain)
+          .thenApply(Explainer::parse)
+          .thenCompose(
+              output -> {
+                if (output.findValues("Subplans Removed").stream()
+                    .allMatch(it -> it.asInt() == 0)) {
+                  return completedFuture(output);
+                }
+                link.send("SET LOCAL enable_partition_pruning = off", List.of(), Pipe.UNHEARD);
+                link.send("DISCARD PLANS", List.of(), Pipe.UNHEARD);
+                return ask(explain).thenApply(Explainer::parse);
+              });
     }
 
     private CompletableFuture<JsonNode> explainAs(String options, Step.Work step) {
