@@ -27,7 +27,13 @@ public final class TwoPhaseCommits {
   private record Command(long session, long number) {}
 
   private record Phase(
-      Command command, long id, long end, long xid, boolean prepares, boolean commits) {}
+      Command command,
+      long id,
+      long start,
+      long end,
+      long xid,
+      boolean prepares,
+      boolean commits) {}
 
   private final Supplier<Stream<Exchange>> records;
   private @Nullable Map<Command, Pair> pairs;
@@ -44,29 +50,36 @@ public final class TwoPhaseCommits {
     return pairs.get(new Command(phase.session, phase.number));
   }
 
+  /** A gateway may read a PREPARE's answer after another has read that of its second phase. */
   private Map<Command, Pair> read() {
     var found = new HashMap<Command, Pair>();
-    var prepared = new HashMap<Long, Phase>();
+    var unpaired = new HashMap<Long, Phase>();
     records
         .get()
         .filter(it -> it.is(Exchange.Flag.ROLLS_BACK) && !it.outcome.failed())
         .flatMap(TwoPhaseCommits::phase)
-        .sorted(Comparator.comparingLong(Phase::end))
+        .sorted(Comparator.comparingLong(it -> it.prepares ? it.end : it.start))
         .forEachOrdered(
             next -> {
-              Phase first = prepared.remove(next.id);
-              if (next.prepares) {
-                prepared.put(next.id, next);
-              } else if (first != null) {
-                boolean adjacent =
-                    next.command.equals(
-                        new Command(first.command.session, first.command.number + 1));
-                var pair = new Pair(found.size(), first.xid, first.end, next.commits, adjacent);
-                found.put(first.command, pair);
-                found.put(next.command, pair);
+              Phase other = unpaired.remove(next.id);
+              if (other == null
+                  || other.prepares == next.prepares
+                  || (next.prepares && next.start > other.end)) {
+                unpaired.put(next.id, next);
+              } else {
+                pair(next.prepares ? next : other, next.prepares ? other : next, found);
               }
             });
     return found;
+  }
+
+  private static void pair(Phase first, Phase second, Map<Command, Pair> found) {
+    boolean adjacent =
+        second.command.equals(new Command(first.command.session, first.command.number + 1));
+    long preparedAt = Math.min(first.end, Math.max(first.start, second.start));
+    var pair = new Pair(found.size(), first.xid, preparedAt, second.commits, adjacent);
+    found.put(first.command, pair);
+    found.put(second.command, pair);
   }
 
   private static Stream<Phase> phase(Exchange record) {
@@ -80,6 +93,7 @@ public final class TwoPhaseCommits {
         new Phase(
             new Command(record.session, record.number),
             Hashes.of(id, 0, id.length),
+            record.start,
             record.end,
             record.xid,
             prepares,

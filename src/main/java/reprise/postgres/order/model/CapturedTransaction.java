@@ -51,6 +51,9 @@ public final class CapturedTransaction {
   /** When its gateway heard that its session was lost in its last statement, or 0. */
   public long lostAt;
 
+  /** Whether its SETs outlast it. They do once it is prepared, however it ends. */
+  public boolean keepsSettings;
+
   public boolean committed;
   public final Cursors cursors = new Cursors();
   public boolean commitFailed;

@@ -43,7 +43,7 @@ final class SessionChanges {
       return change(
           action, place, name.equals("all") ? Kind.DEALLOCATE_ALL : Kind.DEALLOCATE, name);
     }
-    Kind set = action.transaction.committed ? Kind.SET : Kind.SET_AND_ROLL_BACK;
+    Kind set = action.transaction.keepsSettings ? Kind.SET : Kind.SET_AND_ROLL_BACK;
     if (action.verb == Verb.QUERY && new SessionResidue(action.footprint).onlySets()) {
       return change(
           action,

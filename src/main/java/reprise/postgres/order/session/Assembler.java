@@ -78,7 +78,9 @@ final class Assembler {
     if (last.is(Exchange.Flag.PREPARES)) {
       transaction.prepares = survivors.twoPhase.of(last);
       transaction.committed = transaction.prepares != null && transaction.prepares.commits();
+      last.end = transaction.prepares == null ? last.end : transaction.prepares.preparedAt();
     }
+    transaction.keepsSettings = transaction.committed || transaction.prepares != null;
     transaction.commitNotices = last.commitNotices;
     transaction.commitWarnings = last.commitWarnings;
     var statements = new ArrayList<Effects>(records.size());
@@ -121,7 +123,7 @@ final class Assembler {
         assembler.add(schemas.get(i), ofTexts.get(i), record, fetchedLater.contains(record));
       }
     }
-    path.endTransaction(transaction.committed);
+    path.endTransaction(transaction.keepsSettings);
     client.origins.endTransaction();
     transaction.mayHoldAdvisoryLocks = client.advisoryLocks;
     client.lastEnd = Math.max(last.end, transaction.closing);

@@ -100,7 +100,7 @@ public final class UnknownDefaults {
     if (transaction.rollsBackTo) {
       return;
     }
-    if (forSession && transaction.committed) {
+    if (forSession && transaction.keepsSettings) {
       reset.remove(name);
     } else {
       overlaid.add(name);
