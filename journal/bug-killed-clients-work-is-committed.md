@@ -8,6 +8,8 @@
 Closing the server's link is not enough: the server has gone on since that write, and may make no other before it commits. So it gets a cancel too.
 A recorded session only ends its output, and listens for two more seconds, since an unknown outcome would be a gap.
 
+The first fix went by the gateway's own failed write. A model-run test showed that probes bring a BindComplete out early, so that a first notice failed. The writes since the client's end are now counted as a server makes them.
+
 **Cost.** The server may log a cancel where it would have logged a lost client. A statement that commits within a round trip of that write still commits.
 
-**Tests.** `proxy/killed-clients-work-is-committed`, `proxy/departed-client-ends-as-directly`.
+**Tests.** `proxy/killed-clients-work-is-committed`, `proxy/departed-client-ends-as-directly`, `proxy/forgotten-request-is-rolled-back-at-its-first-notice`.

@@ -76,6 +76,7 @@ public final class Wire {
   private long undelivered;
   private char sentAlready;
   private boolean endUntold;
+  private boolean peerDone;
   private boolean paused;
   private boolean reading = true;
   private boolean delivering;
@@ -155,7 +156,7 @@ public final class Wire {
     buffered = null;
     outgoing.truncate(0);
     message.writeTo(outgoing);
-    noteIfClosed((char) outgoing.array()[0], outgoing.size());
+    noteIfLeft((char) outgoing.array()[0], outgoing.size());
     outbox.send(outgoing.array(), 0, outgoing.size());
     if (outgoing.size() > KEPT_BUFFER_BYTES) {
       outgoing = new ByteWriter();
@@ -189,7 +190,7 @@ public final class Wire {
 
   /** Passes a message on as it is. */
   public void forward(Frame frame) {
-    noteIfClosed(frame.type(), frame.length());
+    noteIfLeft(frame.type(), frame.length());
     if (sentAlready != 0 && frame.type() == sentAlready) {
       return;
     }
@@ -237,13 +238,13 @@ public final class Wire {
     return link.peerAddress();
   }
 
-  /** Whether a server would have flushed what this wire has been given since it closed. */
+  /** Whether a server's write would have failed by now, with what this wire has been given. */
   public boolean hasFailedToFlush() {
-    return undelivered >= SERVER_BUFFER_BYTES;
+    return closed && undelivered >= SERVER_BUFFER_BYTES;
   }
 
-  private void noteIfClosed(char type, int bytes) {
-    if (closed) {
+  private void noteIfLeft(char type, int bytes) {
+    if (closed || peerDone) {
       undelivered +=
           type == 'Z' || FLUSHED_BY_SERVERS.indexOf(type) >= 0 ? SERVER_BUFFER_BYTES : bytes;
     }
@@ -418,6 +419,9 @@ public final class Wire {
     @Override
     public void inputEnded() {
       endUntold = true;
+      // The first write to a peer that has left succeeds.
+      undelivered -= peerDone ? 0 : SERVER_BUFFER_BYTES;
+      peerDone = true;
       deliverUnread();
     }
 

@@ -845,10 +845,8 @@ final class ProxySession {
     @Override
     public void closed() {
       caughtUp();
-      // Nothing is read from a client that is done, so only a write can have failed.
-      boolean failedToWrite = clientState == ClientState.DONE;
       endInput(ClientState.GONE);
-      if (failedToWrite && noticed) {
+      if (client.wire().hasFailedToFlush()) {
         hangUp();
       }
       server.resume();
