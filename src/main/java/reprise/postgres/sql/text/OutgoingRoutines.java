@@ -8,11 +8,15 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.sqltext.Token;
 
 /** A database's routines that reach {@link Outside}, if only through others. It goes by names. */
 public final class OutgoingRoutines {
   /** {@code cutOff} is true if its language may reach anything. */
   public record Routine(String name, String body, boolean cutOff) {}
+
+  private static final Set<String> BEFORE_COLUMN =
+      Tokens.words("select set where on when if and or not , . (");
 
   private final List<Routine> all;
 
@@ -25,7 +29,27 @@ public final class OutgoingRoutines {
 
   /** As {@link PasswordMask#maskIfOutgoing}. */
   public String mask(String code) {
-    return mask(code, code);
+    String masked = mask(code, code);
+    return masked.equals(code) || Outside.isInCode(code) ? masked : maskAllButColumns(code);
+  }
+
+  /**
+   * A mere caller does run if the replay trusts what it calls. So it keeps the constants that it
+   * stores in a column, or compares with one.
+   */
+  private static String maskAllButColumns(String code) {
+    Tokens sql = Tokens.of(code);
+    int[] signs =
+        IntStream.range(2, sql.size())
+            .filter(i -> sql.is(i, "=") && sql.is(i + 1, Token.Kind.STRING))
+            .filter(i -> PasswordMask.isPassword(sql, i + 1) && sql.isAny(i - 2, BEFORE_COLUMN))
+            .map(i -> sql.get(i).start())
+            .toArray();
+    var hidden = new StringBuilder(code);
+    IntStream.of(signs).forEach(at -> hidden.setCharAt(at, '<'));
+    var masked = new StringBuilder(PasswordMask.mask(hidden.toString()));
+    IntStream.of(signs).forEach(at -> masked.setCharAt(at, '='));
+    return masked.toString();
   }
 
   /** Masks a text that is given to some code, if that reaches outside. */

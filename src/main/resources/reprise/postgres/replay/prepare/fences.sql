@@ -146,8 +146,9 @@ BEGIN
     RETURN command;
   END IF;
   command := regexp_replace(regexp_replace(command COLLATE "C",
-    $$\m(crosstab\s*\(\s*)([$]\d+)\s*,\s*([$]\d+)(?=\s*\))$$, $$\1reprise.checked(\2), reprise.checked(\3)$$, 'gi'),
-    $$\m(crosstab\s*\(\s*)([$]\d+)(?=\s*\))$$, $$\1reprise.checked(\2)$$, 'gi');
+    $$\m(crosstab\s*\(\s*)([$]\d+)(?=\s*[,)])$$, $$\1reprise.checked(\2)$$, 'gi'),
+    $$\m(crosstab\s*\(\s*(?:reprise\.checked\([$]\d+\)|e?(?:'[^']*')+|[$]\w*[$][^$]*[$]\w*[$])\s*,\s*)([$]\d+)(?=\s*\))$$,
+    $$\1reprise.checked(\2)$$, 'gi');
   words := (SELECT string_agg(CASE WHEN code THEN replace(run, '"', ' "') ELSE ' ' END, '' ORDER BY ordinality)
     FROM reprise.runs(command COLLATE "C") WITH ORDINALITY);
   has_code := words ~* $$(^|;)\s*(do|create\s+(or\s+replace\s+)?(function|procedure))\M$$;

@@ -14,11 +14,21 @@ WITH RECURSIVE family (root, member) AS (
     UNION ALL
     SELECT tableoid, oid, 0, 0, false FROM pg_constraint WHERE contypid = p.object AND p.catalog = 'pg_type'::regclass
     UNION ALL
-    SELECT o.catalog, o.oid, o.owner, o.schema, true FROM objects o, (
-      SELECT prosrc, regexp_split_to_array(lower(prosrc), '\W+') AS words FROM pg_proc f JOIN pg_language l ON l.oid = prolang
+    -- Nothing can take the place of a type or table that is named with its schema, and not like a call.
+    SELECT o.catalog, o.oid, o.owner, o.schema, CASE WHEN o.catalog <> 'pg_type'::regclass OR name ~ '\W' THEN true
+      ELSE prosrc ~* format('(?<![.]"?)\m%1$s\M|\m%1$s["\s]*[(/-]', name) END
+    FROM objects o, (
+      SELECT prosrc, proargnames, regexp_split_to_array(lower(prosrc), '\W+') AS words FROM pg_proc f JOIN pg_language l ON l.oid = prolang
       WHERE (f.tableoid, f.oid) = (p.catalog, p.object) AND lanname NOT IN ('c', 'internal') OFFSET 0) AS code
     WHERE p.catalog = 'pg_proc'::regclass
-      AND CASE WHEN strpos(lower(prosrc), lower(name)) > 0 THEN lower(name) = ANY (words) OR name ~ '\W' END) AS used
+      AND CASE WHEN strpos(lower(prosrc), lower(name)) > 0 THEN lower(name) = ANY (words) OR name ~ '\W' END
+      -- A parameter is not its namesake type, if that is in none of Rivals.CLOSED_SCHEMAS and on no routine's own path.
+      AND CASE WHEN o.catalog = 'pg_type'::regclass AND name::text = ANY (proargnames) AND name !~ '\W' THEN
+        prosrc ~* format('(::|[.]|\m(as|from|join)\M)\W*%s\M', name)
+        OR o.owner < 16384 OR pg_has_role(o.owner, current_user, 'MEMBER') OR NOT has_schema_privilege(o.owner, o.schema, 'CREATE')
+        OR EXISTS (SELECT FROM pg_proc, unnest(proconfig) AS setting
+          WHERE starts_with(setting, 'search_path=') AND strpos(setting, o.schema::regnamespace::text) > 0)
+        ELSE true END) AS used
 ), objects (catalog, oid, name, owner, schema) AS NOT MATERIALIZED (
   SELECT tableoid, oid, proname, proowner, pronamespace FROM pg_proc WHERE oid >= 16384
   UNION ALL SELECT tableoid, oid, oprname, oprowner, oprnamespace FROM pg_operator WHERE oid >= 16384
