@@ -13,7 +13,6 @@ import reprise.sqltext.Token;
  *
  * @param stateful the names that may lead to a lasting change of a session's state
  * @param rereading those that may lead to a change of {@link #READING_SETTINGS}
- * @param changing those that may lead to one of {@link Hints#changing}
  * @param quotingAtCommit the tables whose writes may fire a deferred trigger that reads its
  *     session's query, and the routines that may write to those
  * @param answering the tables and views whose rules may add a query's rows to a write
@@ -29,7 +28,6 @@ import reprise.sqltext.Token;
 public record Hazards(
     Set<String> stateful,
     Set<String> rereading,
-    Set<String> changing,
     Set<String> quotingAtCommit,
     Sequences sequences,
     Set<String> answering,

@@ -114,7 +114,6 @@ public final class HazardFinder {
     return new Hazards(
         stateful(catalog, users),
         leadingTo(users, routines(catalog, HazardFinder::namesReadingSetting)),
-        leadingTo(users, List.copyOf(hints.changing())),
         quotingAtCommit(catalog, users),
         new Hazards.Sequences(
             revoked(database, ProbeQuery.functions(true)).isEmpty(),
@@ -251,7 +250,9 @@ public final class HazardFinder {
   }
 
   private static Set<String> quotingAtCommit(Catalog catalog, Map<String, Set<String>> users) {
-    Set<String> quoting = leadingTo(users, routines(catalog, HazardFinder::readsItsQuery));
+    var sources = new ArrayList<>(routines(catalog, HazardFinder::readsItsActivity));
+    sources.add("current_query");
+    Set<String> quoting = leadingTo(users, sources);
     List<String> tables =
         catalog.relations().stream()
             .filter(
@@ -265,7 +266,7 @@ public final class HazardFinder {
     }
     // A routine that only reads a table fires none of its triggers.
     var readers = new HashSet<>(routines(catalog, _ -> true));
-    routines(catalog, body -> Tokens.of(body).hasAny(Verb.CHANGES)).forEach(readers::remove);
+    routines(catalog, HazardFinder::mayWrite).forEach(readers::remove);
     var writers = new HashMap<>(users);
     for (Catalog.Relation table : catalog.relations()) {
       writers.computeIfPresent(
@@ -275,9 +276,14 @@ public final class HazardFinder {
     return leadingTo(writers, tables);
   }
 
-  private static boolean readsItsQuery(String body) {
+  private static boolean mayWrite(String body) {
     Tokens code = Tokens.of(body);
-    return code.has("current_query") || (code.has("pg_stat_activity") && code.has("query"));
+    return code.hasAny(Verb.CHANGES) || code.has("execute");
+  }
+
+  private static boolean readsItsActivity(String body) {
+    Tokens code = Tokens.of(body);
+    return code.has("pg_stat_activity") && code.has("query");
   }
 
   private static boolean isDeferrable(Catalog.Trigger trigger) {

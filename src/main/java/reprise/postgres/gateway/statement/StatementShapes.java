@@ -67,7 +67,7 @@ public final class StatementShapes {
    * @param isOnRows true if the server analyses it as it parses it, under a snapshot
    * @param hasParameters true if its text has any
    * @param names each of its names and keywords once
-   * @param mayWriteAtCommit true for a held cursor that may write, whose commit runs the rest of it
+   * @param mayWriteAtCommit true for a held cursor, whose commit runs the rest of it
    */
   public record Shape(
       Tokens tokens,
@@ -178,7 +178,6 @@ public final class StatementShapes {
 
   private final Hints hints;
   private final Hazards.Sequences sequences;
-  private final Set<String> changing;
 
   /** Large ones that are in use. They count against the gateway's {@link MemoryBudget}. */
   private final Map<String, Shape> held = new HashMap<>();
@@ -190,7 +189,6 @@ public final class StatementShapes {
   public StatementShapes(GatewayControl.Survey survey) {
     hints = survey.hints();
     sequences = survey.hazards().sequences();
-    changing = survey.hazards().changing();
     atomic = hints.atomic();
   }
 
@@ -287,8 +285,7 @@ public final class StatementShapes {
         Limit.isIn(tokens),
         names,
         tokens.is(0, "declare")
-            && tokens.has("with", "hold")
-            && names.stream().anyMatch(changing::contains),
+            && tokens.has("with", "hold"),
         new Sorting(tokens, hints.plainText()),
         RowVersions.ofTables(tokens, hints.plainTables()));
   }

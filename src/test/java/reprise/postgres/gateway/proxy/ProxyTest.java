@@ -45,7 +45,6 @@ public class ProxyTest {
               Set.of(),
               Set.of(),
               Set.of(),
-              Set.of(),
               new Hazards.Sequences(true, Set.of(), Map.of(), Map.of(), Map.of(), Map.of()),
               Set.of(),
               Map.of(),
