@@ -17,6 +17,4 @@ change -c "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 
 expect regressions
 jq -e '.mismatches == 0 and .final_state == "different"' "$W/run.json" >/dev/null || fail "the final state did not show it"
 upgrade
-no_false_alarm
-grep '^untested-.* that passed no gateway' "$(jq -r '.undecidable_list // "/dev/null"' "$W/run.json")" >"$W/accepted.txt"
-expect consistent --accept "$W/accepted.txt"
+expect_consistent_once_upgraded

@@ -11,9 +11,8 @@ before_finish() { kill -CONT $recorders; r capture abort c >/dev/null; }
 kill -STOP $recorders
 bytes=10; [ -z "${CONTROL:-}" ] || bytes=4000000
 began=$SECONDS
-while finds "$DIRECT" pg_stat_replication; do
-  [ $((SECONDS - began)) -lt 90 ] || fail "the slot is still read after 90 s without recorders"
+while finds "$DIRECT" pg_replication_slots; do
+  [ $((SECONDS - began)) -lt 90 ] || fail "the slot is still there after 90 s without recorders"
   setup -c "INSERT INTO t (v) VALUES (repeat('x', $bytes))"
   sleep 0.5
 done
-eventually finds "$DIRECT" 'pg_replication_slots HAVING count(*) = 0' || fail "the spare is still there"

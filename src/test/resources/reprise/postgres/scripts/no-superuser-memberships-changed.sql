@@ -36,6 +36,8 @@ GRANT staff, boss TO shop
 \says
 shop may now take the role boss
 \again
+\test-server
+REVOKE boss FROM shop
 \test
 RESET ROLE; REVOKE spare FROM shop
 \expect inconclusive
