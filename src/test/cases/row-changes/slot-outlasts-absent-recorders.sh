@@ -1,6 +1,7 @@
 # Class: PROMISE
 # Right: the reader lets go after 30 s without recorders, and the guard then drops the spare (PW3; postgres-row-changes.md, "The slot").
 # Takes: an ordinary fault: two recorders are away under a light load.
+# Cores: 2, exclusive
 . "$CASES_LIB"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup -c 'CREATE TABLE t (id serial PRIMARY KEY, v text)'
