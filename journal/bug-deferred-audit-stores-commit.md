@@ -15,6 +15,5 @@
 **Cost.** Such a workload now has a gap, unless its clients open their own blocks or use extended messages.
 
 **Left.** A trigger that is newer than the start is not on the list, as `proxy/deferred-audit-made-in-a-capture` shows.
-Nor is one that reaches `current_query()` by a column's default, which a later model-run test found.
 
 **Test.** `proxy/deferred-audit-stores-commit`.

@@ -266,19 +266,17 @@ public final class HazardFinder {
     }
     // A routine that only reads a table fires none of its triggers.
     var readers = new HashSet<>(routines(catalog, _ -> true));
-    routines(catalog, HazardFinder::mayWrite).forEach(readers::remove);
+    routines(catalog, body -> Tokens.of(body).hasAny(Verb.CHANGES)).forEach(readers::remove);
     var writers = new HashMap<>(users);
     for (Catalog.Relation table : catalog.relations()) {
       writers.computeIfPresent(
           table.name(),
           (_, all) -> all.stream().filter(it -> !readers.contains(it)).collect(toSet()));
     }
-    return leadingTo(writers, tables);
-  }
-
-  private static boolean mayWrite(String body) {
-    Tokens code = Tokens.of(body);
-    return code.hasAny(Verb.CHANGES) || code.has("execute");
+    // Dynamic SQL may write to any of them.
+    var firing = new ArrayList<>(routines(catalog, body -> Tokens.of(body).has("execute")));
+    firing.addAll(tables);
+    return leadingTo(writers, firing);
   }
 
   private static boolean readsItsActivity(String body) {

@@ -284,8 +284,7 @@ public final class StatementShapes {
         tokens.list().stream().anyMatch(token -> token.kind() == Token.Kind.PARAMETER),
         Limit.isIn(tokens),
         names,
-        tokens.is(0, "declare")
-            && tokens.has("with", "hold"),
+        tokens.is(0, "declare") && tokens.has("with", "hold"),
         new Sorting(tokens, hints.plainText()),
         RowVersions.ofTables(tokens, hints.plainTables()));
   }
