@@ -17,9 +17,9 @@ import reprise.postgres.connection.Database;
 final class ReprintedDefinitions {
   private static final String NAME = "(?:\"[^\"]*+\"|\\b[a-z_][a-z0-9_$]*+)";
 
-  /** Qualifiers, column aliases, quotes and grouping. It captures a string, which must stay. */
+  /** Qualifiers, column aliases, a default that 16 began to print, quotes and grouping. It captures a string, which must stay. */
   private static final Pattern LAYOUT =
-      Pattern.compile("('[^']*+')|%1$s\\.| AS %1$s|[\\s()\"]".formatted(NAME));
+      Pattern.compile("('[^']*+')|%1$s\\.| AS %1$s| NO INDENT|[\\s()\"]".formatted(NAME));
 
   /** Parsing moves the cast of an array to its elements. */
   private static final Pattern CASTS =
