@@ -151,6 +151,10 @@ public final class Footprint {
         && call.versionColumns.isEmpty()) {
       doubts.add(Doubt.SERVER_STATE);
     }
+    // The check may have held, and a trigger or a rule have done the work instead.
+    if (checksVersion() && effects.writing.indirect && !call.outcome.failed() && call.outcome.rowCount() == 0) {
+      doubts.add(Doubt.SERVER_STATE);
+    }
     if (effects.largeObjects.reads) {
       useLargeObjects(writer.largeObjects().usedBy(this));
     }

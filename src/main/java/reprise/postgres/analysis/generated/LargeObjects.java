@@ -19,6 +19,7 @@ import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.OwnWrite;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.keys.KeyValues;
+import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.NewLargeObject;
 import reprise.postgres.sql.text.Tokens;
@@ -141,6 +142,8 @@ public final class LargeObjects {
     return columns.size() != 1
         ? List.of()
         : write.changes(call, writer).orElse(List.of()).stream()
+            // An upsert's update may keep the row's old object.
+            .filter(it -> it.kind() == RowChange.Kind.INSERT || effects.count(write.table, Effects.Mode.INSERT) == 0)
             .flatMap(it -> Stream.ofNullable(it.after().get(columns.getFirst())))
             .toList();
   }

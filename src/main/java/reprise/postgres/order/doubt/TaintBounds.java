@@ -63,8 +63,11 @@ final class TaintBounds {
     return narrow;
   }
 
+  /** Filling one that is there counts too. */
   boolean mayMakeTemporaryTable(Action action) {
-    return !Collections.disjoint(code.of(action.footprint).words(), TEMPORARY);
+    return !Collections.disjoint(code.of(action.footprint).words(), TEMPORARY)
+        || action.footprint.changes.stream()
+            .anyMatch(it -> !isEverything(it.rows()) && schema.mayBeTransient(it.rows().table()));
   }
 
   boolean mayUseTemporaryTable(Action action) {

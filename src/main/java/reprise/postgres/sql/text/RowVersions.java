@@ -40,13 +40,20 @@ public final class RowVersions {
 
   private int bare;
 
+  /** Whether it may use a version without its name. */
+  private boolean usedUnnamed;
+
+  /** The first tokens of the lists' items such as {@code t.*}. */
+  private final Set<Token> expanded = new HashSet<>();
+
   private RowVersions(Tokens sql) {
     this.sql = sql;
   }
 
   /** Null unless it is such a statement. */
   public static @Nullable RowVersions of(Tokens sql) {
-    if (!hasXmin(sql) || !(sql.is(0, "select") || sql.isAny(0, WRITES))) {
+    // Neither a gateway nor a replay sees the text that an EXECUTE runs.
+    if (!hasXmin(sql) || !(sql.is(0, "select") || sql.isAny(0, WRITES)) || sql.has(";", "execute")) {
       return null;
     }
     var versions = new RowVersions(sql);
@@ -102,13 +109,17 @@ public final class RowVersions {
     if (!sql.is(0, "select")) {
       readList(sql, sql.find(0, Set.of("returning")), true);
     } else if (!sql.hasAny(COMBINES) && !sql.has("into")) {
+      var aliases = new ArrayList<Integer>();
       // A subquery's names come into use ahead of it.
       for (int i = sql.size() - 1; i > 0; i--) {
         if (sql.is(i, "(", "select")
             && (sql.is(i - 1, "from") || sql.is(i - 1, "join") || sql.is(i - 1, "lateral"))) {
           readList(sql.inside(i), 0, false);
+          int after = i + sql.inside(i).size() + 2;
+          aliases.add(sql.is(after, "as") ? after + 1 : after);
         }
       }
+      usedUnnamed |= bare > 0 && aliases.stream().anyMatch(this::hidesColumnNames);
       readList(sql, 0, true);
     }
     int where = sql.find(0, Set.of("where"));
@@ -118,8 +129,25 @@ public final class RowVersions {
             || (sql.is(0, "select") && sql.find(where, Set.of("for")) < sql.size()))) {
       readCondition(sql.slice(where + 1, sql.find(where, AFTER_CONDITION)));
     }
-    return IntStream.range(0, sql.size())
+    return !usedUnnamed && IntStream.range(0, sql.size())
         .allMatch(i -> !names.contains(sql.name(i)) || harmless.contains(sql.get(i)));
+  }
+
+  /** Whether the subquery with its alias there has its columns renamed, or its whole row used. */
+  private boolean hidesColumnNames(int alias) {
+    String name = sql.name(alias);
+    return !name.isEmpty()
+        && (sql.is(alias + 1, "(")
+            || IntStream.range(0, sql.size())
+                .filter(i -> i != alias && sql.name(i).equals(name) && !sql.is(i - 1, "as"))
+                .filter(i -> !sql.is(i + 1, ".") || sql.is(i + 2, "*"))
+                .anyMatch(i -> !expanded.contains(sql.get(i))));
+  }
+
+  private static boolean sortsByPosition(Tokens query) {
+    int order = query.find(0, Set.of("order"));
+    return query.is(order, "order", "by")
+        && query.from(order + 2).split(",").stream().anyMatch(it -> it.is(0, Token.Kind.NUMBER));
   }
 
   private void readList(Tokens query, int keyword, boolean outermost) {
@@ -129,6 +157,9 @@ public final class RowVersions {
     List<Tokens> items = query.slice(keyword + 1, query.find(keyword, AFTER_LIST)).split(",");
     for (int i = 0; i < items.size(); i++) {
       Tokens item = items.get(i);
+      if (item.size() == 3 && item.is(1, ".", "*")) {
+        expanded.add(item.get(0));
+      }
       boolean renamed = item.is(item.size() - 2, "as");
       Tokens value = renamed ? item.slice(0, item.size() - 2) : item;
       if (isVersion(value)) {
@@ -143,6 +174,7 @@ public final class RowVersions {
         continue;
       }
       harmless.addAll(item.list());
+      usedUnnamed |= sortsByPosition(query);
       if (renamed) {
         names.add(item.name(item.size() - 1));
       }
