@@ -152,7 +152,10 @@ public final class Footprint {
       doubts.add(Doubt.SERVER_STATE);
     }
     // The check may have held, and a trigger or a rule have done the work instead.
-    if (checksVersion() && effects.writing.indirect && !call.outcome.failed() && call.outcome.rowCount() == 0) {
+    if (checksVersion()
+        && effects.writing.indirect
+        && !call.outcome.failed()
+        && call.outcome.rowCount() == 0) {
       doubts.add(Doubt.SERVER_STATE);
     }
     if (effects.largeObjects.reads) {

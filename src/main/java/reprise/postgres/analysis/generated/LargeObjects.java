@@ -143,7 +143,10 @@ public final class LargeObjects {
         ? List.of()
         : write.changes(call, writer).orElse(List.of()).stream()
             // An upsert's update may keep the row's old object.
-            .filter(it -> it.kind() == RowChange.Kind.INSERT || effects.count(write.table, Effects.Mode.INSERT) == 0)
+            .filter(
+                it ->
+                    it.kind() == RowChange.Kind.INSERT
+                        || effects.count(write.table, Effects.Mode.INSERT) == 0)
             .flatMap(it -> Stream.ofNullable(it.after().get(columns.getFirst())))
             .toList();
   }

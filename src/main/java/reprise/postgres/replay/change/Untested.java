@@ -145,7 +145,7 @@ public record Untested(
 
   /** A change that may decide whether a statement fails. */
   public Optional<String> changeBehindError(String statement) {
-    return reach.from(statement).map(this::meets).or(() -> upgradeIf(it -> it.reaches(statement)));
+    return reach.from(statement).map(this::meets).or(this::anyUpgrade);
   }
 
   private String meets(String change) {

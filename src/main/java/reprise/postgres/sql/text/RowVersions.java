@@ -53,7 +53,9 @@ public final class RowVersions {
   /** Null unless it is such a statement. */
   public static @Nullable RowVersions of(Tokens sql) {
     // Neither a gateway nor a replay sees the text that an EXECUTE runs.
-    if (!hasXmin(sql) || !(sql.is(0, "select") || sql.isAny(0, WRITES)) || sql.has(";", "execute")) {
+    if (!hasXmin(sql)
+        || !(sql.is(0, "select") || sql.isAny(0, WRITES))
+        || sql.has(";", "execute")) {
       return null;
     }
     var versions = new RowVersions(sql);
@@ -129,8 +131,9 @@ public final class RowVersions {
             || (sql.is(0, "select") && sql.find(where, Set.of("for")) < sql.size()))) {
       readCondition(sql.slice(where + 1, sql.find(where, AFTER_CONDITION)));
     }
-    return !usedUnnamed && IntStream.range(0, sql.size())
-        .allMatch(i -> !names.contains(sql.name(i)) || harmless.contains(sql.get(i)));
+    return !usedUnnamed
+        && IntStream.range(0, sql.size())
+            .allMatch(i -> !names.contains(sql.name(i)) || harmless.contains(sql.get(i)));
   }
 
   /** Whether the subquery with its alias there has its columns renamed, or its whole row used. */

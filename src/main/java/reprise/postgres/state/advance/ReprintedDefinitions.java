@@ -17,7 +17,10 @@ import reprise.postgres.connection.Database;
 final class ReprintedDefinitions {
   private static final String NAME = "(?:\"[^\"]*+\"|\\b[a-z_][a-z0-9_$]*+)";
 
-  /** Qualifiers, column aliases, a default that 16 began to print, quotes and grouping. It captures a string, which must stay. */
+  /**
+   * Qualifiers, column aliases, a default that 16 began to print, quotes and grouping. It captures
+   * a string, which must stay.
+   */
   private static final Pattern LAYOUT =
       Pattern.compile("('[^']*+')|%1$s\\.| AS %1$s| NO INDENT|[\\s()\"]".formatted(NAME));
 
