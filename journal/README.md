@@ -184,6 +184,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Two tests could fail with nothing wrong in the product](tests-that-raced.md)
 - [Fixes that wait for a full run](fixes-that-wait-for-a-full-run.md)
 - [Four fixes that were tried and undone](fixes-that-were-undone.md)
+- [A stopped backend hung a test](bug-stopped-backend-hangs-a-test.md)
+- [PostgreSQL 15.20 and `pg_upgrade` 18.6](postgres-15-20-and-pg-upgrade.md)
 
 ## Bugs
 
@@ -205,6 +207,22 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [The catalog's passwords reached captures in results](passwords-in-results.md)
 - [A replayed session could take the rights of the test URL's user](sessions-log-in-as-themselves.md)
 - [A view within CREATE SCHEMA gives passwords away](view-within-a-schema-gives-passwords-away.md)
+- [An adopted clone keeps a withdrawn trust](bug-adopted-clone-keeps-a-withdrawn-trust.md)
+- [The base kept passwords with symbols, and those beside the code that uses them](bug-base-keeps-more-passwords.md)
+- [A session with the test URL's login escaped in three more ways](bug-borrowed-login-escapes.md)
+- [The caller of a trusted function was masked](bug-caller-of-a-trusted-function-is-masked.md)
+- [SQL that `crosstab` or PL/Perl computed acted on the test server](bug-computed-sql-passes-the-fences.md)
+- [`pg_dump` ran a user's code as production's superuser](bug-dump-queries-relations-by-name.md)
+- [A dynamic crosstab with a parameter and a constant stopped the run](bug-dynamic-crosstab-with-one-parameter-stops-the-run.md)
+- [An index that looks up a constant failed the start](bug-index-that-looks-up-a-constant-fails-the-start.md)
+- [The reason for an added lock wait quoted a row](bug-lock-wait-quotes-a-row.md)
+- [A capture that was packed without a locale opened with another passphrase](bug-passphrase-without-a-locale.md)
+- [Some reads of production were not confined to a lesser user](bug-reads-that-no-owner-confined.md)
+- [Plans, monitors and generated commands gave passwords away](bug-results-give-passwords-away.md)
+- [Unlogged rows meet their checks](bug-unlogged-rows-meet-their-checks.md)
+- [A password that no gateway knew stayed in results](bug-unseen-passwords-stay-in-results.md)
+- [Outputs without values showed strings that looked like names](bug-values-pass-for-names.md)
+- [A parameter of an indexed function refused the start](bug-word-in-an-indexed-function-refuses-the-start.md)
 
 ### Production's clients on PostgreSQL
 
@@ -231,6 +249,28 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Two narrower deadlocks beside a start](start-deadlocks-a-third-client.md)
 - [A gateway's timeout hit statements that were in time](timeouts-of-the-gateways-own.md)
 - [VACUUM failed behind a Bind and an empty statement](vacuum-behind-an-empty-statement.md)
+- [A committed query was reported as canceled](bug-committed-query-is-reported-as-canceled.md)
+- [A procedure in C could not commit](bug-compiled-procedure-cannot-commit.md)
+- [A dead server looked ready](bug-dead-server-looks-ready.md)
+- [A probe that a client had deallocated failed its next statement](bug-deallocated-probe-fails-a-statement.md)
+- [A deferred audit trigger stored the gateway's COMMIT](bug-deferred-audit-stores-commit.md)
+- [A deferred audit's default stored `COMMIT`](bug-deferred-audits-default.md)
+- [A failed insert kept a pooler's connection](bug-failed-insert-pins-a-poolers-connection.md)
+- [After a failover by name, clients reached the old server](bug-failover-by-name-keeps-the-old-server.md)
+- [A killed client's work was committed](bug-killed-clients-work-is-committed.md)
+- [A write behind a pooler lost a rule's rows](bug-pooled-write-loses-a-rules-rows.md)
+- [Prepared statements stalled clients at a start](bug-prepared-statements-stall-the-start.md)
+- [A probe's currval failed a client's write](bug-probe-asks-an-undefined-currval.md)
+- [A probe showed a suspended portal's write to the next statement](bug-probe-shows-a-suspended-write.md)
+- [A read ran a new function twice](bug-read-runs-a-function-twice.md)
+- [Savepoints spilled past the slot's limit](bug-savepoints-spill-past-the-slots-limit.md)
+- [The slot hung a smart shutdown](bug-slot-hangs-a-smart-shutdown.md)
+- [The slot outlasted absent recorders](bug-slot-outlasts-absent-recorders.md)
+- [A split query changed its pooler's connection](bug-split-query-changes-a-poolers-connection.md)
+- [A start ended sessions that had sent a long PREPARE script](bug-start-ends-sessions-with-a-long-prepare.md)
+- [Drivers' statement caches killed a gateway](bug-statement-caches-kill-the-gateway.md)
+- [Each insert was probed for all tenants' sequences](bug-tenants-slow-every-insert.md)
+- [Large uploads killed a gateway](bug-uploads-kill-the-gateway.md)
 
 ### Lost or failed captures
 
@@ -263,6 +303,18 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [`capture verify` skipped row changes from a replay](verify-skips-replayed-row-changes.md)
 - [A store's window outlived its recorders](window-outlived-its-recorders.md)
 - [A gateway with an empty folder served without leaving word](wiped-gateway-was-missed.md)
+- [An accented password failed a start from cron](bug-accented-password-fails-a-start-from-cron.md)
+- [A procedure's commits went unnoticed](bug-commit-in-a-procedure-goes-unnoticed.md)
+- [An update of a portal's row made no gap](bug-current-of-a-portal-makes-no-gap.md)
+- [A client's first large object failed the stop](bug-first-large-object-fails-the-stop.md)
+- [Full recorders hung a stop](bug-full-recorders-hang-a-stop.md)
+- [An idle session failed the start](bug-idle-session-fails-the-start.md)
+- [A pooler's second name for the database went unrecorded](bug-poolers-alias-goes-unrecorded.md)
+- [A rolled-back gateway that stayed away left no gap](bug-rolled-back-gateway-stays-away.md)
+- [A salvage ran through a crash](bug-salvage-spans-a-crash.md)
+- [A salvage took generated values from after its end](bug-salvage-takes-later-values.md)
+- [A switchover left a capture unstoppable](bug-switchover-leaves-a-capture-unstoppable.md)
+- [Phases on two gateways were not paired](bug-two-phases-are-not-paired.md)
 
 ### Cuts and slices
 
@@ -286,6 +338,15 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [What a cut left behind](what-a-cut-left-behind.md)
 - [A cut inside a pin](cut-inside-a-pin.md)
 - [A waiter came before the job that it waited for](waiter-came-before-a-direct-job.md)
+- [A cut lost a prepared transaction's `SET`](bug-cut-loses-a-prepared-set.md)
+- [A cut lost temporary objects](bug-cut-lost-temporary-objects.md)
+- [A call of lastval let a cut split another session](bug-empty-pin-erased-others.md)
+- [A sliced verdict dropped later slices' notes](bug-later-slices-notes.md)
+- [A regression hung a sliced run](bug-proof-hung-a-sliced-run.md)
+- [A resumed stretch ended before it had repeated its writes](bug-resumed-stretch-ended-early.md)
+- [Slow executions were counted twice](bug-slow-executions-counted-twice.md)
+- [A waking command applies a cut twice](bug-waking-command-applies-a-cut-twice.md)
+- [A wrong cut on a clone is a regression](bug-wrong-cut-on-a-clone-is-a-regression.md)
 
 ### Hidden regressions
 
@@ -308,6 +369,25 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [One lost race excused every other](one-lost-race-excused-all.md)
 - [Rounding excused a sum that was a hundred times too high](rounding-excused-any-sum.md)
 - [A statement that was prepared before the capture was not checked](statements-prepared-before-the-start.md)
+- [An accepted statement hid a cast that fails on a new version](bug-accepted-cast-fails-on-an-upgrade.md)
+- [An accepted statement passed though a change reached it](bug-accepted-statement-hides-a-change.md)
+- [Adopt skips the start of a capture](bug-adopt-skips-the-start-of-a-capture.md)
+- [A workload that crashed the test server was consistent](bug-crashing-server-was-consistent.md)
+- [Changed code made another table, and the run was `consistent`](bug-definitions-that-code-makes.md)
+- [A later draw hid a changed `setval`](bug-draw-hides-a-setval.md)
+- [A clone's last rows miss a passing change](bug-last-rows-miss-a-passing-change.md)
+- [A loss forgot what only its database showed](bug-loss-forgot-findings.md)
+- [A lost connection hid a wrong row](bug-loss-hid-a-wrong-row.md)
+- [A loss miscounted notifications](bug-loss-miscounted-notifications.md)
+- [Foreign keys that differ only by a number were alike](bug-numbered-foreign-keys.md)
+- [A plain replay passes over a change](bug-plain-replay-passes-over-a-change.md)
+- [A refreshed view counted as stale, and was not compared](bug-refreshed-view-counts-as-stale.md)
+- [A resumed run mixed two servers](bug-resumed-run-mixed-two-servers.md)
+- [A custom setting in the server's configuration counted as no change](bug-servers-own-setting.md)
+- [New ties in a view's computed column excused another order](bug-sort-key-of-a-view.md)
+- [The test server computes the expected generated values](bug-test-server-computes-expected-values.md)
+- [An upgrade was `consistent` where production's values had replaced the test server's](bug-upgrade-hidden-by-productions-values.md)
+- [A check of `xmin` hid a changed policy](bug-xmin-check-hides-a-policy.md)
 
 ### The store
 
@@ -337,6 +417,9 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Two disks that go wrong](two-bad-disks.md)
 - [Unread rows of `RETURNING` filled a gateway](unread-returning-filled-a-gateway.md)
 - [Statements of under 64 KiB filled a gateway](waiting-statements-filled-a-gateway.md)
+- [One bulk insert made a gap](bug-bulk-insert-makes-a-gap.md)
+- [Open portals filled a store's gateway](bug-portals-fill-a-store-gateway.md)
+- [Requests went to an aborted capture](bug-requests-go-to-an-aborted-capture.md)
 
 ### Commands, nodes and runs
 
@@ -370,6 +453,25 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A waking replay runs writes twice](waking-replay-runs-writes-twice.md)
 - [A restore that woke left no test database](waking-restore-replaced-a-newer-one.md)
 - [A run that woke took the test database back](waking-run-took-the-test-database-back.md)
+- [Adopt alters a server that is in use](bug-adopt-alters-a-server-in-use.md)
+- [Adopt applies commits twice](bug-adopt-applies-commits-twice.md)
+- [Adopt fails behind a prepared transaction](bug-adopt-fails-behind-a-prepared-transaction.md)
+- [Adopt holds its own changes against a clone](bug-adopt-holds-its-own-changes-against-a-clone.md)
+- [Batch commits stalled a plan](bug-batch-commits-stall-a-plan.md)
+- [A clone of a cold snapshot is refused](bug-clone-of-a-cold-snapshot-is-refused.md)
+- [A clone's schema is compared in part](bug-clones-schema-is-compared-in-part.md)
+- [`report.json` held raw control characters](bug-controls-in-report-json.md)
+- [An earlier run writes to an unguarded table](bug-earlier-run-writes-to-an-unguarded-table.md)
+- [A fault in adopt outlasts it](bug-fault-in-adopt-outlasts-it.md)
+- [`compare` showed a generic plan without its partitions](bug-generic-plan-lacks-partitions.md)
+- [A lost test machine hung a replay](bug-lost-test-machine-hung-a-replay.md)
+- [An outage at a user's first login ended a replay](bug-outage-at-a-first-login.md)
+- [A refusal names a time that no server takes](bug-refusal-names-a-time-that-no-server-takes.md)
+- [A renamed template is dropped](bug-renamed-template-is-dropped.md)
+- [`report --accept` exited 0 on regressions](bug-report-accept-exit-code.md)
+- [`headroom` kept an impossible pace](bug-short-headroom-trial.md)
+- [An upgraded clone quotes other names](bug-upgraded-clone-quotes-other-names.md)
+- [`XMLSERIALIZE` refused an upgraded clone](bug-xmlserialize-refuses-a-clone.md)
 
 ### False regressions and needless doubts
 
@@ -446,3 +548,15 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A waiter for a moved row is a regression](waiter-for-a-moved-row.md)
 - [A restore differed from production where a dump takes something for granted](what-a-dump-takes-for-granted.md)
 - [Unseen work on the test database, and a swallowed fault, were called regressions](what-production-left-alone.md)
+- [A statement with an accent in its name lost its parameters' types](bug-accented-statement-has-no-types.md)
+- [A committing call filled a temporary table](bug-committing-call-fills-a-temporary-table.md)
+- [Everyday events that still give a wrong verdict](bug-everyday-events-left-open.md)
+- [A held cursor over a new function wrote twice](bug-held-cursor-over-a-new-function.md)
+- [An upsert kept its old large object](bug-large-object-made-only-if-missing.md)
+- [A pooler's used server process gave a false regression](bug-poolers-used-session-is-a-regression.md)
+- [A queue's take overtook a commit](bug-take-overtakes-a-commit.md)
+- [Faults of the test server were regressions](bug-test-faults-were-regressions.md)
+- [Unprobed writes were replayed twice](bug-unprobed-writes-are-applied-twice.md)
+- [A check of xmin skipped a soft delete](bug-xmin-check-skips-a-soft-delete.md)
+- [xmin used without its name](bug-xmin-in-a-json-row-is-a-regression.md)
+- [xmin behind an EXECUTE](bug-xmin-in-a-prepare-is-a-regression.md)

@@ -10,4 +10,4 @@ Found by an independent model-run test of physical clones.
 
 The case as found relied on chance for a transaction to be prepared at the printed point. The test recovers to the first position after it at which one was.
 
-**Tests.** `clones/adopt-fails-behind-a-prepared-transaction`.
+**Tests.** None in the suite yet. A case passed seven times, and missed its set-up once, so that must be made certain first.

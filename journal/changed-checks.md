@@ -332,3 +332,33 @@ A model that wrote none of these changes read each beside its old form.
 | `killed-gateway-serves-unseen` must now pass, and checks both bounds of its gap. | Stricter. The first gap must also keep its end. |
 | Proposed: `RandomWorkloadIT`'s wide rounds in turns switch autovacuum off, after a vacuum made one request undecidable. | No, so it was dropped. The test would have avoided an open bug, which `order-of-rows-picks-the-error` stages. |
 | `gap-covers-the-transactions-that-it-cuts` overflows last. On overloaded cores that gap had outlasted its second transaction. | Yes. Its events and assertions are the same. |
+
+## Since 08d7baf1
+
+A model that wrote none of these changes read each beside its old form.
+
+| Change | As strict? |
+|---|---|
+| Six `direct-*.sql` scripts use `\accept` on an upgrade, with `undecidable=0`. | **Not quite.** The old `consistent` was the bug. But `\accept` takes any other untested part too. Demand first that only the bypassed tables are named. |
+| `prepared-statements-stall-the-start` became `EarlierStatementsTest`. | **Not quite.** Counting beats timing, but the test makes its own reader. Nothing shows that a gateway's sessions with different names share one, which was the bug. |
+| `headroom-keeps-an-impossible-pace` became a test in `PaceSearchTest`. | **Not quite.** The bound is the same, but it never calls `Trial.of`, where the bug was. It passes with that line put back. |
+| `slot-outlasts-absent-recorders` | Yes, once mended. It had given the slot 120 s more, and now has the original's bound of 90 s again. |
+| `clone-is-topped-up` accepts bypassing writes after the upgrade. | Yes, once mended. The old verdict was the bug. It had accepted any table's writes, and now names three. |
+| `no-superuser-memberships-changed.sql` expects `regressions` twice, and has two new replays. | Yes, once mended. The routine really fails. A lost role is again tested with no gained one beside it. |
+| `direct-hides-nothing.sql`, `RowChangesIT`, `SlicesIT` and `upgraded-clone-without-a-superuser` accept bypassing writes on an upgrade. | Yes. The old verdict was the bug, and only the named tables pass. |
+| `no-superuser-role-changed-by-argument.sql` expects `consistent`. | Stricter. The old doubt came from the escape to the URL's user. |
+| `UndecidableReportIT` expects exit 4 of an inconclusive `report --accept`. | Yes. Exit 0 was the bug. |
+| `ObjectsIT` demands that a take follow all four commits. The mutant `queue-freed-row` is deleted. | Yes. The two missing edges gave false regressions or no path. The mutant's code is gone. |
+| `PlainQueryTest` is deleted. | Yes. Its shortcut is gone, and two cases demand that a read runs once. |
+| `halt` stops a backend only while it waits, in four cases, `RowChangesIT` and `SetbacksIT`. | Yes. The same processes stand still for as long, with the same assertions. It fails if it cannot stop one. |
+| `rolled-back-gateway-forgets-its-word` also pauses the other gateway. | Yes. That gateway would now mark the gap, and hide what is tested. |
+| Four `.open` markers are gone, so their cases must pass. | Stricter. What is left of two has new marked cases. |
+| `variants-left-out.txt` leaves out less. The runner checks markers more closely, and fails a case if a node died. | Stricter. |
+| `failed-write-is-idle-in-transaction` lost a stray last line. | Yes. |
+| `AcceptanceTest`, `OutputsTest`, `ProxyTest`, `ProxySessionTest`, `SessionOpeningTest`, `UnfencedCodeTest`, `PasswordsTest` and the cases' shared functions | Yes. Only signatures, output on failure, and more inputs. |
+| `accented-statement-name-is-a-regression`, `deferred-audit-stores-commit` and `probe-fails-a-write-that-reads-its-sequence` | Stricter than as found: no undecidable request, or more inputs. |
+| `uploads-kill-the-gateway` has 24 uploads that surely overlap. | Stricter than 12 that might. |
+| `statement-caches-kill-the-gateway` has 48 sessions in 128 MiB. | Yes. That is more for the heap than 160 in 512 MiB. |
+| Three cases became `code-defines-otherwise.sql`, `numbered-foreign-keys.sql` and `refresh-that-changed-no-row.sql`. | Stricter. Each demands one verdict, and its reason or count. |
+| Three timed cases became `tenants-sequences-are-not-all-probed` and tests in `SamplingTest` and `ConflictsTest`. | Yes. Each pins the work that caused the time. |
+| All other cases that were taken in | Yes. Their bodies are unchanged. |
