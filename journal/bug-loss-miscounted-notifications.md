@@ -8,4 +8,4 @@
 
 **Cost.** Such a run repeats all its requests after a loss.
 
-**Tests.** `slices/resume-says-notifications-were-lost`.
+**Tests.** `slices/loss-counts-notifications-twice`, `slices/resume-says-notifications-were-lost`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** The case that showed it passes. It is not in the suite, since its fault must strike within a short time.
+**Tests.** `slices/lost-test-machine-hangs-a-replay`.

@@ -8,4 +8,4 @@
 
 **Cost.** A statement that ends its own session each time stops the run as `inconclusive`.
 
-**Tests.** `slices/read-only-disk-is-a-regression`.
+**Tests.** `slices/three-restarts-blame-a-long-query`, `slices/ended-worker-is-a-regression`, `slices/read-only-disk-is-a-regression`.
