@@ -1,5 +1,4 @@
 # Right: a server on which a driver's `SELECT version()` now fails with 42501 is not `consistent`.
-# Cause: DriverQueries accepts the statement in every run, and its doubt excuses the new error too.
 # Takes: plain use: a hardened server that revokes version() from PUBLIC. The control only adds an alias, so that the query is not on the list.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
 servers "$ROWS"; q "$SERVER" -c 'CREATE ROLE shop LOGIN'; setup -c 'CREATE ROLE shop LOGIN'

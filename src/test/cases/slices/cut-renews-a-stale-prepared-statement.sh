@@ -1,5 +1,4 @@
 # Right: a session keeps its prepared statements across a cut, or the cut moves back, and a loss makes no false regression. --slices and --from cut in the same way.
-# Cause: Redefinitions.mayRetype does not count ADD COLUMN, so it is no obstacle. SliceSession repeats the PREPARE after it, and the EXECUTE that production refused with 0A000 succeeds.
 # Takes: plain use with --slices or --from, or an ordinary fault in a whole replay: PREPARE of a SELECT *, a migration that adds a column, and one lost connection.
 . "$CASES_LIB"
 servers "-c wal_level=logical -c max_slot_wal_keep_size=256MB"

@@ -1,5 +1,4 @@
 # Right: a resumed run keeps the options that it began with, so the loss costs only time.
-# Cause: RunInfo does not keep --trust. ReplayCommand gives TestServer.trust the resuming command's empty list, and Resumption.begin restores with it.
 # Takes: an ordinary fault: a replay with --trust is stopped, its test server restarts, and the printed `replay NAME --resume` is run.
 . "$CASES_LIB"
 servers "-c wal_level=logical -c max_slot_wal_keep_size=256MB"

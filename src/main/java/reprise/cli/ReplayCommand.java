@@ -243,9 +243,15 @@ final class ReplayCommand extends ClusterCommand {
     in.replays.relyOnReservationOf(info.run());
     in.fleet.relyOnReservationOf(info.run());
     windDownOnInterrupt(in, info.slices() > 0);
-    return (info.slices() > 0
-            ? in.fleet.resume(in.capture, info)
-            : in.replays.resume(in.capture, info, options.stopAfter()))
+    return new Runs(in.context.env(), in.vault)
+        .notesAfter(info.run(), Runs.TRUSTS)
+        // Every test server of this command shares that set.
+        .thenAccept(options.trust.names::addAll)
+        .thenCompose(
+            _ ->
+                info.slices() > 0
+                    ? in.fleet.resume(in.capture, info)
+                    : in.replays.resume(in.capture, info, options.stopAfter()))
         .thenCompose(result -> checkAndReport(in, info.run(), result));
   }
 

@@ -2,6 +2,7 @@ package reprise.replay;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
@@ -37,6 +38,11 @@ public interface Slicer {
   /** How many slices the database's server has room for at once, each on a seat of its own. */
   default CompletableFuture<Integer> mostAtOnce(Manifest capture) {
     return CompletableFuture.completedFuture(1);
+  }
+
+  /** After a slice has failed: what speaks against the run, however the next try ends. */
+  default CompletableFuture<Optional<String>> remarkOnFailure() {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /** Drops what has been restored on this seat. */

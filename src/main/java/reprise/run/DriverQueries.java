@@ -37,11 +37,19 @@ public final class DriverQueries {
           "t.typname IN ('') OR t.typtype IN ('') OR t.typinput = ''::regprocedure OR t.typelem IN"
               + " (0)");
 
+  private static final List<StatementName> NAMES =
+      Stream.concat(TEXTS.lines(), OF_TYPES.stream().map(TYPES::concat))
+          .map(StatementName::of)
+          .toList();
+
   private DriverQueries() {}
+
+  public static boolean include(String sql) {
+    return NAMES.contains(StatementName.of(sql));
+  }
 
   /** A user's list, with these added. */
   public static List<StatementName> and(List<StatementName> accepted) {
-    Stream<String> texts = Stream.concat(TEXTS.lines(), OF_TYPES.stream().map(TYPES::concat));
-    return Stream.concat(accepted.stream(), texts.map(StatementName::of)).distinct().toList();
+    return Stream.concat(accepted.stream(), NAMES.stream()).distinct().toList();
   }
 }

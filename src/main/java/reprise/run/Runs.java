@@ -36,6 +36,9 @@ public final class Runs {
   /** The note of a whole run that went on from a cut, and so did not compare all its rows. */
   public static final String RESUMED_AT_A_CUT = "resumed-at-a-cut";
 
+  /** Begins a note for each name that {@code --trust} gave. */
+  public static final String TRUSTS = "trusts/";
+
   static final Codec<RunResult> RESULT = Codec.json(RunResult.class);
 
   private static final Codec<RunInfo> INFO = Codec.json(RunInfo.class);

@@ -259,6 +259,10 @@ public final class Database implements AutoCloseable {
     return column(sql, arguments).getFirst();
   }
 
+  public int minorVersion() {
+    return (int) (number("SHOW server_version_num") % 10_000);
+  }
+
   public long number(String sql, Object... arguments) {
     return Long.parseLong(text(sql, arguments));
   }

@@ -2,6 +2,7 @@ package reprise.replay.fleet;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -106,6 +107,10 @@ final class Member {
                                 ? Futures.done()
                                 : CompletableFuture.failedFuture(Failure.unreachable("no answer"))))
         .handle((_, away) -> away == null);
+  }
+
+  CompletableFuture<Optional<String>> remarkOnFailure() {
+    return onLoop(() -> clients().database.slicer().remarkOnFailure());
   }
 
   CompletableFuture<Done> vacate() {

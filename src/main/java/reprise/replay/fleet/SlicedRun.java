@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,7 @@ final class SlicedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SlicedRun.class);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration CLAIM_CHECK = Duration.ofSeconds(1);
-  private static final Duration VACATING = Duration.ofSeconds(20);
+  private static final Duration LAST_WAIT = Duration.ofSeconds(20);
 
   /** How long the run waits while no test database answers. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -65,6 +66,9 @@ final class SlicedRun {
 
   /** Completes once the findings are saved of every try that has been given up. */
   private CompletableFuture<Done> abandoning = Futures.done();
+
+  /** Completes once each failed try's server is back and has been asked why, or is given up. */
+  private CompletableFuture<Done> examining = Futures.done();
 
   private List<Cut> cuts = List.of();
   private @Nullable Totals totals;
@@ -202,7 +206,11 @@ final class SlicedRun {
     assign();
     return ended
         .whenComplete((_, _) -> seats.forEach(seat -> abandon(seat)))
-        .thenCompose(why -> abandoning.thenCompose(_ -> claimed.conclude(why, elapsedMillis())))
+        .thenCompose(
+            why ->
+                briefly(examining)
+                    .thenCompose(_ -> abandoning)
+                    .thenCompose(_ -> claimed.conclude(why, elapsedMillis())))
         .thenCompose(result -> release().thenApply(_ -> result))
         // After a failure the gates may be a successor's, so they are left as they are.
         .whenComplete((_, _) -> overseer.withdraw());
@@ -221,12 +229,14 @@ final class SlicedRun {
 
   /** What a server that is away keeps, {@code reprise clean} drops. */
   private CompletableFuture<Done> vacate() {
-    CompletableFuture<Done> dropped =
+    return briefly(
         Futures.all(seats.stream().map(seat -> seat.member.vacate()).toList())
-            .handle((_, _) -> Done.DONE);
-    return dropped.isDone()
-        ? dropped
-        : dropped.applyToEither(Futures.sleep(env, VACATING), done -> done);
+            .handle((_, _) -> Done.DONE));
+  }
+
+  /** The run's end does not wait long for a server that may stay away. */
+  private CompletableFuture<Done> briefly(CompletableFuture<Done> work) {
+    return work.isDone() ? work : work.applyToEither(Futures.sleep(env, LAST_WAIT), done -> done);
   }
 
   /** Stops the run if another has taken the test databases, whose gates are then left alone. */
@@ -429,18 +439,37 @@ final class SlicedRun {
   /** One crash must not use up the tries of a server that takes a while to recover. */
   private void awaitReturn(Seat seat, String what) {
     seat.busy = true;
-    Futures.detach(
-        env,
+    CompletableFuture<Boolean> returned =
         seat.member
             .returnsWithin(PATIENCE)
-            .thenAccept(
-                back -> {
-                  seat.busy = false;
-                  seat.failures = back ? seat.failures : FAILURES;
-                  if (seats.stream().allMatch(it -> it.failures >= FAILURES)) {
-                    stop(what);
-                  }
-                }));
+            .thenCompose(back -> (back ? examine(seat) : Futures.done()).thenApply(_ -> back));
+    examining = examining.thenCombine(returned, (_, _) -> Done.DONE);
+    Futures.detach(
+        env,
+        returned.thenAccept(
+            back -> {
+              seat.busy = false;
+              seat.failures = back ? seat.failures : FAILURES;
+              if (seats.stream().allMatch(it -> it.failures >= FAILURES)) {
+                stop(what);
+              }
+            }));
+  }
+
+  /** A server that cannot tell has been lost again, or replaced. */
+  private CompletableFuture<Done> examine(Seat seat) {
+    return seat.member
+        .remarkOnFailure()
+        .exceptionally(
+            error -> {
+              LOG.warn("the failed slice's database cannot be read: {}", Failure.describe(error));
+              return Optional.empty();
+            })
+        .thenApply(
+            found -> {
+              found.ifPresent(requireNonNull(totals)::remark);
+              return Done.DONE;
+            });
   }
 
   private RunStatus status() {

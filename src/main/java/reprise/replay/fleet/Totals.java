@@ -90,6 +90,11 @@ final class Totals {
     repeated++;
   }
 
+  /** Saves what keeps the run from being consistent, though no try that counts shows it. */
+  void remark(String text) {
+    saving = saving.thenCompose(_ -> runs.remark(info.run(), text));
+  }
+
   void noteStall(long millis) {
     longestStallMs = Math.max(longestStallMs, millis);
   }
@@ -128,7 +133,10 @@ final class Totals {
         .thenCompose(_ -> runs.abandonOtherTries(info.run(), log))
         .thenCompose(_ -> runs.accepted(info.run()))
         .thenCompose(names -> runs.acceptedBy(info.run(), names))
-        .thenApply(accepted -> result(stopped, accepted, elapsedMillis))
+        .thenCompose(
+            accepted ->
+                runs.remarks(info.run())
+                    .thenApply(remarks -> result(stopped, accepted, remarks, elapsedMillis)))
         .thenCompose(result -> runs.withAbandoned(info.run(), result))
         .thenCompose(
             result -> log.checkCurrent().thenCompose(_ -> log.save(result)).thenApply(_ -> result));
@@ -136,13 +144,14 @@ final class Totals {
 
   private record Judgement(Verdict verdict, String reason) {}
 
-  private RunResult result(String stopped, Accepted accepted, long elapsedMillis) {
+  private RunResult result(
+      String stopped, Accepted accepted, List<String> remarks, long elapsedMillis) {
     boolean whole = stopped.isEmpty();
     Judgement judgement =
         whole
-            ? judge(accepted)
+            ? judge(accepted, remarks)
             : new Judgement(Verdict.INCONCLUSIVE, "the run did not finish: " + stopped);
-    Judgement atBest = judge(Accepted.everything(counts));
+    Judgement atBest = judge(Accepted.everything(counts), remarks);
     boolean acceptable = whole && atBest.verdict == Verdict.CONSISTENT;
     List<String> differing =
         all().flatMap(one -> one.differingTables().stream()).distinct().sorted().toList();
@@ -166,7 +175,7 @@ final class Totals {
   /**
    * A slice's regression stands, unless an earlier slice differs and so does not confirm its cut.
    */
-  private Judgement judge(Accepted accepted) {
+  private Judgement judge(Accepted accepted, List<String> remarks) {
     if (counts.requests() != capture.requests()) {
       return new Judgement(
           Verdict.INCONCLUSIVE,
@@ -187,7 +196,10 @@ final class Totals {
       return new Judgement(
           Verdict.INCONCLUSIVE, reasons(all().filter(one -> one.verdict() != Verdict.REGRESSIONS)));
     }
-    String why = Verdicts.unsure(info, counts, accepted, List.of());
+    String why =
+        remarks.isEmpty()
+            ? Verdicts.unsure(info, counts, accepted, List.of())
+            : String.join("; ", remarks);
     String notes = reasons(all());
     return why.isEmpty()
         ? new Judgement(Verdict.CONSISTENT, notes)

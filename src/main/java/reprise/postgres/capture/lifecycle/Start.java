@@ -168,7 +168,15 @@ final class Start {
         .save(loop, vault, folder);
     var moment =
         new CaptureBoundary(begun.snapshot, inventory.catalog(), reader.read(CatalogVersions::of));
-    var beginning = new Beginning(Beginning.VERSION, moment, shell, begun.roster, parts, recovery);
+    var beginning =
+        new Beginning(
+            Beginning.VERSION,
+            moment,
+            shell,
+            begun.roster,
+            parts,
+            recovery,
+            database.minorVersion());
     loop.put(vault, folder, Captures.baseKey(0), Beginning.CODEC.encode(beginning));
     return new Opening(
         Beginning.BACKEND,

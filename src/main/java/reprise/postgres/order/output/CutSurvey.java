@@ -84,6 +84,9 @@ public final class CutSurvey {
   /** The place of the latest statement that may not have got an advisory lock. */
   private long turnedAway;
 
+  /** The place of the latest statement that may have changed the schema. */
+  private long redefined;
+
   public CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index) {
     this.schema = schema;
     this.rows = rows;
@@ -138,6 +141,7 @@ public final class CutSurvey {
 
     private final Set<String> temporaryTables = new HashSet<>(0);
     private final AdvisoryHolds advisoryLocks;
+    private final StalePlans plans = new StalePlans();
 
     /** Where its transaction began that took the oldest of those. */
     private long lockedSince = NEVER;
@@ -268,11 +272,18 @@ public final class CutSurvey {
         cachedPlan = open == null ? last : first;
         cachedPlans.add(cachedPlan);
       }
-      if (action != null
-          && action.mayDrop()
-          && redefinitions.mayRetype(action)
-          && !cachedPlans.isEmpty()) {
-        outdatedPlan = Math.min(outdatedPlan, cachedPlans.first());
+      if (action == null) {
+        return;
+      }
+      long since = plans.follow(action, open == null ? last : first, cachedPlan);
+      if (since < redefined) {
+        index.pin(since, last, "a statement that was prepared before a schema change");
+      }
+      if (action.mayDrop() && redefinitions.mayRedefine(action)) {
+        redefined = last;
+        if (redefinitions.mayRetype(action) && !cachedPlans.isEmpty()) {
+          outdatedPlan = Math.min(outdatedPlan, cachedPlans.first());
+        }
       }
     }
 

@@ -33,6 +33,12 @@ final class Redefinitions {
     this.code = code;
   }
 
+  boolean mayRedefine(Action action) {
+    return action.verb == Verb.SCHEMA
+        || Set.of(UnfollowedCode.Reach.SCHEMA, UnfollowedCode.Reach.ANYTHING)
+            .contains(code.of(action.footprint).reach());
+  }
+
   /** Takes them in their order. It tells whether a name may have another type afterwards. */
   boolean mayRetype(Action action) {
     Effects effects = action.footprint.effects;

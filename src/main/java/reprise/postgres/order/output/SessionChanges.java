@@ -39,7 +39,7 @@ final class SessionChanges {
     } else if (sql.is(0, "discard", "all")) {
       return change(action, place, Kind.DEALLOCATE_ALL, "discard");
     } else if (sql.is(0, "deallocate")) {
-      String name = sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
+      String name = deallocated(sql);
       return change(
           action, place, name.equals("all") ? Kind.DEALLOCATE_ALL : Kind.DEALLOCATE, name);
     }
@@ -64,6 +64,11 @@ final class SessionChanges {
         value < sql.size()
             ? unlessInPart(action, sql.slice(0, value).text())
             : nameOf(action, sql.text(), Set.of()));
+  }
+
+  /** The name that a DEALLOCATE ends with. */
+  static String deallocated(Tokens sql) {
+    return sql.name(sql.size() - (sql.is(sql.size() - 1, ";") ? 2 : 1));
   }
 
   /** Whether it gives {@code set_config} a value that other settings may alter, as a cast's is. */

@@ -51,17 +51,28 @@ public record UpgradeReach(
   private static final Set<String> SETVAL = Set.of("setval");
 
   /**
-   * The server's major version if that differs, or else those of its extensions that do.
+   * The server's major version if that differs. Otherwise its minor version, and those of its
+   * extensions, as far as they do.
    *
+   * @param minor production's, or null if it does not count
    * @param extensions production's, each with its version, or null if they are not known
    */
   public static List<Deviation> versions(
-      int production, @Nullable List<String> extensions, Catalog test, Database database) {
+      int production,
+      @Nullable Integer minor,
+      @Nullable List<String> extensions,
+      Catalog test,
+      Database database) {
     if (!Objects.equals(production, test.majorVersion())) {
       String detail = "PostgreSQL is %d and was %d".formatted(test.majorVersion(), production);
       return List.of(new Deviation(Deviation.Kind.VERSION, "", detail));
     }
     var versions = new ArrayList<Deviation>();
+    int minorNow = database.minorVersion();
+    if (minor != null && minor != minorNow) {
+      String detail = "PostgreSQL is %d.%d and was %1$d.%d".formatted(production, minorNow, minor);
+      versions.add(new Deviation(Deviation.Kind.VERSION, "", detail));
+    }
     for (String now : DatabaseProperties.extensionsOf(database)) {
       String name = now.substring(0, now.lastIndexOf(' '));
       for (String before : Objects.requireNonNullElse(extensions, List.<String>of())) {

@@ -8,8 +8,10 @@ import reprise.model.Outcome;
 import reprise.plan.format.Step;
 import reprise.postgres.analysis.effects.Difference;
 import reprise.postgres.directions.Directions;
+import reprise.postgres.replay.change.Errors;
 import reprise.postgres.replay.change.Untested;
 import reprise.postgres.replay.execute.ReplayAttempt;
+import reprise.run.DriverQueries;
 import reprise.runtime.Futures;
 
 /**
@@ -58,7 +60,17 @@ public record ExcusedAnswer(
         ? Futures.done()
         : leave(
             now.isEmpty() ? "no longer fails with " + before : "now fails with " + now,
-            untested.changeBehindError(text));
+            untested.changeBehindError(text).or(() -> unseenChange(actual)));
+  }
+
+  /** Nobody has reviewed a driver's query, and not every change of rights by hand shows. */
+  private Optional<String> unseenChange(Outcome actual) {
+    if (DriverQueries.include(work.call().statement().label())) {
+      return Optional.of("a driver's query is accepted only for its values");
+    }
+    return Errors.isDenial(actual) && !attempt.ticket.unchanged()
+        ? Optional.of("rights may have changed")
+        : Optional.empty();
   }
 
   private CompletableFuture<Done> leave(String how, Optional<String> change) {

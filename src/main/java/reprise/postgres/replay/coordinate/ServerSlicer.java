@@ -32,6 +32,7 @@ import reprise.postgres.replay.database.Contents;
 import reprise.postgres.replay.database.Restored;
 import reprise.postgres.replay.database.TableMapping;
 import reprise.postgres.replay.execute.ReplayAttempt;
+import reprise.postgres.replay.prepare.Disturbances;
 import reprise.postgres.replay.verdict.LostFindings;
 import reprise.postgres.replay.verdict.Notifications;
 import reprise.postgres.replay.verdict.RunFinisher;
@@ -83,6 +84,9 @@ final class ServerSlicer implements Slicer.Resuming {
 
   /** The newest database, if no slice has run on it. */
   private volatile @Nullable Ready unused;
+
+  /** The database of the latest slice, until the next restore. */
+  private volatile @Nullable String begun;
 
   /** It spares one restore. A try that then fails may have left it half prepared. */
   private boolean reused;
@@ -260,6 +264,20 @@ final class ServerSlicer implements Slicer.Resuming {
   }
 
   @Override
+  public CompletableFuture<Optional<String>> remarkOnFailure() {
+    String name = begun;
+    return name == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : server.onServer(
+            any -> {
+              try (var database = new Database(any.url().withDatabase(name))) {
+                Disturbances.endEarlierSessions(database);
+                return LostFindings.crashIn(database);
+              }
+            });
+  }
+
+  @Override
   public CompletableFuture<Done> vacate() {
     return server.dropRestores();
   }
@@ -284,6 +302,7 @@ final class ServerSlicer implements Slicer.Resuming {
       return stillWanted.get();
     }
     unused = null;
+    begun = null;
     reused = false;
     return server
         .restoreIf(stillWanted, capture, progress)
@@ -352,6 +371,7 @@ final class ServerSlicer implements Slicer.Resuming {
   void begin(Database database, Manifest capture, ReplayAttempt.Ticket ticket, Slice slice) {
     Ready ready = Objects.requireNonNull(unused);
     unused = null;
+    begun = ticket.database();
     Cuts cuts = open(capture);
     goTo(database, cuts, ready.approach, slice.from(), ticket);
     Optional<TableDigests> expected =

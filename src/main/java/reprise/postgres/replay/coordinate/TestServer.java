@@ -276,6 +276,9 @@ public final class TestServer implements TestDatabase {
     if (asked.restore()) {
       restored.markSpent(database, capture.name());
     }
+    for (String code : trusted) {
+      loop.call(() -> new Runs(env, vault).note(asked.wholeRun(), Runs.TRUSTS + code));
+    }
     Disturbances.watch(database, token);
     AsRestored.followUpgrade(database, () -> definitionsOf(capture, beginning));
     var asRestored = new AsRestored(database);
@@ -291,11 +294,14 @@ public final class TestServer implements TestDatabase {
         Objects.requireNonNullElseGet(
             captured.majorVersion(),
             () -> Archive.of(loop, vault, capture).majorVersion(database.url()));
+    // A control has the minor version that production runs now.
+    Integer minor = isControl ? null : beginning.minorVersion();
     List<Deviation> changes =
         Stream.of(
                 defaults.differences(users),
                 roles.differences(),
-                UpgradeReach.versions(version, beginning.shell().extensions(), catalog, database))
+                UpgradeReach.versions(
+                    version, minor, beginning.shell().extensions(), catalog, database))
             .flatMap(List::stream)
             .toList();
     List<String> settings =

@@ -49,6 +49,9 @@ public final class RoundTrip {
   /** Whether it was then in a lock wait that a set-back of the server's clock has stretched. */
   boolean stretched;
 
+  /** Whether the whole server has seemed to stand still since it was sent. */
+  boolean metOutage;
+
   /** Tells if its lock wait was cancelled, once a look that may decide its fate has ended. */
   @Nullable CompletableFuture<Boolean> cancelled;
 

@@ -43,6 +43,8 @@ public final class SliceSession implements ReplayBackend.Session {
   /** A policy may run an application's code, and is an error instead. */
   private static final Statement NO_POLICIES = Statement.plain("SET LOCAL row_security = off");
 
+  private static final String NO_SUCH_STATEMENT = "26000";
+
   private final ReplayAttempt attempt;
   private final long id;
   private final Slice slice;
@@ -53,6 +55,9 @@ public final class SliceSession implements ReplayBackend.Session {
   private @Nullable Long ownUntil;
 
   private @Nullable CrossingLocks locks;
+
+  /** The error of an earlier PREPARE that fails at the cut, as after a column is dropped. */
+  private @Nullable Outcome unprepared;
 
   public SliceSession(
       ReplayAttempt attempt, long id, Slice slice, CompletableFuture<Crossing> crossing) {
@@ -90,9 +95,20 @@ public final class SliceSession implements ReplayBackend.Session {
     }
     CompletableFuture<Outcome> done =
         skipsAcrossCut(position, work) ? underLocks(position, work, step) : step.get();
+    Outcome missing = unprepared;
+    if (missing != null) {
+      done = done.thenApply(outcome -> unlessNeeded(missing, work, outcome));
+    }
     return position <= ownUntil
         ? done
         : done.thenCompose(outcome -> leave(position, work, outcome));
+  }
+
+  private static Outcome unlessNeeded(Outcome unprepared, Step.Work work, Outcome outcome) {
+    if (outcome.sqlState().equals(NO_SUCH_STATEMENT) && !outcome.sameResultAs(work.expected())) {
+      require(unprepared);
+    }
+    return outcome;
   }
 
   private boolean skipsAcrossCut(long position, Step.Work work) {
@@ -172,6 +188,12 @@ public final class SliceSession implements ReplayBackend.Session {
     return switch (change.kind()) {
       // Its PREPARE is left out, unless that came before the capture.
       case DEALLOCATE -> done.thenApply(_ -> Done.DONE);
+      case PREPARE ->
+          done.thenApply(
+              it -> {
+                unprepared = it.failed() ? it : unprepared;
+                return Done.DONE;
+              });
       case SET_AND_ROLL_BACK ->
           done.thenCompose(
               _ -> own(session, position, new Directions(Directions.Action.ROLL_BACK)));

@@ -44,6 +44,14 @@ final class Watchdog implements AutoCloseable {
           OR wait_event = 'PgSleep' AND query_start > clock_timestamp() + interval '1 minute')
       """;
 
+  /** How long each process has been on its statement, as far as this user may see. */
+  private static final String RUNNING =
+      """
+      SELECT pid, CASE WHEN state ^@ 'idle' OR wait_event_type = 'Client' THEN 0
+        ELSE (extract(epoch FROM clock_timestamp() - query_start) * 1000)::bigint END
+      FROM pg_stat_activity WHERE datname = current_database() AND query_start <= clock_timestamp()
+      """;
+
   /** A routine can catch a cancel. */
   private static final String TERMINATE =
       """
@@ -58,7 +66,10 @@ final class Watchdog implements AutoCloseable {
     CANCELLED
   }
 
-  private record Sight(Map<Integer, LockWait> waits, Map<Integer, State> stretched) {}
+  private record Sight(
+      Map<Integer, LockWait> waits,
+      Map<Integer, State> stretched,
+      Map<Integer, Long> runningMillis) {}
 
   private record Slow(ReplayConnection link, RoundTrip batch) {
     /** Others are seen twice first, in case a long statement has only just begun to wait. */
@@ -157,7 +168,7 @@ final class Watchdog implements AutoCloseable {
                 seen ->
                     holders
                         .identify(env, seen.waits)
-                        .thenApply(it -> new Sight(it, seen.stretched)));
+                        .thenApply(it -> new Sight(it, seen.stretched, seen.runningMillis)));
     for (Slow it : slow) {
       it.batch.lookedAtMillis = it.batch.ageMillis;
       boolean overran = !it.batch.overrun.isEmpty();
@@ -178,7 +189,7 @@ final class Watchdog implements AutoCloseable {
             _ ->
                 lookMillis - began > LOOK_MILLIS
                     ? ask(targets)
-                    : CompletableFuture.completedFuture(new Sight(Map.of(), Map.of())));
+                    : CompletableFuture.completedFuture(new Sight(Map.of(), Map.of(), Map.of())));
   }
 
   private boolean follow(Slow it, Sight sight, boolean overran) {
@@ -187,6 +198,7 @@ final class Watchdog implements AutoCloseable {
     batch.stretched = state == State.WAITING;
     LockWait wait = sight.waits.get(it.link.process);
     long waited = batch.noteWait(wait);
+    batch.metOutage |= standsStill();
     if (waited > SessionSetup.LOCK_TIMEOUT.toMillis()
         && wait != null
         && wait.isSurelyWithinReplay()
@@ -200,7 +212,15 @@ final class Watchdog implements AutoCloseable {
     } else if (state == State.SLEEPING) {
       abandon(it.link, "the test server's clock was set back during a sleep");
     } else if (overran) {
-      abandon(it.link, batch.overrun);
+      // The network has taken the rest, unless the statement has only just ended.
+      if (batch.metOutage || !batch.answered.isDone()) {
+        long running = sight.runningMillis.getOrDefault(it.link.process, Long.MAX_VALUE);
+        batch.runningMillis = Math.min(batch.runningMillis, running);
+        batch.overrun = it.link.timeouts.overrun(batch);
+      }
+      if (!batch.overrun.isEmpty()) {
+        abandon(it.link, batch.overrun);
+      }
     }
     return state == State.CANCELLED;
   }
@@ -212,7 +232,11 @@ final class Watchdog implements AutoCloseable {
       for (List<String> row : server.rows(STRETCHED, (Object) targets)) {
         states.put(Integer.valueOf(row.getFirst()), State.valueOf(row.getLast()));
       }
-      return new Sight(waits, states);
+      var running = new HashMap<Integer, Long>();
+      for (List<String> row : server.rows(RUNNING)) {
+        running.put(Integer.valueOf(row.getFirst()), Long.valueOf(row.getLast()));
+      }
+      return new Sight(waits, states, running);
     }
   }
 

@@ -36,8 +36,8 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
       """;
 
   /**
-   * Where no guard would stop them, it ends all that may be an earlier attempt's: nobody can see
-   * another session's token. A successor has this session's name.
+   * It ends all that may be an earlier attempt's: nobody can see another session's token. A
+   * successor has this session's name.
    */
   private static final String END_EARLIER_SESSIONS =
       """
@@ -82,9 +82,14 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
         .forEach(database::execute);
     database.execute(
         "TRUNCATE reprise.foreign_writes, reprise.foreign_commands, reprise.begun; COMMIT");
+    // No guard would stop them.
     if (!isWatched(database) || !database.rows(UNGUARDED).isEmpty()) {
-      database.execute(END_EARLIER_SESSIONS);
+      endEarlierSessions(database);
     }
+  }
+
+  public static void endEarlierSessions(Database database) {
+    database.execute(END_EARLIER_SESSIONS);
   }
 
   /** Keeps the definitions and settings with which the run begins. */

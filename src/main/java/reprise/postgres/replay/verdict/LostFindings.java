@@ -2,6 +2,7 @@ package reprise.postgres.replay.verdict;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import reprise.capture.Uncertainty;
 import reprise.model.TableDigests;
@@ -23,17 +24,24 @@ public record LostFindings(RunFinisher finish, Database database) {
           OR NOT current_setting('restart_after_crash')::bool)
       """;
 
+  /** The crash of a server's process since an attempt began in this database, in words. */
+  public static Optional<String> crashIn(Database database) {
+    return database.rows(PROCESS_CRASHED).isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "a process of the test server crashed during the replay, which the workload may have"
+                + " caused: see the server's log, and replay again");
+  }
+
   /**
    * Saves them as remarks, and gives what may explain the attempt's mismatches.
    *
    * @param commits tells the IDs of production's transactions that the attempt may have had
    */
   public List<Uncertainty> keep(LongPredicate commits) {
-    if (!database.rows(PROCESS_CRASHED).isEmpty()) {
-      remark(
-          "a process of the test server crashed during the replay, which the workload may have"
-              + " caused: see the server's log, and replay again");
-    }
+    // A gateway whose machine is gone has closed none of them.
+    Disturbances.endEarlierSessions(database);
+    crashIn(database).ifPresent(this::remark);
     // A crash explains no mismatch, since no session of the attempt has run anything after one.
     database.execute("INSERT INTO reprise.no_crash DEFAULT VALUES");
     var rows =

@@ -14,6 +14,7 @@ import reprise.vault.Vault;
  * @param roster the incarnation of each gateway that began to record
  * @param parts null before format 4, where all the other parts are one dump
  * @param recovery null unless the logged tables' rows were not copied
+ * @param minorVersion the server's, or null before format 10
  */
 public record Beginning(
     int version,
@@ -21,7 +22,8 @@ public record Beginning(
     DatabaseProperties shell,
     List<String> roster,
     @Nullable BaseParts parts,
-    @Nullable RecoveryPoint recovery) {
+    @Nullable RecoveryPoint recovery,
+    @Nullable Integer minorVersion) {
   public static final String BACKEND = "postgres";
   public static final int VERSION = 10;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);
