@@ -76,8 +76,7 @@ public interface Slicer {
     record Comparison(List<String> differing, long uncompared) {}
 
     /**
-     * Compares a lost attempt's rows with those that the next one begins with. If their servers are
-     * unlike, the run gets a remark.
+     * Compares a lost attempt's rows with those that the next one begins with.
      *
      * @param furthest the lost one ran no later request
      */

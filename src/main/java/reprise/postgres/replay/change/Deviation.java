@@ -1,11 +1,12 @@
 package reprise.postgres.replay.change;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import reprise.model.Hashes;
 import reprise.postgres.state.describe.ServerSettings;
 
 /**
@@ -57,12 +58,14 @@ public record Deviation(Kind kind, String name, String detail) {
     return all.stream().filter(it -> it.kind != Kind.VERSION).map(Deviation::detail).toList();
   }
 
-  /** Those that may alter a result, and that only one of two servers has, in words. */
-  public static List<String> ofOnlyOne(List<Deviation> a, List<Deviation> b) {
-    return Stream.concat(a.stream(), b.stream())
-        .filter(it -> !it.onlyTunes() && a.contains(it) != b.contains(it))
-        .map(Deviation::detail)
-        .toList();
+  /**
+   * The same for two servers just if they differ from production alike, in all that may alter a
+   * result.
+   */
+  public static String fingerprint(List<Deviation> all) {
+    List<String> telling =
+        all.stream().filter(it -> !it.onlyTunes()).map(Deviation::detail).sorted().toList();
+    return HexFormat.of().toHexDigits(Hashes.of(telling.toString()));
   }
 
   public boolean isSetting(String setting) {

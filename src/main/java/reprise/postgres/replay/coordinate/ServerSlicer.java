@@ -27,7 +27,6 @@ import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
-import reprise.postgres.replay.change.Deviation;
 import reprise.postgres.replay.database.Contents;
 import reprise.postgres.replay.database.Restored;
 import reprise.postgres.replay.database.TableMapping;
@@ -52,7 +51,6 @@ import reprise.run.RunInfo;
 import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.runtime.Cluster;
-import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
@@ -149,8 +147,7 @@ final class ServerSlicer implements Slicer.Resuming {
       Manifest capture, String lost, String next, long furthest) {
     ReplayAttempt.Ticket before = ReplayAttempt.Ticket.parse(lost);
     ReplayAttempt.Ticket after = ReplayAttempt.Ticket.parse(next);
-    return remarkIfUnlike(before, after)
-        .thenCompose(_ -> runs.info(after.run()))
+    return runs.info(after.run())
         .thenCompose(
             info ->
                 server.onServer(
@@ -159,17 +156,6 @@ final class ServerSlicer implements Slicer.Resuming {
                       return new LostRows(cuts, before, after, Math.min(cuts.end, furthest + 1))
                           .compare(any.url(), info.asyncCommit());
                     }));
-  }
-
-  private CompletableFuture<Done> remarkIfUnlike(
-      ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next) {
-    List<String> unlike = Deviation.ofOnlyOne(lost.changes(), next.changes());
-    return unlike.isEmpty()
-        ? Futures.done()
-        : runs.remark(
-            next.run(),
-            "the test server changed during the run, and for only a part of it %s: replay again"
-                .formatted(String.join(", and ", unlike)));
   }
 
   @Override

@@ -95,6 +95,7 @@ public final class TestServer implements TestDatabase {
   private static final Logger LOG = LoggerFactory.getLogger(TestServer.class);
 
   private static final Duration ANSWER = Duration.ofSeconds(5);
+  private static final String SERVERS = "server/";
 
   private record Accepted(Beginning beginning, Users users) {}
 
@@ -334,6 +335,7 @@ public final class TestServer implements TestDatabase {
     if (!isControl) {
       Environment environment = ServerEnvironment.of(asRestored);
       loop.call(() -> new Runs(env, vault).saveEnvironment(run, environment));
+      remarkIfUnlike(asked.wholeRun(), changes);
     }
     var startups = new TreeMap<>(Map.of("", defaults.startupOf("")));
     users.forEach(user -> startups.put(user, defaults.startupOf(user)));
@@ -377,6 +379,20 @@ public final class TestServer implements TestDatabase {
             || catalog.routines().stream().anyMatch(it -> Hints.saysDeallocate(it.body())),
         WarmUp.rateOf(capture, asked.speed()),
         slice);
+  }
+
+  /** All of a run's attempts and slices must test the same thing, whichever command began them. */
+  private void remarkIfUnlike(String run, List<Deviation> changes) {
+    var runs = new Runs(env, vault);
+    loop.call(() -> runs.note(run, SERVERS + Deviation.fingerprint(changes)));
+    if (loop.call(() -> runs.notesAfter(run, SERVERS)).size() > 1) {
+      loop.call(
+          () ->
+              runs.remark(
+                  run,
+                  "the test server changed during the run, and had another version, other settings"
+                      + " or other rights for a part of it: replay again"));
+    }
   }
 
   private RestoredCode definitionsOf(Manifest capture, Beginning beginning) {
