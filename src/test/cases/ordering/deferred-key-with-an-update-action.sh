@@ -1,5 +1,4 @@
 # Right: no mismatch. A commit's deferred foreign key check passes because another session has deleted the child meanwhile.
-# Cause: Writes.cascade takes a key with any action, here ON UPDATE CASCADE, as acting on deletes too. It adds no check, so the commit has no deferred read of the children.
 # Takes: plain use: a deferred key with ON UPDATE CASCADE and no action on delete, and a child deleted between the parent's DELETE and its COMMIT.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'; setup <<SQL

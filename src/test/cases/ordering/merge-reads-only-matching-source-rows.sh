@@ -1,5 +1,4 @@
 # Right: no mismatch, and an equal final state. MERGE reads every row of its source, also those that fail its ON condition, so a later insert into the source must follow it.
-# Cause: Changes.compute hands MERGE's ON to Sources.from as a WHERE, which confines the source as under an inner join. WHEN NOT MATCHED makes it an outer one.
 # Takes: plain use: MERGE … USING a table ON t.item = s.item AND t.depot = 1 … WHEN NOT MATCHED THEN INSERT, with row changes.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'; setup <<'SQL'

@@ -1,5 +1,4 @@
 # Right: no mismatch. An INSERT policy looks for the team's owner in its own table, and the SELECT policy hides rows that were removed. A later removal must follow the insert.
-# Cause: Routines.followAccess sets usedByPolicies only after it has followed the policies. The read inside them gets none of those columns, and so passes their updates.
 # Takes: plain use: a policy with a subquery on its own table, and an update of a column that only another policy uses, with row changes.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'; role clerk; setup <<SQL

@@ -1,5 +1,4 @@
 # Right: no mismatch. A table is unlogged for a bulk update and logged again. A later read by value follows the commit that changed that value.
-# Cause: KeyChanges takes every ALTER TABLE … SET and … REPLICA as safe, and RowKeys compares only the two ends. So the table counts as traced though its row changes have a hole, and OldValues gives the base's value as the old one.
 # Takes: something rare: SET UNLOGGED and SET LOGGED within one capture, with row changes.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'

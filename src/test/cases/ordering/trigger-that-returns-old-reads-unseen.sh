@@ -1,5 +1,4 @@
 # Right: no mismatch. A BEFORE UPDATE trigger looks a row up by a column of NEW, and turns the change down with RETURN OLD. A later commit changes that row.
-# Cause: Triggers.seeOnlyStored takes OLD for a row that is stored. The row change then has the old value, so the read is stamped on the wrong row.
 # Takes: plain use: a trigger that vetoes an update with RETURN OLD, with row changes.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'; setup <<SQL

@@ -1,5 +1,4 @@
 # Right: `consistent`. A session reads a table, and only afterwards another calls a procedure that truncates and reloads it. No replayed statement waits for a lock.
-# Cause: Definitions.changesSchema marks DDL in a routine as opaque but not exclusive. So Stamps.run gives the statement only reads, and it takes its ACCESS EXCLUSIVE lock ahead of an earlier reader, for whom its commit then waits.
 # Takes: plain use: TRUNCATE or LOCK TABLE in a function, procedure or DO block, after a read of that table.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup <<SQL

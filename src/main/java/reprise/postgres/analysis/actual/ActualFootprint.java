@@ -145,6 +145,11 @@ public final class ActualFootprint {
     }
   }
 
+  /** Whether it is known to have changed a row. */
+  public boolean showsChanges() {
+    return written.hasAny();
+  }
+
   /** Follows the last access. */
   public void finish() {
     writes.forEach(ActualWrites::finish);

@@ -1,8 +1,10 @@
 package reprise.postgres.analysis.actual;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.analysis.actual.TracedTable.ValueLine;
@@ -33,6 +35,9 @@ final class ActualWrites {
   private final @Nullable List<Touch> passed;
 
   private boolean takesTrueRows;
+
+  /** The locks that its text gives it, once a row change is checked against them. */
+  private @Nullable Set<Touch> allowed;
 
   ActualWrites(ActualFootprint actual, Table table, WritingTransaction writer) {
     this.actual = actual;
@@ -105,9 +110,8 @@ final class ActualWrites {
 
   private void take(RowChange change, boolean old, long columns) {
     RowsWritten written = actual.written;
-    Touch row =
-        takesTrueRows ? written.place(table, change, old, table.name, table.layout(), true) : null;
-    if (row != null) {
+    Touch row = written.place(table, change, old, table.name, table.layout(), true);
+    if (row != null && (takesTrueRows || isMissed(row))) {
       Mode mode = change.kind() == RowChange.Kind.INSERT ? Mode.INSERT : Mode.UPDATE;
       actual.locks.take(table, mode, columns, row);
       actual.changes.add(new Cells(Footprint.written(row), columns));
@@ -124,6 +128,16 @@ final class ActualWrites {
     if (passed != null && (columns & table.contestedMask()) != 0) {
       takeUniqueValues(change, old);
     }
+  }
+
+  /** Whether it changed a row that its text was not found to allow. */
+  private boolean isMissed(Touch row) {
+    if (allowed == null) {
+      allowed = new HashSet<>(actual.releases);
+    }
+    return row.isRow()
+        && !allowed.contains(Footprint.written(row))
+        && !allowed.contains(Touch.wholeTable(Touch.Mode.AMEND, table.name));
   }
 
   private void takeUniqueValues(RowChange change, boolean old) {

@@ -38,6 +38,10 @@ final class RowsWritten {
     return change.kind() != (old ? RowChange.Kind.INSERT : RowChange.Kind.DELETE);
   }
 
+  boolean hasAny() {
+    return changes != null && !changes.isEmpty();
+  }
+
   boolean areKnown() {
     return changes != null;
   }

@@ -76,6 +76,9 @@ public record Catalog(
     /** The kind of such a one that may give the table's keys another meaning. */
     static final String REKEYED = "rekeyed";
 
+    /** The kind of such a one that may leave a hole in the table's row changes. */
+    public static final String UNDECODED = "undecoded";
+
     public Relation {
       onAccess = PasswordMask.maskIfOutgoing(onAccess);
       checks = PasswordMask.maskIfOutgoing(checks);
@@ -192,6 +195,15 @@ public record Catalog(
     /** Whether its routine gets the changed rows as a table. */
     public boolean seesAllRows() {
       return Tokens.of(definition).has("referencing");
+    }
+
+    /** The names of those tables, among other words. */
+    List<String> transitionTables() {
+      Tokens sql = Tokens.of(definition);
+      int first = sql.find(0, Set.of("referencing"));
+      return IntStream.range(first, sql.find(first, Set.of("for", "execute")))
+          .mapToObj(sql::name)
+          .toList();
     }
 
     /** The strings that its routine is given. A client may write them as names. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.text.Tokens;
 
@@ -23,6 +24,9 @@ final class KeyChanges {
   /** The same for those on one column. */
   private static final Set<String> SAFE_ON_A_COLUMN = Tokens.words("add drop reset restart set");
 
+  /** What an ALTER TABLE may SET, and leave the table's row changes whole. */
+  private static final Set<String> SAFE_TO_SET = Tokens.words("( tablespace without");
+
   private final Set<String> atStart;
   private final Set<String> atEnd;
 
@@ -35,8 +39,40 @@ final class KeyChanges {
     this.atEnd = atEnd;
   }
 
-  /** A relation to add to the table's definitions, unless the catalogs say all. */
-  Optional<Catalog.Relation> of(Command.Definition definition) {
+  /** The relations to add to the table's definitions, for what the catalogs do not say. */
+  List<Catalog.Relation> of(Command.Definition definition) {
+    return Stream.concat(ofKeys(definition).stream(), ofDecoding(definition).stream()).toList();
+  }
+
+  /** The same for the table that a SELECT INTO makes. */
+  List<Catalog.Relation> ofQueryInto(String table, boolean temporary) {
+    String kind = temporary ? Catalog.Relation.TEMPORARY : Catalog.Relation.REKEYED;
+    return temporary || atStart.contains(table)
+        ? List.of(Catalog.Relation.bare(table, kind, List.of(), List.of()))
+        : List.of();
+  }
+
+  private static Optional<Catalog.Relation> ofDecoding(Command.Definition definition) {
+    Tokens sql = definition.words();
+    return definition.tables().stream()
+        .findFirst()
+        .filter(
+            table ->
+                sql.is(0, "alter", "table")
+                    && actions(sql, table).stream().anyMatch(KeyChanges::mayHideChanges))
+        .map(
+            table ->
+                Catalog.Relation.bare(table, Catalog.Relation.UNDECODED, List.of(), List.of()));
+  }
+
+  /** Row changes may then be missing, come under another name, or lack their keys. */
+  private static boolean mayHideChanges(Tokens action) {
+    return action.is(0, "replica")
+        || action.is(0, "rename", "to")
+        || (action.is(0, "set") && !action.isAny(1, SAFE_TO_SET));
+  }
+
+  private Optional<Catalog.Relation> ofKeys(Command.Definition definition) {
     Tokens sql = definition.words();
     if (sql.is(0, "create", "unique", "index")) {
       return change(definition.names().getFirst(), sql, true);
@@ -53,7 +89,7 @@ final class KeyChanges {
     }
     boolean only =
         atStart.contains(table)
-            ? sql.has("table", "if", "not", "exists")
+            ? sql.is(1, "table", "if", "not", "exists") && !sql.has("pg_temp", ".")
             : created.computeIfAbsent(table, _ -> sql.text()).equals(sql.text());
     return only && atEnd.contains(table) ? Optional.empty() : change(table, sql, only);
   }

@@ -127,7 +127,7 @@ public final class Table {
     relation
         .columns()
         .forEach(column -> bits.putIfAbsent(column.name(), 1L << (bits.size() % COLUMN_BITS)));
-    uniqueMask |= mentioned(String.join(" ", relation.uniques()));
+    relation.uniques().forEach(index -> uniqueMask |= deciding(index));
     checkMask |= mentioned(relation.checks());
     keyMask |= mask(relation.key());
     nullsCollide |=
@@ -184,6 +184,12 @@ public final class Table {
             0);
   }
 
+  /** What decides a row's value in a unique index. Under one on a constant, that there is a row. */
+  private long deciding(String index) {
+    long columns = Tokens.of(index).has(".", "*") ? ~EXISTENCE : mentioned(index);
+    return columns == 0 ? COLLISIONS : columns;
+  }
+
   private void findContested(Optional<Catalog.Relation> root) {
     var keys = new ArrayList<KeyLayout>();
     for (String index : all(Catalog.Relation::uniques)) {
@@ -191,7 +197,7 @@ public final class Table {
       List<Catalog.Column> columns =
           root.stream().flatMap(it -> names.stream().flatMap(n -> column(it, n).stream())).toList();
       if (key().isEmpty() || !columns.containsAll(key())) {
-        contestedMask |= mentioned(index);
+        contestedMask |= deciding(index);
         keys.add(new KeyLayout(columns.size() == names.size() ? columns : List.of()));
       }
     }

@@ -2,6 +2,7 @@ package reprise.postgres.analysis.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import reprise.postgres.sql.parse.Code;
@@ -12,8 +13,17 @@ import reprise.postgres.sql.text.Tokens;
 /** What a table's triggers do with the row that fires them. */
 public record Triggers(Schema schema, Table table) {
   private static final Expr NULL = new Expr.Constant("null");
-  private static final Set<Expr> ROWS =
-      Set.of(new Expr.Name(List.of("new"), false), new Expr.Name(List.of("old"), false));
+  private static final Expr NEW = new Expr.Name(List.of("new"), false);
+  private static final Expr OLD = new Expr.Name(List.of("old"), false);
+  private static final Set<Expr> ROWS = Set.of(NEW, OLD);
+  private static final Map<String, Integer> EVENTS =
+      Map.of(
+          "INSERT",
+          Catalog.Trigger.INSERT,
+          "UPDATE",
+          Catalog.Trigger.UPDATE,
+          "DELETE",
+          Catalog.Trigger.DELETE);
 
   /** The compiled triggers that set no columns but those which their arguments name. */
   private static final Set<String> SET_THEIR_ARGUMENTS =
@@ -72,11 +82,47 @@ public record Triggers(Schema schema, Table table) {
     return assigned;
   }
 
-  /** A row that a trigger handles in the statement's place is not counted. */
+  /**
+   * Whether it may keep its statement from making the change that it is fired for. Any may that is
+   * not known to give back just that row.
+   */
   public boolean maySkipRow(Catalog.Trigger trigger) {
     return trigger.is(Catalog.Trigger.BEFORE)
         && (isCompiled(trigger)
-            || code(trigger).flatMap(Triggers::returned).anyMatch(it -> !isRow(it)));
+            || code(trigger)
+                .flatMap(it -> it.steps().stream())
+                .anyMatch(it -> mayDivert(it, trigger)));
+  }
+
+  /** Whether a name in their code may mean a transition table. */
+  public boolean mayShadow(String relation) {
+    return schema.hasTable(relation)
+        && of(0).stream().anyMatch(it -> it.transitionTables().contains(relation));
+  }
+
+  private static boolean mayDivert(Code.Step step, Catalog.Trigger trigger) {
+    return step.targets().stream().anyMatch(ROWS::contains)
+        || returned(step)
+            .anyMatch(
+                value ->
+                    !isRow(value)
+                        || (trigger.is(Catalog.Trigger.ROW)
+                            && EVENTS.entrySet().stream()
+                                .filter(
+                                    event ->
+                                        trigger.is(event.getValue())
+                                            && step.events().contains(event.getKey()))
+                                .anyMatch(event -> !isRowOf(event.getValue(), value))));
+  }
+
+  /** An insert has no OLD, a delete has no NEW, and an update's OLD undoes it. */
+  private static boolean isRowOf(int event, Expr row) {
+    List<Expr> choices = row instanceof Expr.Call call ? call.arguments() : List.of(row);
+    return switch (event) {
+      case Catalog.Trigger.INSERT -> choices.contains(NEW);
+      case Catalog.Trigger.DELETE -> choices.contains(OLD);
+      default -> choices.getFirst().equals(NEW);
+    };
   }
 
   public boolean maySkipRows() {
@@ -126,14 +172,17 @@ public record Triggers(Schema schema, Table table) {
   }
 
   private static Stream<Expr> returned(Code code) {
-    return code.steps().stream()
-        .filter(step -> step.use() == Code.Use.RETURN)
-        .flatMap(
-            step ->
-                step.command() instanceof Command.Query query
-                        && query.body() instanceof Command.Select select
-                    ? select.targets().stream().map(Command.Target::value)
-                    : Stream.of(Expr.DEFAULT));
+    return code.steps().stream().flatMap(Triggers::returned);
+  }
+
+  private static Stream<Expr> returned(Code.Step step) {
+    if (step.use() != Code.Use.RETURN) {
+      return Stream.empty();
+    }
+    return step.command() instanceof Command.Query query
+            && query.body() instanceof Command.Select select
+        ? select.targets().stream().map(Command.Target::value)
+        : Stream.of(Expr.DEFAULT);
   }
 
   /** The routine's name may come before that of the row. */

@@ -26,6 +26,8 @@ import reprise.sqltext.SqlShape;
  */
 final class WindowCatalog {
   private static final Pattern MAY_DEFINE = Pattern.compile("(?i)\\b(create|alter)\\s");
+  private static final Pattern SELECTS_INTO =
+      Pattern.compile("(?is)^(?!\\s*(insert|merge)\\b).*?\\binto\\b");
   private static final Pattern ALTERS_STEPS =
       Pattern.compile("(?i)\\balter\\s+sequence\\s[^;]*\\b(cache|increment)\\b");
   private static final int MAX_STATEMENTS = 100_000;
@@ -66,7 +68,7 @@ final class WindowCatalog {
                 lasting.addAll(oids.equals(before.get(name)) ? Set.of(name) : Set.of()));
     ends.routines().forEach(this::readBody);
     statements
-        .filter(WindowCatalog::mayDefine)
+        .filter(it -> mayDefine(it) || SELECTS_INTO.matcher(it).find())
         .distinct()
         .limit(MAX_STATEMENTS)
         .forEach(this::readStatement);
@@ -100,7 +102,9 @@ final class WindowCatalog {
   }
 
   private void readStatement(String text) {
-    read(parser.statements(text));
+    Code code = parser.statements(text);
+    read(code);
+    code.steps().forEach(step -> learnTarget(step.command(), text));
     ALTERS_STEPS
         .matcher(text)
         .results()
@@ -111,6 +115,20 @@ final class WindowCatalog {
                     .filter(
                         it -> sql.list().stream().anyMatch(word -> word.name().equals(it.name())))
                     .forEach(it -> sequences.add(it.uncountable())));
+  }
+
+  /** Takes in the table that a SELECT INTO makes. */
+  private void learnTarget(Command command, String text) {
+    switch (command instanceof Command.Query query ? query.body() : null) {
+      case Command.Combination both -> learnTarget(both.left(), text);
+      case Command.Select select when !select.into().isEmpty() ->
+          relations.addAll(keyChanges.ofQueryInto(select.into(), isTemporary(Tokens.of(text))));
+      case null, default -> {}
+    }
+  }
+
+  private static boolean isTemporary(Tokens sql) {
+    return DdlCommands.makesTemporary(sql) || sql.has("pg_temp", ".");
   }
 
   private void readBody(Catalog.Routine routine) {
@@ -133,8 +151,9 @@ final class WindowCatalog {
 
   private void learnKeys(String command) {
     for (Code.Step step : parser.statements(command).steps()) {
+      learnTarget(step.command(), command);
       if (step.command() instanceof Command.Definition definition) {
-        keyChanges.of(definition).ifPresent(relations::add);
+        relations.addAll(keyChanges.of(definition));
       }
     }
   }
@@ -148,12 +167,12 @@ final class WindowCatalog {
       routines.add(routine(routine));
       readBody(routines.getLast());
     }
-    keyChanges.of(definition).ifPresent(relations::add);
+    relations.addAll(keyChanges.of(definition));
     if (!learned.add(SqlShape.key(sql.text())) || definition.tables().isEmpty()) {
       return;
     }
     String table = definition.tables().getFirst();
-    boolean temporary = DdlCommands.makesTemporary(sql) || sql.has("pg_temp", ".");
+    boolean temporary = isTemporary(sql);
     if (sql.is(0, "create", "table", "if", "not", "exists")
         && !temporary
         && lasting.contains(table)) {

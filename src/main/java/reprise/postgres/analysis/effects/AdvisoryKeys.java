@@ -30,9 +30,9 @@ public final class AdvisoryKeys {
   /** Whether a call's result tells if its key is held. */
   private boolean asks;
 
-  public void add(Expr.Call call, Scope scope, boolean isFromName) {
+  public void add(Expr.Call call, Scope scope, Effects effects, boolean isFromName) {
     String function = call.name();
-    keys.add(call.arguments().stream().map(it -> value(it, scope)).toList());
+    keys.add(call.arguments().stream().map(it -> value(it, scope, effects)).toList());
     fromName |= isFromName;
     others |= !isFromName;
     asks |= function.startsWith("pg_try") || function.contains("unlock");
@@ -47,6 +47,14 @@ public final class AdvisoryKeys {
     fromName |= next.fromName;
     others |= next.others;
     return fromName && others && (next.asks || (failed && effects.takesAdvisoryLocks()));
+  }
+
+  void include(AdvisoryKeys other) {
+    calls += other.calls;
+    keys.addAll(other.keys);
+    fromName |= other.fromName;
+    others |= other.others;
+    asks |= other.asks;
   }
 
   /** Writes of the locks that an execution takes or frees. */
@@ -66,13 +74,12 @@ public final class AdvisoryKeys {
     return calls > 0 && calls == keys.size() ? locks : List.of(ALL);
   }
 
-  private static RowReach.Value value(Expr argument, Scope scope) {
+  private static RowReach.Value value(Expr argument, Scope scope, Effects effects) {
     return switch (argument) {
       case Expr.Cast cast
           when cast.isPlain() && KeyValues.Family.INTEGER.casts().contains(cast.type()) ->
-          value(cast.operand(), scope);
-      case Expr.Parameter(int number) when !scope.context.nested() ->
-          new RowReach.Parameter(number - 1);
+          value(cast.operand(), scope, effects);
+      case Expr.Parameter(int number) when !scope.context.nested() -> effects.parameter(number);
       case Expr.Constant(String text) -> new RowReach.Literal(text);
       default -> RowReach.Value.UNKNOWN;
     };

@@ -35,6 +35,11 @@ public final class Channels {
     return all.isEmpty() ? Set.of(ANY) : all;
   }
 
+  void include(Channels code) {
+    named.addAll(code.named);
+    hasNondeterministicPayload |= code.hasNondeterministicPayload;
+  }
+
   public void add(String channel) {
     named.add(channel);
   }

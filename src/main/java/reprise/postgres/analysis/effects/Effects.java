@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +22,7 @@ import reprise.postgres.analysis.catalog.SameNamedTables;
 import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.generated.LargeObjects;
 import reprise.postgres.analysis.generated.StoredCalls;
+import reprise.postgres.analysis.keys.ParameterUses;
 import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.analysis.keys.Selection;
 import reprise.postgres.analysis.nondeterminism.Concatenations;
@@ -112,6 +116,11 @@ public final class Effects {
   public final ResultShape result = new ResultShape();
   public final Channels channels = new Channels();
   public final BadRows badRows = new BadRows();
+  private final Map<Integer, RowReach.Parameter> parameters = new HashMap<>(0);
+
+  /** The tables and views that its own text names, which the server locks before it runs it. */
+  public final Set<Table> named = new HashSet<>(2);
+
   public Verb verb = Verb.QUERY;
   public Tokens command = new Tokens(List.of());
 
@@ -134,6 +143,12 @@ public final class Effects {
   public @Nullable RowVersions versions;
   public @Nullable OwnWrite ownWrite;
   public @Nullable StoredCalls storedCalls;
+
+  /** One of the client's, by its number. Only the analysis asks for one that it has not met. */
+  public RowReach.Parameter parameter(int number) {
+    return parameters.computeIfAbsent(
+        number, _ -> new RowReach.Parameter(number - 1, new ParameterUses()));
+  }
 
   /** Whether a replay would get another value, and loses nothing by taking production's instead. */
   public boolean onlyMakesUpAValue() {
@@ -307,6 +322,11 @@ public final class Effects {
 
   public boolean keepsDefinitions() {
     return locking.keepsDefinitions && !code.opaque;
+  }
+
+  /** Whether it may take table locks that keep readers out, itself or by its code. */
+  public boolean mayLockTables() {
+    return locking.exclusive || (code.opaque && !code.opaqueByQueries);
   }
 
   public boolean isOpaque() {

@@ -15,6 +15,9 @@ public final class Locking {
   /** It takes table locks that keep readers out. */
   public boolean exclusive;
 
+  /** Its code analyzes a table, which keeps only others that do so waiting. */
+  public boolean analyzes;
+
   /** It takes those only to replace the rows that it is known to change. */
   public boolean keepsDefinitions;
 }

@@ -1,9 +1,12 @@
 package reprise.postgres.analysis.effects;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.sql.text.Tokens;
 
 /** The routines, triggers and dynamic SQL that a statement may run, and what they may do. */
 public final class ReachedCode {
@@ -32,4 +35,7 @@ public final class ReachedCode {
   public boolean runsGivenQuery;
 
   public boolean commandsServer;
+
+  /** The commands that define something or change rights, its own among them. */
+  public final List<Tokens> definitions = new ArrayList<>(0);
 }

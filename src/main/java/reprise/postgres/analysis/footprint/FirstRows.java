@@ -75,7 +75,7 @@ final class FirstRows {
   private static boolean hasValue(Footprint query, Table table, Token number, long value) {
     RowReach.Value given =
         switch (number.kind()) {
-          case PARAMETER -> new RowReach.Parameter(number.parameterNumber() - 1);
+          case PARAMETER -> query.effects.parameter(number.parameterNumber());
           case NUMBER -> new RowReach.Literal(number.text());
           default -> RowReach.Value.UNKNOWN;
         };

@@ -43,6 +43,7 @@ import reprise.postgres.sql.text.Verb;
 public final class Footprint {
 
   static final Touch EVERYTHING = Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE);
+  private static final Touch STATISTICS = Touch.row(Touch.Mode.WRITE, "#statistics", 0);
   private static final int MAX_WORDS = 64;
   private static final String CONFLICT = "40001";
   private static final String NOT_ALLOWED = "42501";
@@ -185,6 +186,8 @@ public final class Footprint {
     }
     if (effects.locking.exclusive) {
       lock(EVERYTHING);
+    } else if (effects.locking.analyzes) {
+      lock(STATISTICS);
     }
     writer.noteWritten(changes);
     storedTimeWords = changes.isEmpty() || call.outcome.failed() ? Set.of() : timeWords();
@@ -218,6 +221,7 @@ public final class Footprint {
     }
     return call.outcome.rowCount() == 0
         && !effects.writing.indirect
+        && !actual.showsChanges()
         && !effects.usesAdvisoryLocks()
         && effects.accesses.stream().anyMatch(Effects.Access::own);
   }

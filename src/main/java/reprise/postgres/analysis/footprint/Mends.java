@@ -104,6 +104,7 @@ public final class Mends {
   public static boolean isDecoded(Table table, RowKeys keys) {
     return !table.parts.isEmpty()
         && !table.hasKind(Catalog.Relation.TEMPORARY)
+        && !table.hasKind(Catalog.Relation.UNDECODED)
         && table.parts.stream()
             .allMatch(it -> it.kind().matches("[pv]") || keys.tables().containsKey(it.qualified()));
   }

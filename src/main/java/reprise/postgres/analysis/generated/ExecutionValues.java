@@ -166,7 +166,7 @@ public final class ExecutionValues {
 
   private OptionalLong number(RowReach.Value value, KeyValues.Family family, int row, int rows) {
     return switch (value) {
-      case RowReach.Parameter(int index) -> KeyValues.ofArgument(family, call, index);
+      case RowReach.Parameter parameter -> KeyValues.ofArgument(family, call, parameter);
       case RowReach.Literal(String source) -> KeyValues.ofLiteral(family, source);
       case RowReach.Drawn(String sequence) -> {
         long[] values = drawn.get(sequence);

@@ -67,6 +67,15 @@ public final class LargeObjects {
       return true;
     }
 
+    public void include(Use other) {
+      reads |= other.reads;
+      writes |= other.writes;
+      showsContents |= other.showsContents;
+      hasDescriptors |= other.hasDescriptors;
+      makingCalls += other.makingCalls;
+      calls += other.calls;
+    }
+
     private boolean onlyMakesOne() {
       return calls == 1 && makingCalls == 1;
     }

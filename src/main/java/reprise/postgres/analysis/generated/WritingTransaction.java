@@ -111,10 +111,10 @@ public final class WritingTransaction {
       return applied;
     }
     long counted = effects.countsItsWrites() ? call.outcome.rowCount() : -1;
-    if (counted == 0) {
+    List<RowChange> own = attributed ? changes(call).orElseThrow() : null;
+    if (counted == 0 && (own == null || own.isEmpty())) {
       return List.of();
     }
-    List<RowChange> own = attributed ? changes(call).orElseThrow() : null;
     return own == null || own.size() < counted || (own.isEmpty() && rollsBack) ? null : own;
   }
 

@@ -78,7 +78,9 @@ public final class KeyValues {
     return Family.of(column).isPresent();
   }
 
-  public static OptionalLong ofArgument(Family family, Exchange call, int index) {
+  public static OptionalLong ofArgument(
+      Family family, Exchange call, RowReach.Parameter parameter) {
+    int index = parameter.index();
     byte[] value = index >= 0 && index < call.arguments.size() ? call.arguments.get(index) : null;
     Statement statement = call.statement;
     if (value == null) {
@@ -93,9 +95,14 @@ public final class KeyValues {
     if ((type != 0 && !family.has(type)) || (formats.size() > 1 && index >= formats.size())) {
       return OptionalLong.empty();
     }
-    return Statement.isBinary(formats, index)
-        ? ofBinary(family, value)
-        : ofText(family, new String(value, ISO_8859_1));
+    boolean binary = Statement.isBinary(formats, index);
+    // Plain digits and UUIDs mean the same in any type that converts to theirs.
+    if (type == 0
+        && (binary || family == Family.TEXT || family == Family.DATE)
+        && !parameter.uses().agreeOn(family)) {
+      return OptionalLong.empty();
+    }
+    return binary ? ofBinary(family, value) : ofText(family, new String(value, ISO_8859_1));
   }
 
   static OptionalLong ofBinary(Family family, byte[] value) {

@@ -19,7 +19,7 @@ public sealed interface RowReach {
     Value UNKNOWN = new Unknown(false);
   }
 
-  record Parameter(int index) implements Value {}
+  record Parameter(int index, ParameterUses uses) implements Value {}
 
   record Literal(String source) implements Value {}
 

@@ -46,10 +46,12 @@ public final class ValueNumbers {
     if (source != null) {
       return source.equalsIgnoreCase("null") ? NULL : of(KeyValues.ofLiteral(family, source));
     }
-    if (!(value instanceof RowReach.Parameter(int index)) || !isGiven(index, call)) {
+    if (!(value instanceof RowReach.Parameter parameter) || !isGiven(parameter.index(), call)) {
       return UNKNOWN;
     }
-    return call.arguments.get(index) == null ? NULL : of(KeyValues.ofArgument(family, call, index));
+    return call.arguments.get(parameter.index()) == null
+        ? NULL
+        : of(KeyValues.ofArgument(family, call, parameter));
   }
 
   public static void ofElements(
@@ -57,8 +59,8 @@ public final class ValueNumbers {
     String source = source(array, call);
     if (source != null) {
       ofArray(source.indexOf('\\') < 0 ? Tokens.of(source).string(0) : "", family, out);
-    } else if (array instanceof RowReach.Parameter(int index) && isGiven(index, call)) {
-      ofArgument(index, family, call, out);
+    } else if (array instanceof RowReach.Parameter parameter && isGiven(parameter.index(), call)) {
+      ofArgument(parameter, family, call, out);
     } else {
       out.accept(UNKNOWN);
     }
@@ -79,7 +81,7 @@ public final class ValueNumbers {
 
   /** Null unless the client wrote it as a literal. */
   private static @Nullable String source(RowReach.Value value, Exchange call) {
-    if (value instanceof RowReach.Parameter(int index)
+    if (value instanceof RowReach.Parameter(int index, _)
         && call.statement.inline()
         && isGiven(index, call)) {
       byte[] literal = call.arguments.get(index);
@@ -88,13 +90,17 @@ public final class ValueNumbers {
     return value instanceof RowReach.Literal(String source) ? source : null;
   }
 
-  private static void ofArgument(int index, Family family, Exchange call, LongConsumer out) {
+  private static void ofArgument(
+      RowReach.Parameter parameter, Family family, Exchange call, LongConsumer out) {
+    int index = parameter.index();
     byte[] array = call.arguments.get(index);
     List<Integer> types = call.statement.parameterTypes();
     int type = index < types.size() ? types.get(index) : 0;
     if (array == null) {
       out.accept(NULL);
-    } else if (type != 0 && !family.has(ELEMENTS.getOrDefault(type, 0))) {
+    } else if (type == 0
+        ? family == Family.TEXT && !parameter.uses().agreeOn(family)
+        : !family.has(ELEMENTS.getOrDefault(type, 0))) {
       out.accept(UNKNOWN);
     } else if (Statement.isBinary(call.statement.parameterFormats(), index)) {
       ofArray(ByteBuffer.wrap(array), family, out);

@@ -65,7 +65,7 @@ final class NondeterminismInFrom {
           when alias.name().isEmpty() ->
           new From.Join(
               kind, deterministicPart(left), deterministicPart(right), on, using, natural, alias);
-      case From.Derived(Command.Query query, From.Alias alias)
+      case From.Derived(Command.Query query, From.Alias alias, boolean lateral)
           when query.isBare()
               && !alias.name().isEmpty()
               && alias.columns().isEmpty()
@@ -80,7 +80,8 @@ final class NondeterminismInFrom {
                   query.limits(),
                   query.cutsTies(),
                   query.locking()),
-              alias);
+              alias,
+              lateral);
       default -> item;
     };
   }

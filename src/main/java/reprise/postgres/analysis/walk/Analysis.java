@@ -87,7 +87,6 @@ public final class Analysis {
   private boolean looksUpServerObject;
   private boolean testsLocks;
   private int numbers;
-  private Set<Integer> repeatedParameters = Set.of();
 
   public Analysis(Schema schema) {
     this(schema, new HashSet<>());
@@ -112,7 +111,7 @@ public final class Analysis {
     effects.versions = RowVersions.of(sql);
     effects.session.settingChanges = SettingChange.in(sql);
     effects.executes = sql.has(";", "execute");
-    repeatedParameters = sql.repeatedParameters();
+
     effects.withoutAfterTriggers =
         () -> schema.effectsWithoutAfterTriggers(text, foreign, followsDefinitions);
     effects.withoutDefinitions = () -> schema.effectsWithoutDefinitions(text, foreign);
@@ -312,11 +311,6 @@ public final class Analysis {
     trace = earlier;
     effects.doubts.addAll(earlier.doubts);
     effects.result.sums |= earlier.sums;
-  }
-
-  /** Whether the client's statement has this parameter more than once. */
-  boolean isRepeated(int parameter) {
-    return repeatedParameters.contains(parameter);
   }
 
   int nextNumber() {

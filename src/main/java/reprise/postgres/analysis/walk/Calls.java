@@ -24,7 +24,8 @@ record Calls(Analysis analysis) {
       analysis.effects.channels.add(followed.getFirst(), scope);
       analysis.effects.channels.hasNondeterministicPayload |= !followed.equals(call.arguments());
     } else if (Builtins.isAdvisory(name) && !followed.isEmpty()) {
-      analysis.effects.advisory.keys.add(call, scope, !followed.equals(call.arguments()));
+      analysis.effects.advisory.keys.add(
+          call, scope, analysis.effects, !followed.equals(call.arguments()));
     }
     List<Term> arguments = analysis.terms.all(followed, scope);
     List<Term> order = analysis.terms.all(call.order(), scope);

@@ -96,13 +96,13 @@ final class ChoiceFinder {
     Family family = Family.of(column).orElseThrow();
     return switch (array) {
       case Expr.Operator(String symbol, List<Expr> items) when symbol.equals("array") ->
-          listed(items.stream().map(it -> keys.converted(it, column)).toList());
+          listed(items.stream().map(it -> keys.value(it, column)).toList());
       case Expr.Cast cast ->
           cast.isArray() && !cast.spelling().contains("(") && family.casts().contains(cast.type())
               ? elements(cast.operand(), keys, column)
               : null;
       default -> {
-        RowReach.Value value = keys.converted(array, column);
+        RowReach.Value value = keys.value(array, column);
         yield value instanceof RowReach.Unknown ? null : new Selection.Elements(value);
       }
     };

@@ -117,9 +117,12 @@ final class Conditions {
         one(REVERSED.getOrDefault(operator, ""), right, List.of(left)));
   }
 
+  /** Under {@code transform_null_equals}, a comparison with NULL asks for the nulls. */
   private static Stream<Found> one(String operator, Term column, List<Term> values) {
     Term.Field field = column.field();
-    return field != null && column.sources() == field.source().bit
+    return field != null
+            && column.sources() == field.source().bit
+            && !values.stream().allMatch(Conditions::isNull)
         ? Stream.of(new Found(field, operator, values))
         : Stream.empty();
   }
@@ -128,5 +131,9 @@ final class Conditions {
     return term.expr() instanceof Expr.Operator(String symbol, List<Expr> items)
         && symbol.equals("row")
         && items.stream().noneMatch(Expr::spreads);
+  }
+
+  private static boolean isNull(Term term) {
+    return term.expr() instanceof Expr.Constant(String source) && source.equalsIgnoreCase("null");
   }
 }

@@ -30,7 +30,8 @@ public final class DdlCommands {
   private static final Set<String> BEFORE_TEMPORARY =
       Tokens.words("create replace local global into");
   private static final Set<String> KEEP_TABLES =
-      Tokens.words("notify listen unlisten commit rollback close deallocate prepare analyze");
+      Tokens.words("notify listen unlisten commit rollback close deallocate prepare");
+  private static final Set<String> ANALYZE = Tokens.words("analyze analyse");
 
   private final Analysis analysis;
   private final Effects effects;
@@ -116,6 +117,9 @@ public final class DdlCommands {
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (sql.is(0, "set") || sql.is(0, "reset")) {
       effects.session.changes = true;
+    } else if (scope.context.nested() && sql.isAny(0, ANALYZE)) {
+      effects.locking.analyzes = true;
+      effects.writing.indirect = true;
     } else if (scope.context.nested() ? !sql.isAny(0, KEEP_TABLES) : effects.verb != Verb.DATA) {
       changesSchema(sql, scope);
     }
@@ -132,6 +136,7 @@ public final class DdlCommands {
   }
 
   private void changesSchema(Tokens sql, Scope scope) {
+    effects.code.definitions.add(sql);
     effects.code.opaque |= scope.context.nested() || cascades(sql);
     effects.locking.exclusive |= !scope.context.nested() && !makesTemporary(sql);
     effects.generation.peeksAtSequences |=

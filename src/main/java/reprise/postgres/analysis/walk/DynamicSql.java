@@ -20,7 +20,7 @@ public record DynamicSql(@Nullable Table triggeredBy) {
   private static final Set<String> NOT_IN_QUERIES =
       Tokens.words(
           "insert update delete merge create alter drop truncate refresh set set_config lock share"
-              + " nextval");
+              + " nextval reindex cluster grant revoke");
 
   /** Whether the strings that code builds its dynamic SQL from are parts of plain queries. */
   static boolean runsOnlyQueries(Code code) {

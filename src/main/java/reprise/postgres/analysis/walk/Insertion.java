@@ -72,9 +72,7 @@ public final class Insertion {
         values.add(
             !isPlaced(row, place)
                 ? RowReach.Value.UNKNOWN
-                : gives(row, place)
-                    ? keys.converted(row.get(place), types.get(i))
-                    : defaults.get(i));
+                : gives(row, place) ? keys.value(row.get(place), types.get(i)) : defaults.get(i));
       }
       all.add(values);
     }

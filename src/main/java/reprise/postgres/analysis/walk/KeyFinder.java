@@ -51,26 +51,14 @@ record KeyFinder(Source source, Scope scope, Analysis analysis) {
     return analysis.schema.hasOwnComparisons() ? Map.of() : all;
   }
 
-  /**
-   * An expression that is cast to a key column's type, or stored in the column. Any type converts
-   * to text, so a parameter is known to be text only if no other use gives it a type.
-   */
-  RowReach.Value converted(Expr expr, Catalog.Column column) {
-    return expr instanceof Expr.Parameter(int number)
-            && KeyValues.Family.TEXT.has(column.type())
-            && analysis.isRepeated(number)
-        ? RowReach.Value.UNKNOWN
-        : value(expr, column);
-  }
-
-  /** An expression that is compared with the column. */
+  /** An expression that is compared with the column, or stored in it. */
   RowReach.Value value(Expr expr, Catalog.Column column) {
     Set<String> casts = KeyValues.Family.of(column).map(KeyValues.Family::casts).orElse(Set.of());
     return switch (expr) {
       case Expr.Cast cast when cast.isPlain() && casts.contains(cast.type()) ->
-          converted(cast.operand(), column);
+          value(cast.operand(), column);
       case Expr.Parameter(int number) when !scope.context.nested() ->
-          new RowReach.Parameter(number - 1);
+          analysis.effects.parameter(number);
       case Expr.Constant(String text) -> new RowReach.Literal(text);
       case Expr.Name(List<String> parts, _)
           when parts.size() == 2 && parts.getFirst().matches("new|old") ->

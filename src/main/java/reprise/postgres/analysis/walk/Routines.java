@@ -32,6 +32,7 @@ public final class Routines {
   private final Schema schema;
   private final Map<List<Object>, CodeEffects> traces = new HashMap<>();
   private final Map<Table, Long> usedByPolicies = new HashMap<>();
+  private boolean onlyFindsColumns;
 
   Routines(Analysis analysis) {
     this.analysis = analysis;
@@ -85,6 +86,13 @@ public final class Routines {
 
   /** The columns that the policies of a table read, once an access to it has been followed. */
   long usedByPolicies(Table table) {
+    if (!usedByPolicies.containsKey(table) && !onlyFindsColumns) {
+      // The access is in those very policies, which have not all been read.
+      Routines apart = new Analysis(schema, analysis.filling).routines;
+      apart.onlyFindsColumns = true;
+      apart.accessTrace(table, Locking.NONE);
+      usedByPolicies.put(table, apart.usedByPolicies(table));
+    }
     return usedByPolicies.getOrDefault(table, 0L);
   }
 
@@ -107,6 +115,7 @@ public final class Routines {
   private ResultFacts followAccess(Table table, Locking locking) {
     var scope = new Scope(new Scope.Context(true, null, Set.of()));
     var rows = new Source(analysis.nextNumber(), table.name, table, table.rows(), true);
+    table.definitions.forEach(part -> rows.aliases.add(part.name()));
     scope.sources.add(rows);
     scope.mayStop = !table.withCode().isEmpty();
     var queries = new ArrayList<ResultFacts>();

@@ -3,13 +3,17 @@ package reprise.postgres.analysis.walk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.catalog.Triggers;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.parse.From;
@@ -25,15 +29,33 @@ public record Sources(Analysis analysis) {
     }
   }
 
+  /** Joins more items to the target of a write. */
+  void joinTo(Source target, Command.Change change, Scope scope) {
+    var joined = new ArrayList<Source>();
+    change.from().forEach(item -> joined.addAll(add(item, scope, Locking.NONE)));
+    if (change.where() != null) {
+      Conditions.constrain(
+          analysis.terms.test(change.where(), scope),
+          confined(change.join(), List.of(target), joined));
+    }
+  }
+
   /** A table or a view, with the code that any access to it runs. */
   public Source table(From.Relation item, Scope scope, Locking locking) {
     Table table = analysis.schema.table(item.name());
     noteKind(item, table);
+    if (!scope.context.nested()) {
+      analysis.effects.named.add(table);
+    }
     ResultFacts rows =
         scope.source(
             item.alias().columns(), () -> analysis.routines.onAccess(table, locking.ofAll()));
     long usedByPolicies = analysis.routines.usedByPolicies(table);
-    boolean plain = item.alias().columns().isEmpty();
+    Table triggeredBy = scope.context.triggeredBy();
+    boolean plain =
+        item.alias().columns().isEmpty()
+            && (triggeredBy == null
+                || !new Triggers(analysis.schema, triggeredBy).mayShadow(item.name()));
     Source source = add(item.name(), item.alias(), table, rows, plain, scope);
     source.schema = item.alias().name().isEmpty() ? item.schema() : "";
     source.qualifier = item.schema();
@@ -73,12 +95,11 @@ public record Sources(Analysis analysis) {
                 ? table(relation, scope, locking)
                 : add(relation.name(), relation.alias(), null, query, false, scope));
       }
-      case From.Derived(var query, From.Alias alias) -> {
-        Source source =
-            derived(
-                scope.source(alias.columns(), () -> analysis.run(query, scope, locking.ofAll())),
-                alias,
-                scope);
+      case From.Derived(var query, From.Alias alias, boolean lateral) -> {
+        List<Source> visible = lateral ? List.copyOf(scope.sources) : List.of();
+        Supplier<ResultFacts> follow =
+            () -> seeingOnly(visible, scope, () -> analysis.run(query, scope, locking.ofAll()));
+        Source source = derived(scope.source(alias.columns(), follow), alias, scope);
         source.query = query;
         yield List.of(source);
       }
@@ -138,20 +159,11 @@ public record Sources(Analysis analysis) {
     List<Source> right = add(join.right(), scope, locking);
     var both = new ArrayList<>(left);
     both.addAll(right);
-    List<Source> constrained =
-        switch (join.kind()) {
-          case INNER -> both;
-          case LEFT -> right;
-          case RIGHT -> left;
-          case FULL -> List.of();
-        };
-    if (join.on() != null) {
-      Term condition = analysis.terms.test(join.on(), scope);
-      // It cannot see this level's other sources, so a name that seems to be theirs is not.
-      if (scope.sources.stream()
-          .allMatch(it -> both.contains(it) || (condition.sources() & it.bit) == 0)) {
-        Conditions.constrain(condition, constrained);
-      }
+    List<Source> constrained = confined(join.kind(), left, right);
+    Expr on = join.on();
+    if (on != null) {
+      Conditions.constrain(
+          seeingOnly(both, scope, () -> analysis.terms.test(on, scope)), constrained);
     }
     join.using().forEach(column -> using(column, left, right, constrained, scope));
     if (join.natural()) {
@@ -178,5 +190,25 @@ public record Sources(Analysis analysis) {
     if (sides.size() == 2) {
       Conditions.equate(sides.getFirst(), sides.getLast(), constrained);
     }
+  }
+
+  /** The sources of a join whose rows count only if they meet its condition. */
+  private static List<Source> confined(From.Join.Kind kind, List<Source> left, List<Source> right) {
+    return switch (kind) {
+      case INNER -> Stream.concat(left.stream(), right.stream()).toList();
+      case LEFT -> right;
+      case RIGHT -> left;
+      case FULL -> List.of();
+    };
+  }
+
+  /** Follows a part in which the names of the level's other sources mean an outer query's. */
+  private static <T> T seeingOnly(List<Source> visible, Scope scope, Supplier<T> follow) {
+    List<Source> all = List.copyOf(scope.sources);
+    scope.sources.retainAll(visible);
+    T result = follow.get();
+    scope.sources.clear();
+    scope.sources.addAll(all);
+    return result;
   }
 }

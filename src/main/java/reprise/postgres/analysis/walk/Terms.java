@@ -26,6 +26,7 @@ public final class Terms {
   private static final Pattern KEEPS_NAMES =
       Pattern.compile("(=|<>|not in|in|is|isnull|notnull)( .*)?");
 
+  private static final Pattern PASSES_TYPE = Pattern.compile("=|<>|[<>]=?|(not )?(in|between and)");
   private static final Set<String> GIVE_TEXT = Tokens.words("->> #>>");
 
   /** Date, time and timestamp, and the ranges of those. */
@@ -58,11 +59,7 @@ public final class Terms {
   public Term of(Expr expr, Scope scope) {
     return switch (expr) {
       case Expr.Constant constant -> constant(constant);
-      case Expr.Parameter(int number) ->
-          Term.fixed(
-              expr,
-              "$" + number,
-              scope.context.nested() ? ValueType.PLAIN.with(Trait.VARIES) : ValueType.PLAIN);
+      case Expr.Parameter parameter -> parameter(parameter, scope);
       case Expr.Name name -> column(names.resolve(name, scope), scope);
       case Expr.Cast cast -> cast(cast, scope);
       case Expr.Operator operator -> operator(operator, scope);
@@ -73,11 +70,36 @@ public final class Terms {
 
   /** Notes that a value is given a type: by a cast, or as it is stored or compared. */
   public void convert(Term value, ValueType to, Scope scope) {
+    noteType(value, to, scope);
     if (value.is(Trait.OBJECT_ID) ? to.isNumericId() : to.is(Trait.OBJECT_ID) && isNumber(value)) {
       effects.doubts.add(Doubt.SERVER_STATE);
     }
     if (to.is(Trait.TIME)) {
       asTime(value, mayBeZoned(to), scope);
+    }
+  }
+
+  private Term parameter(Expr.Parameter parameter, Scope scope) {
+    String spelling = "$" + parameter.number();
+    if (scope.context.nested()) {
+      return Term.fixed(parameter, spelling, ValueType.PLAIN.with(Trait.VARIES));
+    }
+    effects.parameter(parameter.number()).uses().note();
+    return Term.fixed(parameter, spelling, ValueType.PLAIN);
+  }
+
+  private void noteType(Term value, ValueType type, Scope scope) {
+    if (value.expr() instanceof Expr.Parameter(int number) && !scope.context.nested()) {
+      effects.parameter(number).uses().noteType(type.oid());
+    }
+  }
+
+  /** A parameter that is compared with one column, and nothing else, gets that column's type. */
+  private void noteComparison(List<Term> operands, Scope scope) {
+    List<Term> typed =
+        operands.stream().filter(it -> !(it.expr() instanceof Expr.Parameter)).toList();
+    if (typed.size() == 1 && typed.getFirst().field() != null) {
+      operands.forEach(it -> noteType(it, typed.getFirst().type(), scope));
     }
   }
 
@@ -184,6 +206,9 @@ public final class Terms {
     }
     boolean own = analysis.calls.operator(symbol, scope);
     boolean isTest = TESTS.matcher(symbol).matches();
+    if (PASSES_TYPE.matcher(symbol).matches()) {
+      noteComparison(operands, scope);
+    }
     ValueType type = ValueType.from(operands);
     if (type.is(Trait.TIME)) {
       boolean zoned = operands.stream().map(Term::type).allMatch(Terms::mayBeZoned);

@@ -66,7 +66,7 @@ final class WriteCommands {
     Table table = analysis.schema.table(insert.target().name());
     var insertion = new Insertion(insert, table);
     Order order = insertedOrder(insert, insertion, table);
-    boolean listed = order == Order.FIXED || !insertion.isFromQuery();
+    boolean listed = order == Order.FIXED;
     effects.writing.fixedOrder |= own && listed;
     effects.generation.unordered |= !own && !listed;
     // Where several rows of a query may compete for one row of a write, their order decides.
@@ -148,7 +148,7 @@ final class WriteCommands {
 
   private void compute(Change change) {
     Source target = analysis.sources.table(change.target(), scope, Locking.NONE);
-    analysis.sources.from(change.from(), change.where(), scope, Locking.NONE);
+    analysis.sources.joinTo(target, change, scope);
     change.others().forEach(it -> analysis.terms.of(it, scope));
     change.assignments().forEach(it -> assign(it, target));
     if (change.kind() != Change.Kind.DELETE) {
@@ -195,7 +195,7 @@ final class WriteCommands {
         analysis.terms.convert(value, i < types.size() ? types.get(i) : ValueType.PLAIN, scope);
       }
     }
-    return Order.FIXED;
+    return Objects.requireNonNullElse(scope.sets, Order.FIXED);
   }
 
   private void assign(Command.Assignment assignment, Source target) {

@@ -3,6 +3,7 @@ package reprise.postgres.analysis.walk;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.catalog.Table;
@@ -10,6 +11,7 @@ import reprise.postgres.analysis.catalog.Triggers;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.SideEffects;
 import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.analysis.keys.Selection;
 import reprise.postgres.analysis.nondeterminism.RowOrderEffects;
@@ -27,6 +29,9 @@ public final class Writes {
   private final RowOrderEffects repeats;
   private final Set<String> cascaded = new HashSet<>();
   public boolean followsAfterTriggers = true;
+
+  /** The target of the statement's own insert, if a conflict may keep a row out of its count. */
+  private @Nullable Table mayPassOver;
 
   Writes(Analysis analysis) {
     this.analysis = analysis;
@@ -52,7 +57,12 @@ public final class Writes {
     RowReach rows = named(insertion, names(table.key()), table.key(), keys, assigned);
     effects.locking.mayWaitWithoutKeeping |= skips && !own;
     effects.writing.skipsConflicts |= skips && own;
-    effects.writing.listedRows = own ? insertion.rows.size() : effects.writing.listedRows;
+    if (own && keys.scope().sets == null) {
+      effects.writing.listedRows = insertion.rows.size();
+    }
+    if (own && (skips || insertion.insert.filtersUpdates())) {
+      mayPassOver = table;
+    }
     long exposed = skips ? Table.EXISTENCE | table.uniqueMask() : 0;
     add(table, Effects.Mode.INSERT, rows, uses | triggers.used(), exposed, Table.ALL, own);
     analysis.selections.noteSchema(effects.accesses.getLast(), keys);
@@ -233,16 +243,10 @@ public final class Writes {
       repeats.orderedValue();
     }
     effects.doubts.addAll(made.doubts);
-    effects.session.readsSettings |= made.session.readsSettings;
-    effects.code.routines.addAll(made.code.routines);
-    effects.session.readsUser |= made.session.readsUser;
-    effects.generation.asksBeforeDrawing.addAll(made.generation.asksBeforeDrawing);
-    effects.code.manySnapshots |= made.code.manySnapshots;
-    effects.code.readsAnything |= made.code.readsAnything;
+
     effects.generation.values.addAll(draws ? Set.of() : made.generation.values);
     made.accesses.forEach(analysis::add);
-    effects.times.readsClock |= made.times.readsClock;
-    effects.code.opaque |= made.code.opaque;
+    SideEffects.add(made, effects);
   }
 
   /** Takes in defaults whose values go to rows that nothing names, so that none is recorded. */
@@ -278,6 +282,12 @@ public final class Writes {
               analysis.routines.call(trigger.routine(), table);
             });
     repeats.fire(table, trigger, trace);
+    if (table == mayPassOver && trigger.is(Catalog.Trigger.BEFORE | Catalog.Trigger.INSERT)) {
+      effects.writing.indirect |=
+          trace.accesses.stream().anyMatch(it -> it.mode() != Effects.Mode.READ)
+              || effects.notifies
+              || effects.session.changes;
+    }
     effects.writing.defersChecks |= trigger.isDeferrable();
     effects.code.runsAtCommit |= trigger.isDeferrable();
   }
@@ -286,10 +296,12 @@ public final class Writes {
     Table table = child.table();
     long key = table.maskOrAll(child.key().columns());
     int next = effects.accesses.size();
-    if (!child.key().acts()) {
+    // A key may act on one kind of change only. Its check of the other kind may come at the commit.
+    if (!child.key().acts() || table.definitions.stream().anyMatch(Catalog.Relation::defers)) {
       add(table, Effects.Mode.SHARE, RowReach.ANY, Table.EXISTENCE | key, 0, 0, false);
-      seeksChildren(next, child.key(), Selection.Reach.NONE);
-    } else if (cascaded.add(table.name + child.key())) {
+      seeksChildren(next++, child.key(), Selection.Reach.NONE);
+    }
+    if (child.key().acts() && cascaded.add(table.name + child.key())) {
       repeats.manyRows(table, false);
       update(table, RowReach.ANY, Table.EXISTENCE | key, 0, key, false);
       seeksChildren(next, child.key(), Selection.Reach.MATCHING);

@@ -38,7 +38,7 @@ final class StepStamps {
       step.touch(action.queueLocks);
     }
     Footprint footprint = action.footprint;
-    boolean freesLocks = action.loose || footprint.effects.isExclusive();
+    boolean freesLocks = action.loose || footprint.effects.mayLockTables();
     if (!action.transaction.oneSnapshot || !footprint.needs.isEmpty()) {
       step.touch(footprint.actual.reads).touch(freesLocks ? action.locks() : List.of());
     }

@@ -13,8 +13,17 @@ import java.util.Set;
  * @param leaves all its names and constants
  */
 public record Code(List<Step> steps, boolean catches, Set<String> variables, List<Expr> leaves) {
-  /** {@code targets} are the variables that it sets. A bare expression counts as a query. */
-  public record Step(Command command, Use use, List<Expr.Name> targets) {
+  /**
+   * A bare expression counts as a query.
+   *
+   * @param targets the variables that it sets
+   * @param events the values of {@code TG_OP} under which it may run
+   */
+  public record Step(Command command, Use use, List<Expr.Name> targets, Set<String> events) {
+    Step(Command command, Use use, List<Expr.Name> targets) {
+      this(command, use, targets, TriggerEvents.ALL);
+    }
+
     Step(Command command, Use use) {
       this(command, use, List.of());
     }

@@ -125,6 +125,7 @@ public sealed interface Command {
    * An UPDATE, a DELETE or a MERGE.
    *
    * @param where for MERGE, its ON
+   * @param join how that joins the target, on the left, with the rest
    * @param others the conditions of MERGE's actions, and the values that they insert
    */
   record Change(
@@ -134,6 +135,7 @@ public sealed interface Command {
       List<Assignment> assignments,
       List<From> from,
       @Nullable Expr where,
+      From.Join.Kind join,
       boolean atCursor,
       List<Expr> others,
       Returning returning)

@@ -17,7 +17,7 @@ public sealed interface From {
    */
   record Relation(String schema, String name, Alias alias, boolean sampled) implements From {}
 
-  record Derived(Command query, Alias alias) implements From {}
+  record Derived(Command query, Alias alias, boolean lateral) implements From {}
 
   /** One function, or those of a ROWS FROM. */
   record Functions(List<Expr> calls, boolean numbered, Alias alias) implements From {}

@@ -87,7 +87,8 @@ final class Grammar {
 
   /** In a FROM clause a bare name stands in for a query, since the grammar wants an alias there. */
   private void replace(Bracket bracket, List<?> items) {
-    var at = tokens.get(bracket.start).origin;
+    GrammarToken first = tokens.get(bracket.start);
+    var at = first.origin;
     tokens.subList(bracket.start, tokens.size()).clear();
     if (items.getFirst() instanceof Command
         && !BEFORE_FROM_ITEM.contains(typeAt(tokens, bracket.start - 2))) {
@@ -98,6 +99,7 @@ final class Grammar {
       tokens.add(new GrammarToken(SQLLexer.COMMA, ",", at));
     }
     tokens.removeLast();
+    tokens.get(bracket.start).followsLateral = first.followsLateral;
   }
 
   private static boolean isQuery(List<GrammarToken> inside) {

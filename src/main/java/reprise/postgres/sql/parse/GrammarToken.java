@@ -14,6 +14,9 @@ final class GrammarToken extends CommonToken {
   /** The expression, query or FROM item that it stands in for, once that has been parsed. */
   final transient @Nullable Object parsed;
 
+  /** Whether only brackets lie between it and a LATERAL, which the grammar does not get. */
+  boolean followsLateral;
+
   GrammarToken(int type, String text, Token origin) {
     super(type, text);
     this.origin = origin;

@@ -34,6 +34,9 @@ final class PlPgSql {
   private int at;
   private int loops;
 
+  /** The values of {@code TG_OP} under which the code may come to where it is being read. */
+  private Set<String> events = TriggerEvents.ALL;
+
   PlPgSql(Tokens code, Statements statements) {
     this.code = code;
     this.statements = statements;
@@ -106,12 +109,15 @@ final class PlPgSql {
       }
     }
     at++;
+    Set<String> entering = events;
     body("exception");
     while (code.is(at, "exception") || code.is(at, "when")) {
       catches = true;
+      events = entering;
       upTo(THEN);
       body("when");
     }
+    events = entering;
     end();
   }
 
@@ -143,20 +149,40 @@ final class PlPgSql {
   /** IF or CASE. Each of the words starts a further branch. */
   private void branches(String... words) {
     boolean isCase = code.is(at++, "case");
-    if (isCase) {
-      evaluate(upTo(Set.of("when")));
-    }
+    List<Expr> subject = isCase ? test(upTo(Set.of("when"))) : List.of();
+    var leaving = new HashSet<String>();
     var until = new ArrayList<>(List.of(words));
     until.add("else");
     do {
-      evaluate(upTo(THEN));
+      var operands = new ArrayList<>(subject);
+      operands.addAll(test(upTo(THEN)));
+      Expr condition =
+          operands.size() == 1
+              ? operands.getFirst()
+              : new Expr.Operator(subject.isEmpty() ? "" : "in", operands);
+      Set<String> otherwise = TriggerEvents.where(condition, false, events);
+      events = TriggerEvents.where(condition, true, events);
       body(until.toArray(String[]::new));
+      leaving.addAll(events);
+      events = otherwise;
     } while (code.isAny(at++, Set.of(words)));
     if (code.is(--at, "else")) {
       at++;
       body();
     }
+    leaving.addAll(events);
+    events = Set.copyOf(leaving);
     end();
+  }
+
+  /** Evaluates the expressions, and gives them if they can be read. */
+  private List<Expr> test(Tokens expressions) {
+    evaluate(expressions);
+    return expressions.size() > 0
+            && steps.getLast().command() instanceof Command.Query query
+            && query.body() instanceof Command.Select select
+        ? select.targets().stream().map(Command.Target::value).toList()
+        : List.of();
   }
 
   private void loop() {
@@ -180,9 +206,11 @@ final class PlPgSql {
     } else if (over.size() > 0) {
       cursorArguments(over);
     }
+    Set<String> entering = events;
     loops++;
     body();
     loops--;
+    events = entering;
     end();
   }
 
@@ -209,7 +237,10 @@ final class PlPgSql {
       case "null", "close" -> {}
       case "exit", "continue" -> evaluate(sql.from(sql.find(0, Set.of("when")) + 1));
       case "perform", "assert" -> evaluate(sql.from(1));
-      case "raise" -> raise(sql.from(sql.isAny(1, LEVELS) ? 2 : 1));
+      case "raise" -> {
+        raise(sql.from(sql.isAny(1, LEVELS) ? 2 : 1));
+        events = sql.isAny(1, LEVELS) && !sql.is(1, "exception") ? events : Set.of();
+      }
       case "return" -> returns(sql.from(1));
       case "open" -> open(sql.from(1));
       case "get" -> sets(sql.from(sql.find(0, Set.of("diagnostics")) + 1));
@@ -240,7 +271,8 @@ final class PlPgSql {
     } else if (sql.is(0, "next")) {
       steps.add(new Step(statements.expressions(sql.from(1)), Use.RETURN_NEXT));
     } else {
-      steps.add(new Step(statements.expressions(sql), Use.RETURN));
+      steps.add(new Step(statements.expressions(sql), Use.RETURN, List.of(), events));
+      events = Set.of();
     }
   }
 

@@ -221,9 +221,10 @@ final class QueryTrees {
   }
 
   private From primary(From_primaryContext node) {
+    boolean lateral = ((GrammarToken) node.getStart()).followsLateral;
     if (node.table_subquery() != null) {
       return new From.Derived(
-          query(node.table_subquery().select_stmt()), alias(node.alias_clause()));
+          query(node.table_subquery().select_stmt()), alias(node.alias_clause()), lateral);
     }
     Schema_qualified_nameContext name = node.schema_qualified_name();
     if (name == null) {
@@ -235,8 +236,8 @@ final class QueryTrees {
     Object parsed = Nodes.parsed(name);
     if (parsed != null) {
       return switch (parsed) {
-        case Command query -> new From.Derived(query, From.Alias.NONE);
-        case Expr.Subquery query -> new From.Derived(query.query(), From.Alias.NONE);
+        case Command query -> new From.Derived(query, From.Alias.NONE, lateral);
+        case Expr.Subquery query -> new From.Derived(query.query(), From.Alias.NONE, lateral);
         default -> (From) parsed;
       };
     }
@@ -261,7 +262,7 @@ final class QueryTrees {
 
   private static From renamed(From item, From.Alias alias) {
     return switch (item) {
-      case From.Derived it -> new From.Derived(it.query(), alias);
+      case From.Derived it -> new From.Derived(it.query(), alias, it.lateral());
       case From.Join it ->
           new From.Join(it.kind(), it.left(), it.right(), it.on(), it.using(), it.natural(), alias);
       case From.Relation it -> new From.Relation(it.schema(), it.name(), alias, it.sampled());

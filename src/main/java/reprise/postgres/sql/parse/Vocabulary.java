@@ -42,8 +42,10 @@ final class Vocabulary {
   List<GrammarToken> translate(Tokens sql) {
     var out = new ArrayList<GrammarToken>(sql.size());
     boolean inPattern = false;
+    boolean lateral = false;
     for (int i = 0; i < sql.size(); i++) {
       Token token = sql.get(i);
+      lateral = sql.is(i - 1, "lateral") || (lateral && sql.is(i - 1, "("));
       if (startsPattern(sql, i)) {
         // The server makes these operators too. The grammar would search ahead for an ESCAPE.
         boolean negated = token.is("not");
@@ -71,6 +73,7 @@ final class Vocabulary {
         i++;
       } else if (!isNoise(sql, i)) {
         out.add(new GrammarToken(typeOf(sql, i), textOf(sql, i), token));
+        out.getLast().followsLateral = lateral;
       }
     }
     return out;

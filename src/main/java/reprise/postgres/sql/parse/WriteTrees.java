@@ -85,9 +85,23 @@ record WriteTrees(QueryTrees queries) {
         assignments(assignments),
         node.getRuleContexts(From_itemContext.class).stream().map(queries::from).toList(),
         queries.expressions.optional(node.getRuleContext(VexContext.class, 0)),
+        join(node),
         atCursor,
         others,
         returning(node));
+  }
+
+  /** MERGE keeps the rows of each side that it has a WHEN NOT MATCHED for. */
+  private static From.Join.Kind join(ParserRuleContext node) {
+    boolean target = false;
+    boolean source = false;
+    for (When_conditionContext action : node.getRuleContexts(When_conditionContext.class)) {
+      target |= action.SOURCE() != null;
+      source |= action.NOT() != null && action.SOURCE() == null;
+    }
+    return target
+        ? (source ? From.Join.Kind.FULL : From.Join.Kind.LEFT)
+        : (source ? From.Join.Kind.RIGHT : From.Join.Kind.INNER);
   }
 
   private static From.Relation target(ParserRuleContext node, @Nullable IdentifierContext alias) {
