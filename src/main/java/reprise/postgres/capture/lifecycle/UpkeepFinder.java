@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -40,25 +41,47 @@ final class UpkeepFinder {
   }
 
   UpkeepSchedule find(List<AlteredRelation> altered, WalCommits trail) {
-    altered.forEach(
-        it -> upkeepOf(it).ifPresent(upkeep -> of(first.widen((int) it.xmin())).add(upkeep)));
+    altered.forEach(this::take);
     if (!byXid.isEmpty() || before.keySet().stream().anyMatch(this::isDroppedPartition)) {
       follow(trail);
     }
     return new UpkeepSchedule(byXid, topLevel, times);
   }
 
-  private Optional<Upkeep> upkeepOf(AlteredRelation altered) {
+  private void take(AlteredRelation altered) {
     Catalog.Relation now = after.get(altered.oid());
     if (now == null) {
-      return Optional.empty();
-    } else if (now.kind().equals("m")) {
-      return Optional.of(Upkeep.refresh(now.qualified(), false))
-          .filter(_ -> isLastingView(now.oid()));
+      return;
     }
-    return altered.parent().isEmpty()
-        ? parentAtStart(now.oid()).map(parent -> Upkeep.detach(now.qualified(), parent))
-        : Optional.of(Upkeep.attach(now.qualified(), altered));
+    long xid = first.widen((int) altered.xmin());
+    if (isLastingView(now.oid())) {
+      of(xid).add(Upkeep.refresh(now.qualified(), false));
+    } else if (altered.parent().isEmpty()) {
+      parentAtStart(now.oid()).ifPresent(it -> of(xid).add(Upkeep.detach(now.qualified(), it)));
+    } else {
+      takePartition(now.qualified(), altered, xid);
+    }
+  }
+
+  /**
+   * Each part comes where it was made. The attachment has the earlier ones too, since the place of
+   * a subtransaction's may not be known.
+   */
+  private void takePartition(String table, AlteredRelation altered, long attached) {
+    var parts = new TreeMap<Long, List<String>>();
+    if (!before.containsKey(altered.oid())) {
+      parts.put(first.widen(altered.made().intValue()), new ArrayList<>());
+    }
+    for (AlteredRelation.Definition it : altered.definitions()) {
+      long xid = first.widen((int) it.xmin());
+      if (!first.sees(xid)) {
+        parts.computeIfAbsent(xid, _ -> new ArrayList<>()).add(it.command());
+      }
+    }
+    List<String> earlier = parts.headMap(attached, true).values().stream().flatMap(List::stream).toList();
+    of(attached).add(Upkeep.attach(table, altered, earlier));
+    parts.remove(attached);
+    parts.forEach((xid, commands) -> of(xid).add(Upkeep.define(table, altered, commands)));
   }
 
   private void follow(WalCommits trail) {

@@ -73,14 +73,14 @@ public final class BypassWrites {
       return Optional.empty();
     }
     var commands = new LinkedHashMap<String, Upkeep>();
-    found.forEach(it -> commands.put(it.table(), it));
+    found.forEach(it -> commands.merge(it.table(), it, Upkeep::and));
     var changes = new ArrayList<RowChange>(commit.changes().size());
     for (RowChange change : commit.changes()) {
       if (keys.views().contains(change.table())) {
         commands.put(change.table(), Upkeep.refresh(change.table(), true));
       } else {
         changes.add(change);
-        upkeep.justAttached(change.table()).ifPresent(it -> commands.putIfAbsent(it.table(), it));
+        upkeep.justAttached(change.table()).ifPresent(it -> commands.merge(it.table(), it, (own, attach) -> attach.and(own)));
       }
     }
     Optional<RowObstacle> obstacle = objects.obstacleToApplying(changes);
@@ -112,7 +112,7 @@ public final class BypassWrites {
     int from = 0;
     for (int i = 0; i < changes.size() && !commands.isEmpty(); i++) {
       Upkeep command = commands.get(changes.get(i).table());
-      if (command != null && command.kind() == Upkeep.Kind.ATTACH) {
+      if (command != null && command.makesTable()) {
         steps.addAll(Edit.inSteps(changes.subList(from, i), keys));
         steps.add(command.encode());
         commands.remove(command.table());

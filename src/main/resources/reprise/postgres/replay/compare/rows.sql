@@ -290,17 +290,27 @@ SET lock_timeout = '1500ms' SET client_min_messages = error AS $$
 DECLARE
   name text := upkeep->>'table';
   parent regclass := to_regclass(upkeep->>'owner');
+  attached boolean := EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(name));
   command text;
 BEGIN
-  IF upkeep->>'kind' <> 'attach' THEN
+  IF upkeep->>'create' = '' THEN
     PERFORM reprise.as_owner(name::regclass, upkeep->>'command');
-  ELSIF NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(name)) THEN
+  ELSIF upkeep->>'kind' = 'define' OR NOT attached OR jsonb_array_length(upkeep->'definitions') > 0 THEN
     BEGIN
       IF to_regclass(name) IS NULL THEN
         EXECUTE upkeep->>'create';
         EXECUTE format('ALTER TABLE %s OWNER TO %s', name, (reprise.rights_on(parent)).owner::regrole);
       END IF;
-      PERFORM reprise.as_owner(parent, upkeep->>'command');
+      FOR command IN SELECT jsonb_array_elements_text(upkeep->'definitions') LOOP
+        BEGIN
+          PERFORM reprise.as_owner(parent, command);
+        EXCEPTION WHEN duplicate_object OR duplicate_table OR invalid_table_definition THEN
+          -- A client or an earlier step has made it. A second primary key gives the last of these.
+        END;
+      END LOOP;
+      IF upkeep->>'kind' = 'attach' AND NOT attached THEN
+        PERFORM reprise.as_owner(parent, upkeep->>'command');
+      END IF;
       FOR command IN SELECT jsonb_array_elements_text(upkeep->'grants') LOOP
         BEGIN
           EXECUTE command;
