@@ -1,6 +1,8 @@
 package reprise.store.backend.record;
 
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.StreamWriter;
 import reprise.capture.Uncertainty.Cause;
@@ -25,9 +27,16 @@ public interface RequestSink {
 
   static RequestSink of(StreamWriter stream) {
     return new RequestSink() {
+      // The sessions whose open transaction has lost a request. With no end, no salvage keeps it.
+      private final Set<Long> torn = new HashSet<>();
+
       @Override
       public void append(Request request) {
-        stream.append(request);
+        if (request.closes() && !torn.isEmpty() && torn.remove(request.session())) {
+          stream.markGap(Cause.OVERFLOW, StreamWriter.OVERFLOW);
+        } else if (!stream.append(request) && !request.closes()) {
+          torn.add(request.session());
+        }
       }
 
       @Override
