@@ -42,8 +42,12 @@ public final class IntactPrefix {
   /** Every block that could be read, by its key. */
   private final Map<String, Surveyed> surveyed = new TreeMap<>();
 
-  /** {@code commits} are the timestamps of those before the gap, and {@code begun} is its earliest request's time. */
-  private record Surveyed(BlockInfo info, boolean reachesBeforeTheGap, long[] commits, long begun) {}
+  /**
+   * {@code commits} are the timestamps of those before the gap, and {@code begun} is its earliest
+   * request's time.
+   */
+  private record Surveyed(
+      BlockInfo info, boolean reachesBeforeTheGap, long[] commits, long begun) {}
 
   /** The first bit is for the first commit after the base. */
   private final BitSet commits = new BitSet();

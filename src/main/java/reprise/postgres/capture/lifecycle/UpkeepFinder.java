@@ -78,7 +78,8 @@ final class UpkeepFinder {
         parts.computeIfAbsent(xid, _ -> new ArrayList<>()).add(it.command());
       }
     }
-    List<String> earlier = parts.headMap(attached, true).values().stream().flatMap(List::stream).toList();
+    List<String> earlier =
+        parts.headMap(attached, true).values().stream().flatMap(List::stream).toList();
     of(attached).add(Upkeep.attach(table, altered, earlier));
     parts.remove(attached);
     parts.forEach((xid, commands) -> of(xid).add(Upkeep.define(table, altered, commands)));

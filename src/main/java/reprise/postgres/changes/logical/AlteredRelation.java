@@ -14,7 +14,8 @@ import reprise.postgres.raw.Snapshot;
  * @param parent qualified, or empty if it is no partition
  * @param partitioning its own PARTITION BY, if any
  * @param made the low 32 bits of the ID that made it
- * @param definitions the constraints, indexes and triggers that a partition did not get from its parent
+ * @param definitions the constraints, indexes and triggers that a partition did not get from its
+ *     parent
  * @param unlike whether a partition has more of its own, which no replay repeats
  */
 public record AlteredRelation(

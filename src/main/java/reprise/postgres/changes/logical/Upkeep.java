@@ -14,7 +14,13 @@ import reprise.model.Json;
  * @param definitions come next, each unless the table has it
  */
 public record Upkeep(
-    Kind kind, String table, String owner, String create, List<String> definitions, String command, List<String> grants) {
+    Kind kind,
+    String table,
+    String owner,
+    String create,
+    List<String> definitions,
+    String command,
+    List<String> grants) {
   private static final String INHERITED =
       "INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE";
 
@@ -32,14 +38,16 @@ public record Upkeep(
   }
 
   public static Upkeep attach(String table, AlteredRelation it, List<String> definitions) {
-    String command = "ALTER TABLE %s ATTACH PARTITION %s %s".formatted(it.parent(), table, it.bound());
+    String command =
+        "ALTER TABLE %s ATTACH PARTITION %s %s".formatted(it.parent(), table, it.bound());
     return ofPartition(Kind.ATTACH, table, it, definitions, command);
   }
 
   private static Upkeep ofPartition(
       Kind kind, String table, AlteredRelation it, List<String> definitions, String command) {
     String create =
-        "CREATE TABLE %s (LIKE %s %s) %s".formatted(table, it.parent(), INHERITED, it.partitioning());
+        "CREATE TABLE %s (LIKE %s %s) %s"
+            .formatted(table, it.parent(), INHERITED, it.partitioning());
     return new Upkeep(kind, table, it.parent(), create, definitions, command, it.grants());
   }
 
@@ -53,7 +61,8 @@ public record Upkeep(
       return later;
     }
     Upkeep main = kind == Kind.ATTACH ? this : later;
-    List<String> both = Stream.concat(definitions.stream(), later.definitions.stream()).distinct().toList();
+    List<String> both =
+        Stream.concat(definitions.stream(), later.definitions.stream()).distinct().toList();
     return new Upkeep(main.kind, table, owner, create, both, main.command, grants);
   }
 

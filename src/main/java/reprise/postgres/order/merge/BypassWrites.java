@@ -80,7 +80,9 @@ public final class BypassWrites {
         commands.put(change.table(), Upkeep.refresh(change.table(), true));
       } else {
         changes.add(change);
-        upkeep.justAttached(change.table()).ifPresent(it -> commands.merge(it.table(), it, (own, attach) -> attach.and(own)));
+        upkeep
+            .justAttached(change.table())
+            .ifPresent(it -> commands.merge(it.table(), it, (own, attach) -> attach.and(own)));
       }
     }
     Optional<RowObstacle> obstacle = objects.obstacleToApplying(changes);

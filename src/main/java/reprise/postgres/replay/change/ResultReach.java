@@ -1,5 +1,7 @@
 package reprise.postgres.replay.change;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -13,23 +15,56 @@ import reprise.postgres.state.base.RestoredCode;
 import reprise.postgres.state.base.RestoredCode.Definition;
 
 /**
- * Which changed code may shape a statement's result.
+ * Which changes may shape a statement's result.
  *
- * @param names those of that code, and of all that may lead to it
+ * @param names those of what has changed, and of all that may lead to it
  * @param dynamic one that SQL of unknown text may use, or null
  */
 public record ResultReach(Set<String> names, @Nullable String dynamic) {
+  static final ResultReach NONE = new ResultReach(Set.of(), null);
+
   private static final String KINDS = "routine|operator|rule|policy|row security|cast|text search";
 
   static ResultReach of(AsRestored restored) {
-    List<String> changed =
-        ChangeReach.changes(restored)
-            .filter(ResultReach::shapes)
-            .map(Definition::name)
-            .sorted()
-            .toList();
+    return of(
+        restored, ChangeReach.changes(restored).filter(ResultReach::shapes).map(Definition::name));
+  }
+
+  /**
+   * The same for what is no code: types, inheritance, and whom row security holds to what.
+   *
+   * @param otherUsers whether the capture's users differ from production's
+   */
+  static ResultReach ofData(AsRestored restored, boolean otherUsers) {
+    Set<String> retyped =
+        restored.replaced().only("type").all().stream().map(Definition::name).collect(toSet());
+    Stream<Definition> changes =
+        Stream.of(
+                restored.replaced().only("column|type|parent").all().stream(),
+                restored.changed().only("parent").all().stream(),
+                restored.definitions.only("column").all().stream().filter(it -> it.mayUse(retyped)),
+                restored.definitions.only("row security").all().stream()
+                    .filter(_ -> otherUsers || hasOtherRoles(restored)))
+            .flatMap(it -> it);
+    return of(restored, changes.flatMap(ChangeReach::leads).map(Definition::name));
+  }
+
+  /** A view is read as its owner, and a table's owner passes its policies. */
+  private static boolean hasOtherRoles(AsRestored restored) {
+    return !restored.replaced().only("role").all().isEmpty()
+        || !owners(restored.definitions).containsAll(owners(restored.replaced()));
+  }
+
+  private static Set<String> owners(RestoredCode code) {
+    return code.only("right").all().stream()
+        .map(it -> it.subject() + " " + it.text().replaceFirst("\\D.*", ""))
+        .collect(toSet());
+  }
+
+  private static ResultReach of(AsRestored restored, Stream<String> changes) {
+    List<String> changed = changes.sorted().toList();
     if (changed.isEmpty()) {
-      return new ResultReach(Set.of(), null);
+      return NONE;
     }
     Set<String> names =
         withUsers(

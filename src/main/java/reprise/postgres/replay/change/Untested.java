@@ -44,6 +44,7 @@ public record Untested(
     boolean concurrent,
     boolean demotesUser,
     ResultReach results,
+    ResultReach data,
     List<String> settings,
     ComputedColumns computedColumns,
     @Nullable UpgradeReach upgrade,
@@ -57,7 +58,8 @@ public record Untested(
           Set.of(),
           false,
           false,
-          new ResultReach(Set.of(), null),
+          ResultReach.NONE,
+          ResultReach.NONE,
           List.of(),
           ComputedColumns.NONE,
           null,
@@ -69,6 +71,7 @@ public record Untested(
   /** A run that an earlier release began lacks some. */
   public Untested {
     results = Objects.requireNonNullElse(results, new ResultReach(computing, null));
+    data = Objects.requireNonNullElse(data, ResultReach.NONE);
     defining = Objects.requireNonNullElse(defining, DefiningCode.NONE);
     edition = Objects.requireNonNullElse(edition, "");
     settings = Objects.requireNonNullElse(settings, List.of());
@@ -97,6 +100,10 @@ public record Untested(
         sessions > 1,
         users.hasDemoted(),
         ResultReach.of(restored),
+        ResultReach.ofData(
+            restored,
+            changes.stream().anyMatch(it -> it.kind() == Deviation.Kind.RIGHTS)
+                || !users.changedRoles(List.copyOf(users.names)).isEmpty()),
         changes.stream().filter(Deviation::altersResults).map(Deviation::detail).toList(),
         ComputedColumns.of(
             restored.definitions.only("rule").all().stream()
@@ -135,6 +142,11 @@ public record Untested(
     return results
         .from(statement)
         .map("a result that is in doubt differs, and its statement uses the changed %s"::formatted);
+  }
+
+  /** A change of types, inheritance or roles that may shape a statement's result. */
+  public Optional<String> dataBehindResult(String statement) {
+    return data.from(statement).map(this::meets);
   }
 
   /** The versions and settings that may shape a statement's result. */

@@ -3,6 +3,7 @@ package reprise.postgres.replay.compare;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reprise.model.Done;
 import reprise.model.Outcome;
 import reprise.plan.format.Step;
@@ -51,10 +52,12 @@ public record ExcusedAnswer(
       return attempt.remark(code.get());
     }
     if (now.equals(before)) {
-      // What a server tells of itself differs after any change, and is accepted for just that.
-      return directions.excuses.contains(Difference.LOOKUP_ERROR)
-          ? Futures.done()
-          : leave("gives another result", untested.serverBehindResult(text));
+      Optional<String> server =
+          untested.serverBehindResult(text).filter(_ -> !asksAboutTheServer());
+      return leave(
+          "gives another result",
+          Stream.concat(server.stream(), untested.dataBehindResult(text).stream())
+              .reduce((a, b) -> a + " and " + b));
     }
     return OF_TIMING.matcher(now.isEmpty() ? before : now).matches()
         ? Futures.done()
@@ -63,9 +66,23 @@ public record ExcusedAnswer(
             untested.changeBehindError(text).or(() -> unseenChange(actual)));
   }
 
+  /**
+   * What a server tells of itself differs after any change, and is accepted for just that. A doubt
+   * that also excuses errors of the schema is of the whole session, whatever the statement asks.
+   */
+  private boolean asksAboutTheServer() {
+    return (directions.excuses.contains(Difference.LOOKUP_ERROR)
+            && !directions.excuses.contains(Difference.SCHEMA_ERROR))
+        || isDriversQuery();
+  }
+
+  private boolean isDriversQuery() {
+    return DriverQueries.include(work.call().statement().label());
+  }
+
   /** Nobody has reviewed a driver's query, and not every change of rights by hand shows. */
   private Optional<String> unseenChange(Outcome actual) {
-    if (DriverQueries.include(work.call().statement().label())) {
+    if (isDriversQuery()) {
       return Optional.of("a driver's query is accepted only for its values");
     }
     return Errors.isDenial(actual) && !attempt.ticket.unchanged()

@@ -7,17 +7,27 @@ import reprise.postgres.analysis.catalog.SettingNames;
 import reprise.postgres.connection.Database;
 
 /**
- * The application's own settings in a server's configuration. {@code pg_settings} lacks them, so
- * they are asked for by the names that the database's code reads.
+ * The application's own settings in a server's configuration. {@code pg_settings} lacks them, and
+ * an extension's until that is loaded. So they are asked for by the names that the database's code
+ * reads, and by those that are known to alter results.
  */
 public final class CustomSettings {
   private static final String DIGESTS =
       """
       SELECT DISTINCT lower(name), encode(sha256(convert_to(lower(name) || '=' || value, 'UTF8')), 'hex')
-      FROM unnest(?::text[]) AS name, LATERAL (SELECT CASE
-        WHEN lower(name) NOT IN (SELECT lower(s.name) FROM pg_settings s)
+      FROM unnest(?::text[] || ?::text[]) AS name, LATERAL (SELECT CASE
+        WHEN lower(name) NOT IN (SELECT lower(s.name) FROM pg_settings s WHERE s.name !~ '[.]' OR source = 'default')
         THEN current_setting(name, true) END) AS found (value)
       WHERE value <> ''
+      """;
+
+  private static final String OF_EXTENSIONS =
+      """
+      pg_trgm.similarity_threshold pg_trgm.word_similarity_threshold pg_trgm.strict_word_similarity_threshold
+      hnsw.ef_search hnsw.iterative_scan hnsw.max_scan_tuples hnsw.scan_mem_multiplier
+      ivfflat.probes ivfflat.iterative_scan ivfflat.max_probes isn.weak
+      plpgsql.variable_conflict plpgsql.check_asserts plpgsql.extra_errors plpgsql.extra_warnings
+      plpgsql.print_strict_params plperl.use_strict postgis.enable_outdb_rasters postgis.gdal_enabled_drivers
       """;
 
   private CustomSettings() {}
@@ -26,7 +36,9 @@ public final class CustomSettings {
   public static Map<String, String> of(Database database, Catalog code) {
     var digests = new TreeMap<String, String>();
     Object names = new SettingNames(code).spelt.toArray(String[]::new);
-    database.rows(DIGESTS, names).forEach(row -> digests.put(row.get(0), row.get(1)));
+    database
+        .rows(DIGESTS, names, OF_EXTENSIONS.strip().split("\\s+", -1))
+        .forEach(row -> digests.put(row.get(0), row.get(1)));
     return digests;
   }
 }
