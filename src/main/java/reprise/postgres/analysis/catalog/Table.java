@@ -366,6 +366,11 @@ public final class Table {
         || (checkMask & mask(List.of(column))) != 0;
   }
 
+  /** The columns that a CHECK names. */
+  public long checkedMask() {
+    return checkMask;
+  }
+
   /** The columns that share a CHECK or a unique index with others that a write may change. */
   public long checkedWith(long changes) {
     return ((changes & checkMask) == 0 ? 0 : checkMask)

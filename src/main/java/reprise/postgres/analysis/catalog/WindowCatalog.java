@@ -56,10 +56,12 @@ final class WindowCatalog {
   private final List<Catalog.Sequence> sequences = new ArrayList<>();
   private final Map<String, Integer> versions = new HashMap<>();
   private final KeyChanges keyChanges;
+  private final UnspelledFills unspelled;
 
   WindowCatalog(Catalog start, Catalog end, Stream<String> statements) {
     ends = start.union(end);
     parser = ends.parser();
+    unspelled = new UnspelledFills(start, end);
     Map<String, Set<Long>> before = oidsByName(start);
     keyChanges = new KeyChanges(before.keySet(), oidsByName(end).keySet());
     oidsByName(end)
@@ -72,6 +74,7 @@ final class WindowCatalog {
         .distinct()
         .limit(MAX_STATEMENTS)
         .forEach(this::readStatement);
+    relations.addAll(unspelled.beside(relations));
   }
 
   Catalog catalog() {
@@ -178,7 +181,8 @@ final class WindowCatalog {
         && lasting.contains(table)) {
       return;
     }
-    if (temporary || !definition.clauses().isEmpty()) {
+    unspelled.note(table, temporary, clauses(definition, Clause.Copy.class, it -> it));
+    if (temporary || !definition.clauses().stream().allMatch(Clause.Copy.class::isInstance)) {
       relations.add(relation(table, temporary, definition));
     }
     for (Clause.Parent link : clauses(definition, Clause.Parent.class, it -> it)) {
@@ -232,7 +236,7 @@ final class WindowCatalog {
         false);
   }
 
-  private static Catalog.Column column(String name, String fill, boolean derived) {
+  static Catalog.Column column(String name, String fill, boolean derived) {
     return new Catalog.Column(name, 0, 0, true, fill, derived, false);
   }
 

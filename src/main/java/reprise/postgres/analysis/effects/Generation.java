@@ -2,6 +2,7 @@ package reprise.postgres.analysis.effects;
 
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The values that a statement has the database make up, and its other uses of sequences. */
@@ -16,6 +17,9 @@ public final class Generation {
 
   public final Set<String> asksAfterDrawing = new HashSet<>(0);
 
+  /** The names of the relations that it inserts into. */
+  public final Set<String> targets = new HashSet<>(0);
+
   /** It may read or set a sequence without drawing from it. */
   public boolean peeksAtSequences;
 
@@ -27,4 +31,12 @@ public final class Generation {
 
   /** It uses a value that is not recorded, and is neither a time nor a new identifier. */
   public boolean erratic;
+
+  /** It gives an identity a value that the server ignores or refuses, and its stand-in takes. */
+  public boolean defiesIdentity;
+
+  /** The columns, and the code, that draw from the same sequence as this one. */
+  public List<Effects.Generated> drawers(Effects.Generated value) {
+    return values.stream().filter(it -> it.sequence().equals(value.sequence())).toList();
+  }
 }

@@ -29,7 +29,7 @@ public final class OwnWrite {
   public final Table table;
 
   /** Whether a row that it proposes may leave no change. */
-  public boolean dropsRows;
+  public final boolean dropsRows;
 
   /** The columns that no trigger sets. */
   private final Set<String> stored = new HashSet<>();
@@ -101,7 +101,39 @@ public final class OwnWrite {
   /** What the statement gave a column in that change, or null if that is not known. */
   public @Nullable String given(RowChange change, String column) {
     String cell = stored.contains(column) ? change.after().get(column) : null;
-    return "".equals(cell) ? null : cell;
+    return cell == null || cell.isEmpty() || !canBeListed(cell) ? null : cell;
+  }
+
+  /** Whether a replay can tell the value from the marks in a list of given ones. */
+  public static boolean canBeListed(String value) {
+    return !value.equals(UNUSED) && value.indexOf('\u001F') < 0;
+  }
+
+  /**
+   * Whether what a client's upsert proposed for a column may have had an effect, though the row
+   * that it updated has another value there.
+   */
+  public static boolean hidesProposal(Schema schema, Effects effects, Table table, String column) {
+    OwnWrite own = effects.ownWrite;
+    if (places(effects.command, "conflict").length == 0
+        || effects.count(table, Effects.Mode.UPDATE) == 0
+        || (own != null && own.copied.contains(column) && own.stored.contains(column))) {
+      return false;
+    }
+    long used = proposalsUsed(table, effects.command) | new Triggers(schema, table).usedEarly();
+    for (Catalog.Column it : table.filled()) {
+      used |= it.derived() && (used & table.bit(it)) != 0 ? table.mentioned(it.fill()) : 0;
+    }
+    return ((used | table.checkedMask()) & table.maskOrAll(List.of(column))) != 0;
+  }
+
+  private static long proposalsUsed(Table table, Tokens sql) {
+    long used = 0;
+    for (int at : places(sql, "excluded")) {
+      boolean named = sql.is(at + 1, ".") && table.hasColumn(sql.name(at + 2));
+      used |= named ? table.mask(List.of(sql.name(at + 2))) : Table.ALL;
+    }
+    return used;
   }
 
   /** What an INSERT proposed for a column in each of those changes, or none if that is unknown. */
@@ -121,9 +153,6 @@ public final class OwnWrite {
   }
 
   private void followProposals(Command.Insert upsert, Tokens sql, long readByTriggers) {
-    for (int at : places(sql, "conflict")) {
-      dropsRows |= sql.from(at).has("where");
-    }
     for (Command.Assignment it : upsert.assignments()) {
       if (!it.partial()
           && it.value()
@@ -131,14 +160,7 @@ public final class OwnWrite {
         copied.add(it.columns().getFirst());
       }
     }
-    var used = new HashSet<String>();
-    for (int at : places(sql, "excluded")) {
-      if (!sql.is(at + 1, ".") || !table.hasColumn(sql.name(at + 2))) {
-        return;
-      }
-      used.add(sql.name(at + 2));
-    }
-    long decisive = readByTriggers | table.mask(used);
+    long decisive = readByTriggers | proposalsUsed(table, sql);
     for (int at : places(sql, "conflict")) {
       // The arbiter's columns, if it lists them and has no predicate.
       Tokens listed = sql.is(at + 1, "(") ? sql.inside(at + 1) : null;

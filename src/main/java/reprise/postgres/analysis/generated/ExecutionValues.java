@@ -92,6 +92,7 @@ public final class ExecutionValues {
     effects.generation.values.stream()
         .sorted(Comparator.comparing(value -> value.sequence().isEmpty()))
         .forEach(call.outcome.failed() ? this::withhold : this::recover);
+    sparesMayFail |= effects.generation.defiesIdentity && !call.outcome.failed();
   }
 
   /** Whether the statement's own code, or a constraint, gets a value that is not known. */
@@ -271,12 +272,8 @@ public final class ExecutionValues {
       draw = new Exchange.Draw(draw.sequence(), Long.MIN_VALUE, draw.count(), draw.last());
     }
     Table table = value.table();
-    List<String> values = table == null ? selected(draw) : returned(value);
-    if (values.isEmpty() && table != null) {
-      values = insertedDraws(table, value, draw);
-      values = writesOutOfOrder(table) ? asDrawn(values, step, draw) : values;
-    }
-    if (values.isEmpty() && table != null) {
+    List<String> values = shownDraws(value, step, draw);
+    if (values.isEmpty() && table != null && effects.generation.drawers(value).size() == 1) {
       values = draw.count() > 0 ? writer.drawn(table, value, draw) : allDraws(table, value, step);
       fromLastRows |= !values.isEmpty();
     }
@@ -347,10 +344,34 @@ public final class ExecutionValues {
                 .count();
   }
 
-  private List<String> insertedDraws(Table table, Effects.Generated value, Exchange.Draw draw) {
-    List<String> values =
-        showsDraws(table, value) ? writer.inserted(table, value, effects, call) : List.of();
-    return draw.count() < 0 || draw.count() == values.size() ? values : List.of();
+  /**
+   * All of its draws from a sequence in their order, if its result or its row changes show those of
+   * each column that draws from it. Otherwise none.
+   */
+  private List<String> shownDraws(Effects.Generated value, long step, Exchange.Draw draw) {
+    List<Effects.Generated> drawers = effects.generation.drawers(value);
+    boolean shared = drawers.size() > 1;
+    var all = new ArrayList<String>();
+    boolean inOrder = !shared;
+    for (Effects.Generated drawer : drawers) {
+      Table table = drawer.table();
+      if (table == null) {
+        return shared ? List.of() : selected(draw);
+      }
+      List<String> values = shared && !showsDraws(table, drawer) ? List.of() : returned(drawer);
+      if (values.isEmpty() && showsDraws(table, drawer)) {
+        values = writer.inserted(table, drawer, effects, call);
+        inOrder &= !writesOutOfOrder(table);
+      }
+      if (values.isEmpty()) {
+        return List.of();
+      }
+      all.addAll(values);
+    }
+    if (draw.count() >= 0 && draw.count() != all.size()) {
+      return List.of();
+    }
+    return inOrder ? all : asDrawn(all, step, draw);
   }
 
   /** A COPY makes its values row by row, and writes the rows partition by partition. */
@@ -405,13 +426,18 @@ public final class ExecutionValues {
     }
     List<String> values = returned(value);
     values = values.isEmpty() ? writer.inserted(table, value, effects, call) : values;
+    values = canBeListed(values) ? values : List.of();
     values = values.isEmpty() ? proposed(value, true) : values;
     boolean shown = !values.isEmpty();
     List<Effects.Access> inserts =
         effects.accesses.stream()
             .filter(access -> access.table() == table && access.mode() == Effects.Mode.INSERT)
             .toList();
-    if (values.isEmpty() && writer.committed && inserts.size() == 1 && inserts.getFirst().own()) {
+    if (values.isEmpty()
+        && writer.committed
+        && inserts.size() == 1
+        && inserts.getFirst().own()
+        && !OwnWrite.hidesProposal(schema, effects, table, value.column())) {
       RowReach rows = inserts.getFirst().rows();
       boolean serial =
           rows instanceof RowReach.Keys(var keys)
@@ -419,10 +445,18 @@ public final class ExecutionValues {
       values = writer.survivors.byKey(table, value.column(), rows(table, rows), !serial);
     }
     values = values.isEmpty() ? writer.all(table, value) : values;
+    values = shown || canBeListed(values) ? values : List.of();
     fromLastRows |= !shown && !values.isEmpty();
     writer.noteGiven(value);
     given.add(new Given(target.qualified(), value.column(), values));
+    for (String copy : WritingTransaction.adopted(table, effects)) {
+      given.add(new Given(copy, value.column(), values));
+    }
     return values.size() == 1 || (!values.isEmpty() && keepsOrder() && !writesOutOfOrder(table));
+  }
+
+  private static boolean canBeListed(List<String> values) {
+    return values.stream().allMatch(OwnWrite::canBeListed);
   }
 
   /**
@@ -470,18 +504,23 @@ public final class ExecutionValues {
   /** A column's values for all of the statement's rows, if RETURNING gave them. Otherwise none. */
   private List<String> returned(Effects.Generated value) {
     Table table = value.table();
-    Catalog.Relation root = table == null ? null : target(table).orElse(null);
-    boolean drops =
-        effects.writing.skipsConflicts || (effects.ownWrite != null && effects.ownWrite.dropsRows);
-    boolean skipped = drops && call.outcome.rowCount() != effects.writing.listedRows;
-    if (root == null
-        || skipped
-        || mayHaveUnfetchedRows()
-        || !effects.writing.fixedOrder
-        || effects.generation.given.contains(value)) {
+    if (table == null || target(table).isEmpty()) {
       return List.of();
     }
-    return column(resultColumn(root, value.column()));
+    boolean skipped =
+        effects.writing.mayDropRows.contains(table)
+            && call.outcome.rowCount() != effects.writing.listedRows;
+    if (skipped
+        || mayHaveUnfetchedRows()
+        || !effects.writing.fixedOrder
+        || effects.count(table, Effects.Mode.INSERT) != 1
+        || effects.generation.given.contains(value)
+        || OwnWrite.hidesProposal(schema, effects, table, value.column())) {
+      return List.of();
+    }
+    // An insert into a partition or an heir shows that one's columns.
+    return column(
+        table.parts.stream().mapToInt(it -> resultColumn(it, value.column())).max().orElse(-1));
   }
 
   /** Of relations that share a name, a lone insert's result tells which it went to. */

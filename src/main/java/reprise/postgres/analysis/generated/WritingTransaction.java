@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.analysis.actual.ReturnedRows;
 import reprise.postgres.analysis.actual.TracedTable;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.effects.OwnWrite;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.Mends;
 import reprise.postgres.analysis.footprint.SearchPath;
@@ -196,12 +196,12 @@ public final class WritingTransaction {
   /** All that a statement made for a column, if its row changes show each. Otherwise none. */
   List<String> inserted(Table table, Effects.Generated value, Effects effects, Exchange call) {
     boolean droppedNone =
-        !mayDropRows(effects, table)
+        !effects.writing.mayDropRows.contains(table)
             || (effects.writing.listedRows > 0
                 && effects.writing.listedRows == call.outcome.rowCount()
                 && effects.accesses.stream().anyMatch(it -> it.own() && it.table() == table));
     if (!droppedNone
-        || !ownsEach(effects, value)
+        || effects.isObscure()
         || effects.generation.given.contains(value)
         || effects.maySubcommit()
         || effects.count(table, Effects.Mode.INSERT) != 1) {
@@ -284,15 +284,25 @@ public final class WritingTransaction {
   /** Whether each value that a statement takes ends up in a row, and each of its rows has one. */
   private static boolean storesEach(Effects effects, Table table, Effects.Generated value) {
     return ownsEach(effects, value)
+        && !effects.command.is(0, "reset", "all")
+        && adopted(table, effects).isEmpty()
         && (effects.count(table, Effects.Mode.INSERT) == 0
-            || (!mayDropRows(effects, table) && !effects.generation.given.contains(value)));
+            || (!effects.writing.mayDropRows.contains(table)
+                && !effects.generation.given.contains(value)));
   }
 
-  private static boolean mayDropRows(Effects effects, Table table) {
-    OwnWrite own = effects.ownWrite;
-    return (own != null && own.table == table)
-        ? own.dropsRows
-        : effects.writing.mayDropRows.contains(table);
+  /**
+   * The partitions that a statement inserts into by their own names, and that the capture may have
+   * made as copies. The defaults of those ask for values under their own names.
+   */
+  static List<String> adopted(Table table, Effects effects) {
+    return table.definitions.size() == table.parts.size()
+        ? List.of()
+        : table.parts.stream()
+            .filter(
+                it -> !it.ancestors().isEmpty() && effects.generation.targets.contains(it.name()))
+            .map(Catalog.Relation::qualified)
+            .toList();
   }
 
   /** Whether no other column or code of a statement can take such a value. */

@@ -1,7 +1,6 @@
 package reprise.postgres.analysis.walk;
 
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import reprise.postgres.analysis.catalog.Catalog;
@@ -25,7 +24,7 @@ public final class DdlCommands {
   private static final Set<String> UNLEARNED =
       Tokens.words("rule extension aggregate operator cast event");
 
-  private static final Set<String> BEFORE_COLUMN = Tokens.words("alter column");
+  private static final Set<String> STEPS = Tokens.words("increment cache");
   private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
   private static final Set<String> BEFORE_TEMPORARY =
       Tokens.words("create replace local global into");
@@ -62,8 +61,7 @@ public final class DdlCommands {
       effects.doubts.add(Doubt.SCHEMA_CHANGE);
     }
     boolean alters = sql.is(0, "alter");
-    if (sql.has("including")
-        || (alters && definition.clauses().stream().anyMatch(DdlCommands::draws))) {
+    if (alters && definition.clauses().stream().anyMatch(DdlCommands::draws)) {
       effects.doubts.add(Doubt.GENERATED);
     }
     if (alters || sql.slice(0, 3).has("index")) {
@@ -158,25 +156,16 @@ public final class DdlCommands {
     return sql.isAny(kind, UNLEARNED)
         || (sql.is(kind, "domain") && !definition.expressions().isEmpty() && callsRoutine(sql))
         || (sql.is(0, "alter") && sql.has("rename") && !sql.is(kind, "index"))
-        || (sql.is(0, "alter", "table") && altersIdentity(definition))
+        || (sql.is(0, "alter", "table") && hidesDraws(sql))
         || (!definition.clauses().stream().allMatch(Clause.Column.class::isInstance)
             && !schema.knows(definition));
   }
 
-  /**
-   * A replay has turned each identity into a default, which takes other changes. Only the fill of
-   * an identity has no cast.
-   */
-  private boolean altersIdentity(Command.Definition definition) {
-    Tokens sql = definition.words();
-    List<String> identities =
-        schema.table(definition.tables().getFirst()).filled().stream()
-            .filter(column -> column.fill().matches("nextval\\('.*'\\)") && column.number() > 0)
-            .map(Catalog.Column::name)
-            .toList();
+  /** Whether it makes an identity, or gives one other steps than the catalogs may show. */
+  private static boolean hidesDraws(Tokens sql) {
     return sql.has("add", "generated")
         || IntStream.range(0, sql.size())
-            .anyMatch(i -> sql.isAny(i - 1, BEFORE_COLUMN) && identities.contains(sql.name(i)));
+            .anyMatch(i -> sql.is(i - 1, "set") && sql.isAny(i, STEPS));
   }
 
   private boolean callsRoutine(Tokens sql) {

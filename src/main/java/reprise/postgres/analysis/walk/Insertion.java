@@ -36,6 +36,20 @@ public final class Insertion {
     return insert.rows() != null && rows.isEmpty();
   }
 
+  /** Whether a conflict or a condition may leave out a row that has got its defaults. */
+  boolean mayDropRows() {
+    return insert.onConflict() == Command.OnConflict.SKIP
+        || insert.filtersUpdates()
+        || (insert.rows() == null && !insert.conditions().isEmpty());
+  }
+
+  /** Whether it may give the column a value other than DEFAULT. */
+  boolean mayGive(String column) {
+    return (rows.isEmpty() || columns.isEmpty())
+        ? insert.columns().isEmpty() || insert.columns().contains(column)
+        : columns.contains(column) && givesSometimes(column);
+  }
+
   /** Whether some of its rows may leave a column to its default. */
   public boolean mayOmit(String column) {
     int index = columns.indexOf(column);

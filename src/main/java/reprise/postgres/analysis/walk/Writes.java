@@ -48,6 +48,11 @@ public final class Writes {
         : "";
   }
 
+  /** Of a catalog's fills, only that of an identity has no cast. */
+  public static boolean isIdentity(Catalog.Column column) {
+    return column.number() > 0 && column.fill().matches("nextval\\('.*'\\)");
+  }
+
   /** Gives the rows that it adds. {@code uses} are the columns that the statement reads back. */
   RowReach insert(Insertion insertion, KeyFinder keys, long uses, boolean own) {
     Table table = insertion.table;
@@ -79,6 +84,10 @@ public final class Writes {
       analysis.selections.ofWritten(effects.accesses.getLast());
     }
     for (Catalog.Column column : table.filled()) {
+      effects.generation.defiesIdentity |=
+          insertion.insert.overridesUser()
+              && isIdentity(column)
+              && insertion.mayGive(column.name());
       boolean omitted = insertion.mayOmit(column.name());
       boolean given = insertion.givesSometimes(column.name());
       if (column.derived() || omitted) {
@@ -89,7 +98,9 @@ public final class Writes {
         effects.generation.given.add(generated(table, column));
       }
     }
-    if (skips || table.all(Catalog.Relation::triggers).stream().anyMatch(triggers::maySkipRow)) {
+    effects.generation.targets.add(insertion.insert.target().name());
+    if (insertion.mayDropRows()
+        || table.all(Catalog.Relation::triggers).stream().anyMatch(triggers::maySkipRow)) {
       effects.writing.mayDropRows.add(table);
     }
     for (Catalog.ForeignKey reference : table.all(Catalog.Relation::foreignKeys)) {

@@ -77,9 +77,13 @@ final class GivenValues {
 
   /**
    * A sequence's last value is listed like the others, which {@code reprise.redraw} takes faster.
+   * An empty one must not look like the list's end.
    */
   private static String list(Given given) {
     String list = String.join(SEPARATOR, given.values());
+    if (!given.values().isEmpty() && given.values().getLast().isEmpty()) {
+      return list + SEPARATOR;
+    }
     int colon = given.column().isEmpty() ? list.lastIndexOf(':') : -1;
     if (colon < 0) {
       return list;

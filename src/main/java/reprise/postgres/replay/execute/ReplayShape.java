@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
+import reprise.postgres.sql.text.AmendedCommands;
 import reprise.postgres.sql.text.DatabaseName;
 import reprise.postgres.sql.text.PreparedTexts;
 import reprise.postgres.sql.text.Repeatable;
@@ -39,6 +40,7 @@ public final class ReplayShape {
   final @Nullable String lockCheck;
 
   final @Nullable SetCommand setting;
+  final AmendedCommands amendments;
 
   /** Whether it may change a setting otherwise than by SET. */
   final boolean setsByName;
@@ -90,6 +92,7 @@ public final class ReplayShape {
     lockCheck = verb == Verb.LOCK ? withoutWaiting(sql) : null;
     setting =
         SetCommand.of(sql).filter(it -> it.form() != SetCommand.Form.FROM_CURRENT).orElse(null);
+    amendments = AmendedCommands.around(sql);
     resetsUser = SessionSetup.resetsUser(sql);
     canBeExplained =
         (verb == Verb.QUERY || verb == Verb.DATA)

@@ -92,6 +92,7 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
         && !work.expected().failed()
         && !shape.needsAnswer
         && !shape.setsByName
+        && shape.amendments.isEmpty()
         && !setsOwnSetting(shape)
         && (shape.inline || work.call().arguments().isEmpty())
         && !work.call().statement().resultFormats().contains(1);
@@ -331,7 +332,9 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
         attempt.infersApart(call.statement(), directions)
             ? attempt.translate(call.statement().parameterTypes())
             : null;
+    amend(shape.amendments.before(), answer);
     link.send(sql(call), typesOf(call.statement()), declared, call, directions, answer);
+    amend(shape.amendments.after(), answer);
     answer.resetsUser = shape.resetsUser;
     if (shape.verb == Verb.COPY) {
       link.sendCopy(CopyData.decode(directions.inputs.copyData), attempt::copyPiece);
@@ -339,6 +342,15 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
     GivenValues.takeBack(link, directions, attempt.ticket.databaseName().setter());
     if (shape.setsByName) {
       takeBackTimeouts(call);
+    }
+  }
+
+  private void amend(String command, Answer answer) {
+    if (!command.isEmpty()) {
+      link.send(
+          new Sql(command, directions.is(Directions.Flag.FOREIGN_TEXT)),
+          List.of(),
+          answer::noteError);
     }
   }
 

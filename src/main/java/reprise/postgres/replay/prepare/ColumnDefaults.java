@@ -1,7 +1,10 @@
 package reprise.postgres.replay.prepare;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.connection.Database;
@@ -12,11 +15,21 @@ import reprise.postgres.sql.text.Repeatable;
 public final class ColumnDefaults {
   static final String TAKE = "reprise.take";
 
+  /** The types of columns whose values stay the same if they are read as another and assigned. */
+  private static final Pattern READABLE =
+      Pattern.compile(
+          "(text|character varying) as .*|bpchar as (text|character"
+              + " varying)|(smallint|integer|bigint) as"
+              + " (integer|bigint)|(smallint|integer|bigint|numeric|real|double precision) as"
+              + " (numeric|double precision)|(date|timestamp without time zone) as timestamp with"
+              + " time zone");
+
   private final Database database;
   private final DatabaseName name;
   private final Schema production;
   private final Schema test;
   private final ReplacedValues replaced;
+  private final Map<String, String> types = new HashMap<>();
 
   public ColumnDefaults(
       Database database, Schema production, Schema test, ReplacedValues replaced) {
@@ -62,16 +75,50 @@ public final class ColumnDefaults {
     if (!test.isVolatile(column.fill()) && !(cutOff && production.isVolatile(column.fill()))) {
       return fill;
     }
-    String type =
+    String type = typeToGive(table, column, fill);
+    String given =
+        "%s('%d'::oid, %s)".formatted(TAKE, owner(table), Database.literal(column.name()));
+    return cutOff
+        ? "coalesce(reprise.instead(%s, NULL::%s), (%s)::%s)".formatted(given, type, fill, type)
+        : "reprise.instead(%s, (%s)::%s)".formatted(given, fill, type);
+  }
+
+  /**
+   * The expression's own type, which is what a later change of the column's type casts from, if the
+   * column's values can be read as that. Otherwise the column's.
+   */
+  private String typeToGive(Catalog.Relation table, Catalog.Column column, String fill) {
+    String declared =
         database.text(
             "SELECT format_type(atttypid, -1) FROM pg_attribute WHERE attrelid = ? AND attnum = ?",
             table.oid(),
             column.number());
-    String given =
-        "%s(%s, %s)"
-            .formatted(TAKE, Database.literal(table.qualified()), Database.literal(column.name()));
-    return cutOff
-        ? "coalesce(%s::%s, (%s)::%s)".formatted(given, type, fill, type)
-        : "reprise.instead(%s, (%s)::%s)".formatted(given, fill, type);
+    String own = types.computeIfAbsent(fill, this::baseType);
+    String stored = types.computeIfAbsent("NULL::" + declared, this::baseType);
+    return own.equals(stored) || READABLE.matcher(stored + " as " + own).matches() ? own : declared;
+  }
+
+  /** The expression does not run. */
+  private String baseType(String expression) {
+    database.execute(
+        "CREATE OR REPLACE FUNCTION reprise.type_of_default() RETURNS text LANGUAGE sql AS "
+            + Database.literal(
+                "SELECT format_type(pg_typeof(CASE WHEN false THEN %s END), -1)"
+                    .formatted(expression)));
+    return database.text("SELECT reprise.type_of_default()");
+  }
+
+  /**
+   * A table gets values under the name of its root. Its OID is no regclass in a default, which
+   * would then depend on it.
+   */
+  private long owner(Catalog.Relation table) {
+    List<Catalog.Relation> roots = production.table(table.name()).roots();
+    return roots.size() == 1 && !table.ancestors().isEmpty()
+        ? database.number(
+            "SELECT coalesce(to_regclass(?)::oid::bigint, ?)",
+            roots.getFirst().qualified(),
+            table.oid())
+        : table.oid();
   }
 }

@@ -1,9 +1,11 @@
 package reprise.postgres.replay.prepare;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import reprise.postgres.connection.Database;
 import reprise.postgres.replay.database.AsRestored;
+import reprise.postgres.sql.text.AmendedCommands;
 import reprise.postgres.sql.text.DatabaseName;
 import reprise.postgres.sql.text.Repeatable;
 import reprise.postgres.state.base.LiftedChecks;
@@ -39,6 +41,10 @@ public final class StandIns {
       WHERE pg_get_expr(adbin, adrelid) ~ 'reprise[.]nextval[(].*, true[)]';
       CALL reprise.define_identity_stand_in()
       """;
+
+  /** PostgreSQL's pattern for an identifier. */
+  private static final String WORD =
+      "(?:\"[^\"]+\")+|(?:[a-zA-Z_]|[^\\x01-\\x7f])(?:[\\w$]|[^\\x01-\\x7f])*";
 
   private final Database database;
   private final DatabaseName name;
@@ -93,6 +99,8 @@ public final class StandIns {
     defaults.install();
     Identities.convert(database, replaced);
     database.execute(NOTE_IDENTITIES);
+    standIns.commands();
+    standIns.domains();
     standIns.code();
     standIns.policies();
     standIns.triggers();
@@ -101,6 +109,29 @@ public final class StandIns {
     Fences.survey(database, standIns.name);
     database.execute("COMMENT ON SCHEMA reprise IS " + Database.literal(token));
     database.execute("ALTER SEQUENCE reprise.extra_draw RESTART; COMMIT");
+  }
+
+  private void commands() {
+    String script = Database.script(StandIns.class, "commands.sql");
+    for (Map.Entry<String, String> pattern : AmendedCommands.PATTERNS.entrySet()) {
+      script = script.replace(pattern.getKey(), pattern.getValue());
+    }
+    database.execute(
+        script
+            .replace("{name}", "(?:{word})(?:\\s*[.]\\s*(?:{word}))*")
+            .replace("{word}", WORD)
+            .replace("{setter}", name.setter()));
+  }
+
+  /** For the columns that the replay makes. */
+  private void domains() {
+    rewrite(
+        """
+        SELECT format('ALTER DOMAIN %s SET DEFAULT %s', t.oid::regtype, pg_get_expr(typdefaultbin, 0))
+        FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+        WHERE typtype = 'd' AND typdefaultbin IS NOT NULL AND pg_has_role(typowner, 'USAGE') AND
+        """
+            + OURS);
   }
 
   private void code() {

@@ -1,6 +1,7 @@
 package reprise.postgres.sql.parse;
 
 import java.util.List;
+import java.util.Set;
 
 /** A part of a definition that decides what later statements do. Code is given as its text. */
 public sealed interface Clause {
@@ -8,7 +9,16 @@ public sealed interface Clause {
   record Column(String name) implements Clause {}
 
   /** A column's default, identity or generating expression. */
-  record Fill(String column, String expression, boolean derived) implements Clause {}
+  record Fill(String column, String expression, boolean derived) implements Clause {
+    /** The sequence is named as the server names it, unless that name is taken. */
+    public static Fill fromOwnSequence(String table, String column) {
+      String sequence = "\"" + (table + "_" + column + "_seq").replaceAll("[\"']", "$0$0") + "\"";
+      return new Fill(column, "nextval('" + sequence + "')", false);
+    }
+  }
+
+  /** A LIKE that takes more than columns. {@code included} has its words, such as defaults. */
+  record Copy(String source, Set<String> included) implements Clause {}
 
   /** A foreign key. */
   record Reference(String parent, List<String> columns, boolean acts, boolean setsDefault)

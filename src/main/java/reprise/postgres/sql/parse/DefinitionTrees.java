@@ -1,6 +1,7 @@
 package reprise.postgres.sql.parse;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -27,6 +28,7 @@ import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Drop_statement
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Function_actions_commonContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Function_returnContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Identity_bodyContext;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Like_optionContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Only_table_multiplyContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Partition_table_valueContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Schema_qualified_nameContext;
@@ -34,6 +36,7 @@ import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Select_stmtCon
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Set_def_columnContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.StatementContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Table_actionContext;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Table_column_defContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Table_column_definitionContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Table_deferrableContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Table_initialy_immedContext;
@@ -45,6 +48,8 @@ import reprise.postgres.sql.text.Tokens;
 final class DefinitionTrees {
   private static final Set<String> SERIALS =
       Tokens.words("serial bigserial smallserial serial2 serial4 serial8");
+  private static final Set<String> COPIED =
+      Tokens.words("defaults identity generated constraints indexes");
   private static final Set<String> TIMING =
       Tokens.words("before instead insert update delete truncate row");
 
@@ -126,6 +131,7 @@ final class DefinitionTrees {
           drawFromOwnSequence(table);
         }
       }
+      case Table_column_defContext it when !it.like_option().isEmpty() -> copy(it);
       case Table_of_type_column_defContext it -> column = Nodes.name(it.identifier());
       case Alter_view_actionContext it -> column = Nodes.name(it.column_name);
       case Table_actionContext it -> {
@@ -151,10 +157,24 @@ final class DefinitionTrees {
     }
   }
 
-  /** The sequence is named as the server names it, unless that name is taken. */
   private void drawFromOwnSequence(String table) {
-    String sequence = "\"" + (table + "_" + column + "_seq").replaceAll("[\"']", "$0$0") + "\"";
-    clauses.add(new Clause.Fill(column, "nextval('" + sequence + "')", false));
+    clauses.add(Clause.Fill.fromOwnSequence(table, column));
+  }
+
+  private void copy(Table_column_defContext like) {
+    var included = new HashSet<String>();
+    for (Like_optionContext option : like.like_option()) {
+      Set<String> parts =
+          option.ALL() != null
+              ? COPIED
+              : Set.of(option.getStop().getText().toLowerCase(Locale.ROOT));
+      if (option.INCLUDING() != null) {
+        included.addAll(parts);
+      } else {
+        included.removeAll(parts);
+      }
+    }
+    clauses.add(new Clause.Copy(Nodes.name(like.schema_qualified_name()), included));
   }
 
   private void constraint(Constr_bodyContext node) {

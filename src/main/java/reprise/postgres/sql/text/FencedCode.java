@@ -23,7 +23,7 @@ final class FencedCode {
   private static final Set<String> CONTEXTS = Set.of("pg_context", "pg_exception_context");
   private static final Pattern MAY_CHANGE_USER =
       Pattern.compile(
-          "(?is)authorization|set_config|u&|\\\\|\\bset\\b.*\\brole\\b|\\b(do|function|procedure|%s|%s)\\b"
+          "(?is)authorization\\b|set_config\\b|u&|\\\\|\\bset\\b.*\\brole\\b|\\b(do|function|procedure|%s|%s)\\b"
               .formatted(QueryRunners.builtIn(), QueryRunners.ofExtensions()));
 
   private final String text;
@@ -45,7 +45,7 @@ final class FencedCode {
     if (!language.equals("plpgsql") && !language.equals("sql")) {
       return body;
     }
-    var fenced = new FencedCode(body);
+    var fenced = new FencedCode(AmendedCommands.in(body));
     fenced.replaceChangesOfUser(borrowsRoles);
     if (language.equals("plpgsql")) {
       fenced.checkDynamicSql();

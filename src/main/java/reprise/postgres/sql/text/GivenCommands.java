@@ -63,6 +63,12 @@ public final class GivenCommands {
     return body.is(at, Token.Kind.STRING) && body.isAny(at + 1, AFTER_TEXT);
   }
 
+  /** Whether the string at the index spells out all of an EXECUTE's commands. */
+  static boolean isWholeAt(Tokens body, int index) {
+    int at = body.is(index - 2, "format", "(") ? index - 2 : index;
+    return body.is(at - 1, "execute") && spellsAll(body, at);
+  }
+
   /** Within quotes or a comment, a literal can end those and go on as code. */
   private static boolean takesOnlyLiterals(String format) {
     String sample = "'\0'";

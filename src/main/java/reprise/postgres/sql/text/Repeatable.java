@@ -74,6 +74,7 @@ public final class Repeatable {
             standIns && isBody(sql, i) && database.known()
                 ? FencedCode.of(sql, code, database.borrowsRoles())
                 : code;
+        code = GivenCommands.isWholeAt(sql, i) ? AmendedCommands.in(code) : code;
         replacement = code.equals(sql.string(i)) ? null : dollarQuoted(code);
       } else if (database.qualifies(sql, i)) {
         last++;
@@ -126,7 +127,7 @@ public final class Repeatable {
     return "/*" + written.replaceAll("[*/]", "") + "*/";
   }
 
-  private static String dollarQuoted(String code) {
+  static String dollarQuoted(String code) {
     String tag = "$reprise$";
     while (code.contains(tag)) {
       tag = "$_" + tag.substring(1);

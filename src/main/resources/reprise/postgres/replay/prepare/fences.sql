@@ -125,7 +125,7 @@ DECLARE
   taken text[] COLLATE "C";
 BEGIN
   -- No change of user can do without one of these words, however its quotes are read.
-  IF words ~* $$set_config|authorization|u&|{runners}|{other runners}$$ THEN
+  IF words ~* $$\m(set_config|session_authorization|{runners}|{other runners})\M|u&|\msession\M.*\mauthorization\M$$ THEN
     PERFORM reprise.require_own_logins();
   ELSIF words ~* $$\m(do|function|procedure|routine|role)\M$$
     AND words !~* $$^[\s(]*(select|insert|update|delete|merge|with)\M[^;]*;?\s*\Z$$
@@ -142,8 +142,8 @@ BEGIN
   -- Reading runs takes a second a megabyte, so a glance that sees too much rules most commands out.
   words := replace(CASE WHEN words ~ '[$]\w*[$]' THEN words || ';' || regexp_replace(words, comment, ' ', 'g')
     ELSE regexp_replace(words, '("[^"]*")|' || string || '|' || comment, ' \1', 'g') END, '"', ' ');
-  IF words !~* outside AND words !~* $$\m(do|create|set_config|{runners}|{other runners})\M|u&|authorization|/\*|\*/$$ THEN
-    RETURN command;
+  IF words !~* outside AND words !~* $$\m(do|create|set_config|{runners}|{other runners})\M|u&|authorization\M|/\*|\*/$$ THEN
+    RETURN reprise.amended(command);
   END IF;
   command := regexp_replace(regexp_replace(command COLLATE "C",
     $$\m(crosstab\s*\(\s*)([$]\d+)(?=\s*[,)])$$, $$\1reprise.checked(\2)$$, 'gi'),
@@ -180,12 +180,12 @@ BEGIN
         $$reprise.\2\3$$, 'gi') ELSE run END, '' ORDER BY ordinality)
       FROM reprise.runs(command COLLATE "C") WITH ORDINALITY);
   END IF;
-  IF has_code OR words ~* $$\mu&|session(_|\s+)authorization|\m({other runners})\M$$
+  IF has_code OR words ~* $$\mu&|\msession(_|\s+)authorization\M|\m({other runners})\M$$
     OR (words ~* $$\m(set_config|{runners})\M$$ AND command COLLATE "C" ~* $$(?<!\mreprise\.)\m(set_config|{runners})\M$$)
   THEN
     PERFORM reprise.admit_unfenced();
   END IF;
-  RETURN command;
+  RETURN reprise.amended(command);
 END $body$;
 
 -- For an argument that turns out to be no text.
@@ -210,40 +210,54 @@ END $$;
 
 -- The server checks a change of user against the test URL's, and resets to that one. This takes the
 -- captured user for it. So does dropping a role, in a session that has only borrowed that user's.
-CREATE OR REPLACE FUNCTION reprise.set_config(text, text, boolean) RETURNS text LANGUAGE plpgsql AS $$
+-- It gives the setting and the value with which to do so.
+CREATE OR REPLACE FUNCTION reprise.user_setting(text, text) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
   login text := pg_catalog.current_setting('reprise.login', true);
   borrowed text := pg_catalog.current_setting('reprise.borrowed', true);
 BEGIN
   IF pg_catalog.lower($1) OPERATOR(pg_catalog.=) 'session_authorization' AND login IS NOT NULL THEN
     -- The session may have set another. This resets it to what the gateway gave at the login.
-    login := pg_catalog.set_config('reprise.login', NULL, true);
+    SET LOCAL reprise.login TO DEFAULT;
+    login := pg_catalog.current_setting('reprise.login');
   END IF;
   IF pg_catalog.lower($1 COLLATE "C") OPERATOR(pg_catalog.=) ANY ('{role, session_authorization}') AND borrowed IS NOT NULL THEN
     borrowed := coalesce(reprise.borrower(), session_user);
     PERFORM reprise.require_role($2);
   END IF;
   IF pg_catalog.lower($1) OPERATOR(pg_catalog.=) 'role' AND $2 OPERATOR(pg_catalog.=) 'none' THEN
-    PERFORM pg_catalog.set_config($1, coalesce(borrowed, $2), $3);
-    RETURN $2;
+    RETURN ARRAY[$1, coalesce(borrowed, $2)];
   ELSIF (pg_catalog.lower($1) OPERATOR(pg_catalog.=) 'session_authorization' AND login OPERATOR(pg_catalog.<>) '') IS NOT TRUE THEN
-    RETURN pg_catalog.set_config($1, $2, $3);
+    RETURN ARRAY[$1, $2];
   ELSIF $2 OPERATOR(pg_catalog.<>) login AND EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname OPERATOR(pg_catalog.=) $2)
       AND NOT (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname OPERATOR(pg_catalog.=) login) THEN
     -- The error that this gets is the server's own, as production's was.
     PERFORM FROM pg_catalog.pg_authid;
     RAISE insufficient_privilege;
   ELSIF borrowed = coalesce($2, login) THEN
-    RETURN pg_catalog.set_config('role', borrowed, $3);
+    RETURN ARRAY['role', borrowed];
   END IF;
-  RETURN pg_catalog.set_config($1, coalesce($2, login), $3);
+  RETURN ARRAY[$1, coalesce($2, login)];
 END $$;
 
-CREATE OR REPLACE PROCEDURE reprise.become(who text, locally boolean) LANGUAGE sql AS $$
-  SELECT reprise.set_config('session_authorization', who, locally)
-$$;
+CREATE OR REPLACE FUNCTION reprise.set_config(text, text, boolean) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  wanted text[] := reprise.user_setting($1, $2);
+  shown text := pg_catalog.set_config(wanted[1], wanted[2], $3);
+BEGIN
+  RETURN CASE WHEN pg_catalog.lower($1) OPERATOR(pg_catalog.=) 'role' AND $2 OPERATOR(pg_catalog.=) 'none' THEN $2 ELSE shown END;
+END $$;
+
+-- Stands for a command, which needs no right to call set_config.
+CREATE OR REPLACE PROCEDURE reprise.become(who text, locally boolean) LANGUAGE plpgsql AS $$
+DECLARE
+  wanted text[] := reprise.user_setting('session_authorization', who);
+BEGIN
+  EXECUTE pg_catalog.format('SET %s %I = %s', CASE WHEN locally THEN 'LOCAL' END, wanted[1],
+    coalesce(pg_catalog.quote_literal(wanted[2]), 'DEFAULT'));
+END $$;
 
 -- The database's default privileges may say otherwise.
 GRANT EXECUTE ON ROUTINE reprise.refuse, reprise.refuse_outside, reprise.runs, reprise.checked(text), reprise.checked(anyelement),
-  reprise.set_config, reprise.become, reprise.borrower, reprise.require_role, reprise.may_take,
+  reprise.user_setting, reprise.set_config, reprise.become, reprise.borrower, reprise.require_role, reprise.may_take,
   reprise.require_own_logins, reprise.admit_unfenced TO PUBLIC;

@@ -70,8 +70,9 @@ BEGIN
 END $$;
 
 -- Stands for a default that makes up a value. Being an argument, that is computed in any case.
+-- These settings alter how a value is read, and not how it is printed.
 CREATE OR REPLACE FUNCTION reprise.instead(given text, fresh anyelement) RETURNS anyelement
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET array_nulls = on SET xmloption = content AS $$
 BEGIN
   IF given IS NULL THEN
     RETURN fresh;

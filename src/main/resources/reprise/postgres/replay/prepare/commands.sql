@@ -1,0 +1,186 @@
+-- What keeps a replayed command from meeting the stand-ins. See AmendedCommands.java, which leads to these.
+
+-- The settings in which the present transaction has been given values.
+CREATE OR REPLACE FUNCTION reprise.given() RETURNS jsonb
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE filled (relation, col) AS (
+    SELECT attrelid, attname FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+    UNION SELECT inhparent, col FROM filled JOIN pg_inherits ON inhrelid = relation
+  )
+  SELECT jsonb_object_agg(slot, current_setting(slot, true)) FROM (
+    SELECT reprise.slot(relation, col) FROM filled
+    UNION SELECT reprise.slot(seqrelid, '') FROM pg_sequence
+    UNION SELECT reprise.slot('-', unnest('{calls, clock, object}'::text[]))
+    UNION SELECT 'reprise.now') AS slots (slot)
+  WHERE current_setting(slot, true) <> ''
+$$;
+
+-- A SET clause would put its setting back.
+CREATE OR REPLACE PROCEDURE reprise.reset_all() LANGUAGE plpgsql AS $$
+DECLARE
+  kept pg_catalog.jsonb := reprise.given();
+BEGIN
+  RESET ALL;
+  PERFORM {setter}(key, value, true) FROM pg_catalog.jsonb_each_text(kept);
+END $$;
+
+-- The first relation of that name on the path, but for one.
+CREATE OR REPLACE FUNCTION reprise.named(written text, path name[], but oid) RETURNS regclass
+LANGUAGE sql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+  SELECT c.oid::regclass FROM parse_ident(written) AS parts, CAST(parts[cardinality(parts) - 1] AS name) AS space,
+    pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE relname = parts[cardinality(parts)]::name AND c.oid <> but
+    AND CASE WHEN space = 'pg_temp' THEN n.oid = pg_my_temp_schema() ELSE coalesce(nspname = space, nspname = ANY (path)) END
+  ORDER BY array_position(path, nspname) LIMIT 1
+$$;
+
+-- A row that is visible though its transaction is under way is this one's.
+CREATE OR REPLACE FUNCTION reprise.is_new(relation regclass) RETURNS boolean
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT CASE WHEN later < 1 << 30 THEN pg_xact_status((own + later)::text::xid8) = 'in progress' ELSE false END
+  FROM pg_class c, CAST(pg_current_xact_id_if_assigned()::text AS bigint) AS own,
+    CAST((c.xmin::text::bigint - own) & 4294967295 AS bigint) AS later
+  WHERE c.oid = relation
+$$;
+
+-- Gives a table the defaults and identities that it would have taken from production's definitions.
+CREATE OR REPLACE PROCEDURE reprise.fit_new_table(made regclass, words text, path name[])
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  command text;
+BEGIN
+  FOR command IN
+    SELECT format('ALTER TABLE ONLY %s ALTER %I DROP DEFAULT', made, col) FROM reprise.converted(made), pg_class c
+    WHERE c.oid = made AND NOT (relispartition AND current_setting('server_version_num')::int >= 170000)
+    UNION ALL
+    -- A copy asks for values under its own name, and an heir under its root's.
+    SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', made, attname,
+      regexp_replace(fill, $$(reprise\.take\(+')\d+$$, $$\1$$ || made::oid))
+    FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum, pg_get_expr(adbin, adrelid) AS fill
+    WHERE adrelid = made AND attinhcount = 0 AND strpos(fill, 'reprise.take(') > 0
+    UNION ALL
+    SELECT reprise.identity_like(seq, made, col, '')
+    FROM regexp_matches(words COLLATE "C", $$[(,]\s*like\M\s*({name})([^,)]*)$$, 'gi') AS clause,
+      reprise.converted(reprise.named(clause[1] COLLATE "default", path, made))
+      JOIN pg_attribute ON attrelid = made AND attname = col AND attidentity = ''
+    WHERE clause[2] ~* $$including\s+(all|identity)(?!.*excluding\s+(?:all|identity))$$
+  LOOP
+    EXECUTE command;
+  END LOOP;
+END $body$;
+
+-- Makes identities again of the columns that a command alters, and notes them.
+CREATE OR REPLACE PROCEDURE reprise.revert_altered(relation regclass, words text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  identity record;
+  reverted text[] := '{}';
+BEGIN
+  FOR identity IN SELECT * FROM reprise.converted(relation)
+    WHERE seq::text = pg_get_serial_sequence(relation::text, col) AND col IN (
+      SELECT (parse_ident(clause[1]))[1]::name FROM regexp_matches(words COLLATE "C",
+        $$\malter\M\s*(?:column\M\s*)?({word})\s*\m(?:type|restart|drop|add|set(?!\s*(?:[(]|statistics|storage|compression|not)))\M$$,
+        'gi') AS clause)
+  LOOP
+    reverted := reverted || identity.seq::text;
+    CALL reprise.revert_identity(identity.seq, relation, identity.col);
+  END LOOP;
+  EXECUTE format('SET LOCAL reprise.reverted = %L', reverted);
+END $body$;
+
+CREATE OR REPLACE PROCEDURE reprise.convert_reverted() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  seq regclass;
+BEGIN
+  FOR seq IN SELECT objid FROM unnest(nullif(current_setting('reprise.reverted', true), '')::text[]) AS written
+    JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = to_regclass(written) AND deptype = 'i'
+  LOOP
+    CALL reprise.convert_identity(seq);
+    CALL reprise.define_identity_stand_in();
+  END LOOP;
+  SET LOCAL reprise.reverted = '';
+END $$;
+
+-- The words are a command's, without its strings and comments. The database's own event triggers do not see this work.
+-- Anyone may call it, since it only exchanges an identity and its stand-in, or alters what the caller has just made.
+CREATE OR REPLACE PROCEDURE reprise.attend(words text, done boolean, path name[], home name)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error
+SET quote_all_identifiers = off SET DateStyle = ISO SET extra_float_digits = 3 AS $body$
+DECLARE
+  head text[] := regexp_match(words COLLATE "C",
+    $$^\s*(create|alter)\M((?:\s+(?:global|local|temp|temporary|unlogged|foreign))*)\s+table\M\s*(?:if\s+(?:not\s+)?exists\M\s*)?(?:only\M[\s(]*)?({name})$$, 'i');
+  alters boolean := lower(head[1]) = 'alter';
+  relation regclass := reprise.named(head[3], CASE WHEN alters THEN path
+    WHEN head[2] ~* 'temp' THEN ARRAY[pg_my_temp_schema()::regnamespace::name] ELSE ARRAY[home] END, 0);
+  usual text := current_setting('session_replication_role');
+  mutes boolean := EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O' AND evtname !~ '^reprise_');
+BEGIN
+  IF relation IS NULL OR current_setting('transaction_read_only')::boolean
+    OR coalesce(current_setting('reprise.run', true), '') = ''
+    OR (alters AND NOT done AND NOT EXISTS (SELECT FROM reprise.converted(relation)))
+  THEN
+    RETURN;
+  END IF;
+  IF mutes THEN
+    SET LOCAL session_replication_role = replica;
+  END IF;
+  IF alters AND done THEN
+    CALL reprise.convert_reverted();
+  ELSIF alters THEN
+    CALL reprise.revert_altered(relation, words);
+  ELSIF done AND reprise.is_new(relation) THEN
+    CALL reprise.fit_new_table(relation, words, path);
+  END IF;
+  IF mutes THEN
+    EXECUTE format('SET LOCAL session_replication_role = %L', usual);
+  END IF;
+END $body$;
+
+CREATE OR REPLACE PROCEDURE reprise.before_command(words text) LANGUAGE plpgsql AS $$
+BEGIN
+  CALL reprise.attend(words, false, pg_catalog.current_schemas(true), NULL);
+END $$;
+
+CREATE OR REPLACE PROCEDURE reprise.after_command(words text) LANGUAGE plpgsql AS $$
+BEGIN
+  CALL reprise.attend(words, true, pg_catalog.current_schemas(true), pg_catalog.current_schema());
+END $$;
+
+-- Does to dynamic SQL what AmendedCommands.java does to code.
+CREATE OR REPLACE FUNCTION reprise.amended(commands text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  part record;
+  command text := '';
+  words text COLLATE "C" := '';
+  whole text := '';
+BEGIN
+  IF commands COLLATE "C" !~* $$\m(reset|(create|alter)\M.*\mtable)\M$$ OR strpos(commands COLLATE "C", 'reprise.after_command') > 0 THEN
+    RETURN commands;
+  END IF;
+  FOR part IN SELECT coalesce(piece[1], run) AS piece, code
+    FROM reprise.runs(commands COLLATE "C" || E'\n;') WITH ORDINALITY AS runs
+      LEFT JOIN regexp_matches(CASE WHEN code THEN run END COLLATE "C", '"[^"]*"|[^;"]+|.', 'g')
+        WITH ORDINALITY AS pieces (piece, place) ON true
+    ORDER BY runs.ordinality, place
+  LOOP
+    IF NOT part.code OR part.piece <> ';' THEN
+      command := command || part.piece;
+      words := words || CASE WHEN part.code THEN part.piece ELSE ' ' END;
+      CONTINUE;
+    ELSIF words ~* $${resets}$$ THEN
+      command := 'CALL reprise.reset_all()';
+    ELSIF words ~* $${alters}$$ THEN
+      command := format('CALL reprise.before_command(%L); %s; CALL reprise.after_command(%1$L)', words, command);
+    ELSIF words ~* $${copies}$$ THEN
+      command := format('%s; CALL reprise.after_command(%L)', command, words);
+    END IF;
+    whole := whole || command || ';';
+    command := '';
+    words := '';
+  END LOOP;
+  RETURN CASE WHEN whole = commands || E'\n;' OR command <> '' THEN commands ELSE whole END;
+END $body$;
+
+GRANT EXECUTE ON ROUTINE reprise.given, reprise.reset_all, reprise.attend, reprise.before_command, reprise.after_command,
+  reprise.amended TO PUBLIC;

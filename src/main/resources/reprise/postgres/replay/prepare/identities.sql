@@ -1,0 +1,94 @@
+-- An identity cannot be told what to give, so it becomes a default on a sequence like its own, and back.
+
+-- The sequences of those that were GENERATED ALWAYS.
+CREATE TABLE IF NOT EXISTS reprise.strict_identities (sequence regclass PRIMARY KEY);
+
+-- The columns whose defaults stand for identities.
+CREATE OR REPLACE FUNCTION reprise.converted(relation regclass) RETURNS TABLE (col name, seq regclass)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT attname, seqrelid::regclass FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+    JOIN pg_depend ON classid = d.tableoid AND objid = d.oid AND refclassid = 'pg_class'::regclass
+    JOIN pg_sequence ON seqrelid = refobjid
+  WHERE adrelid = relation AND pg_get_expr(adbin, adrelid) ~ '^reprise[.]nextval[(].*, true[)]$'
+  ORDER BY attnum
+$$;
+
+CREATE OR REPLACE FUNCTION reprise.sequence_options(seq regclass) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT format('INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %s',
+    seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN seqcycle THEN 'CYCLE' END)
+  FROM pg_sequence WHERE seqrelid = seq
+$$;
+
+-- The command that gives a column the identity for which that sequence stands.
+CREATE OR REPLACE FUNCTION reprise.identity_like(seq regclass, relation regclass, col name, more text) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT format('ALTER TABLE %s ALTER %I ADD GENERATED %s AS IDENTITY (%s %s)', relation, col,
+    CASE WHEN seq IN (TABLE reprise.strict_identities) THEN 'ALWAYS' ELSE 'BY DEFAULT' END,
+    more, reprise.sequence_options(seq))
+$$;
+
+-- Runs commands that drop a sequence and make it again. It keeps its position, its rights and the defaults that draw from it.
+CREATE OR REPLACE PROCEDURE reprise.remake(seq regclass, commands text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  qualified text := seq;
+  before text;
+  after text;
+  moved text;
+  granted text;
+BEGIN
+  SELECT string_agg(alter_column || ' DROP DEFAULT;', ''),
+    string_agg(alter_column || ' SET DEFAULT ' || fill || ';', '') FILTER (WHERE NOT is_identity)
+  INTO before, after
+  FROM (SELECT DISTINCT format('ALTER TABLE ONLY %s ALTER %I', adrelid::regclass, attname) AS alter_column,
+      pg_get_expr(adbin, adrelid) AS fill, (attname, seq) IN (SELECT * FROM reprise.converted(adrelid)) AS is_identity
+    FROM pg_depend JOIN pg_attrdef d ON d.oid = objid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+    WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = seq) AS sharers;
+  EXECUTE format('SELECT format(%L, $1, last_value, is_called) FROM %s', 'SELECT setval(%L, %s, %L)', seq)
+    INTO moved USING qualified;
+  SELECT string_agg(format('GRANT %s ON SEQUENCE %s TO %s %s;', privilege_type, seq,
+    coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END), '')
+  INTO granted FROM pg_class, aclexplode(coalesce(relacl, acldefault('s', relowner))) WHERE oid = seq;
+  EXECUTE concat(before, commands, ';', moved, ';', after);
+  -- Default privileges may have given others.
+  EXECUTE concat((SELECT string_agg(DISTINCT format('REVOKE ALL ON SEQUENCE %s FROM %s;', qualified,
+      coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')), '')
+    FROM pg_class, aclexplode(nullif(relacl, '{}')) WHERE oid = qualified::regclass), granted);
+END $$;
+
+-- From version 17 on, partitions share their parent's identity. Heirs never do.
+CREATE OR REPLACE PROCEDURE reprise.convert_identity(seq regclass)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  qualified text := seq;
+  commands text;
+  always boolean;
+BEGIN
+  SELECT format('ALTER TABLE %1$s ALTER %2$I DROP IDENTITY; CREATE SEQUENCE %3$s AS %4$s %5$s;'
+      ' ALTER SEQUENCE %3$s OWNER TO %6$s; ALTER SEQUENCE %3$s OWNED BY %1$s.%2$I;',
+      attrelid::regclass, attname, seq, seqtypid::regtype, reprise.sequence_options(seq), relowner::regrole)
+    || (SELECT string_agg(format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT reprise.nextval(%L, true)',
+          part.attrelid::regclass, a.attname, seq), ';')
+        FROM pg_attribute part WHERE part.attname = a.attname AND part.attidentity <> ''
+          AND (part.attrelid = a.attrelid
+            OR part.attrelid IN (SELECT relid FROM pg_partition_tree(a.attrelid))
+              AND current_setting('server_version_num')::int >= 170000)),
+    attidentity = 'a'
+  INTO STRICT commands, always
+  FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+    JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = seqrelid AND deptype = 'i'
+    JOIN pg_attribute a ON attrelid = refobjid AND attnum = refobjsubid
+  WHERE seqrelid = seq;
+  CALL reprise.remake(seq, commands);
+  INSERT INTO reprise.identities VALUES (qualified::regclass);
+  INSERT INTO reprise.strict_identities SELECT qualified::regclass WHERE always;
+END $$;
+
+CREATE OR REPLACE PROCEDURE reprise.revert_identity(seq regclass, relation regclass, col name)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  commands text := format('DROP SEQUENCE %s; %s', seq, reprise.identity_like(seq, relation, col, 'SEQUENCE NAME ' || seq));
+BEGIN
+  CALL reprise.remake(seq, commands);
+END $$;
