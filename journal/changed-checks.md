@@ -362,3 +362,15 @@ A model that wrote none of these changes read each beside its old form.
 | Three cases became `code-defines-otherwise.sql`, `numbered-foreign-keys.sql` and `refresh-that-changed-no-row.sql`. | Stricter. Each demands one verdict, and its reason or count. |
 | Three timed cases became `tenants-sequences-are-not-all-probed` and tests in `SamplingTest` and `ConflictsTest`. | Yes. Each pins the work that caused the time. |
 | All other cases that were taken in | Yes. Their bodies are unchanged. |
+
+## Checks that were made strict again
+
+| Check | Now |
+|---|---|
+| `\expect quiet` allowed any number of undecidable requests, and any final state. | It needs a bound, and an equal state unless the script says otherwise. Most bounds are the statements that the script's doubt can reach. Those of `mend-odd-rows`, `mend-reach`, `stored-calls-unseen` and the other scripts with one client are what a run gave. |
+| `queue-keeps-no-rechecked-lock.sql`, `queue-beside-a-writer.sql` | The first is `consistent` again. The second's earlier workload is back, as `queue-beside-a-slow-writer.sql`. |
+| `everyday-work-forbids-no-cut` had moved its dynamic SQL away from the planted read. | Both earlier forms are back, and are expected to fail. |
+| `reserved-block-uses-up-the-sequence` had gone from 0 undecidable requests to 12. | `reserved-block-is-in-doubt` demands 0, and is expected to fail. |
+| Two cases had lost their time bounds, and one was never taken in. | They are `doubted-report-keeps-the-pace`, `queue-without-row-changes-waits-out-each-lock` and `upsert-that-updates-is-mended-for-an-unused-default`. |
+| Six `direct-*.sql` scripts accepted any untested part. | Five first demand the parts of the bypassed tables. The sixth has none, and accepts nothing. |
+| `PaceSearchTest` did not call `Trial.of`. | It does. |

@@ -56,7 +56,7 @@ public record Headroom(
     /** Of a trial's length. That share of lateness is about the overload that causes it. */
     private static final double MOST_LATE_SHARE = 0.05;
 
-    static boolean isOnTime(long lateMicros, double seconds) {
+    private static boolean isOnTime(long lateMicros, double seconds) {
       return lateMicros
           < Math.min(
               Speed.ON_TIME_MICROS,

@@ -34,8 +34,10 @@ import java.util.stream.Stream;
  *   <li>{@code \accept} accepts all that was undecidable in the first replay with no change. If
  *       there was none, one is made, and must be quiet.
  *   <li>{@code \expect VERDICTS [SQLSTATE ...]} gives a pattern for the verdict, and the errors
- *       that clients may get. {@code quiet} is a run that reaches its end with no mismatch.
- *   <li>{@code \counts FIELD=N ...} gives counts of the replay's result.
+ *       that clients may get. {@code quiet} is a run that reaches its end with no mismatch. It
+ *       needs a count of {@code undecidable}, and its final state is equal unless that is counted
+ *       too.
+ *   <li>{@code \counts FIELD=PATTERN FIELD<=N ...} gives fields of the replay's result.
  *   <li>{@code \says} gives texts, one a line, that the verdict's reason has.
  *   <li>{@code \shows} gives texts, one a line, that the run's report has.
  * </ul>

@@ -131,6 +131,12 @@ final class ScriptRun {
     String name = part.name();
     if (part.verdicts().equals("quiet")) {
       expectQuiet(name, replay);
+      assertThat(part.words("counts"))
+          .as(name + " needs a bound")
+          .anyMatch(it -> it.startsWith("undecidable"));
+      if (part.words("counts").stream().noneMatch(it -> it.startsWith("final_state"))) {
+        expectCount(name, replay, "final_state=\"equal\"");
+      }
     } else {
       expectVerdict(name, replay, part.verdicts());
     }
@@ -142,9 +148,17 @@ final class ScriptRun {
       String report = rig.cluster.json("report", result.get("run").asString()).toString();
       assertThat(report).as(name).contains(part.lines("shows"));
     }
-    for (String count : part.words("counts")) {
-      String field = count.substring(0, count.indexOf('='));
-      assertThat(field + "=" + result.get(field)).as(name + replay.out()).isEqualTo(count);
+    part.words("counts").forEach(count -> expectCount(name, replay, count));
+  }
+
+  private static void expectCount(String name, Ran replay, String count) {
+    String[] sides = count.split("<?=", 2);
+    String actual = String.valueOf(replay.json().get(sides[0]));
+    String account = name + ": " + sides[0] + replay.out();
+    if (count.startsWith(sides[0] + "<=")) {
+      assertThat(Long.parseLong(actual)).as(account).isLessThanOrEqualTo(Long.parseLong(sides[1]));
+    } else {
+      assertThat(actual).as(account).matches(sides[1]);
     }
   }
 }

@@ -2,11 +2,17 @@ package reprise.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reprise.plan.format.Plan;
+import reprise.run.Counts;
+import reprise.run.RunInfo;
+import reprise.run.RunResult;
+import reprise.run.Timings;
 
 class PaceSearchTest {
   @ParameterizedTest
@@ -48,10 +54,32 @@ class PaceSearchTest {
     for (var next = search.next(); next.isPresent(); next = search.next()) {
       double speed = next.getAsDouble();
       long late = Math.round(Math.max(0, 0.56 - 2.8 / speed) * 1e6);
-      boolean onTime = Headroom.Trial.isOnTime(late, 2.8 / speed);
+      boolean onTime = Headroom.Trial.of(paced(speed, late), 2.8).keptUp();
       search.note(speed, onTime);
       kept = onTime ? Math.max(kept, speed) : kept;
     }
     assertThat(kept).isBetween(4.5, 5.5);
+  }
+
+  private static EndedRun paced(double speed, long lateMicros) {
+    var plan = new Plan("p", "c", Plan.Granularity.ROW, 1, "", 1, 0, 0, List.of());
+    Timings timings = Timings.none();
+    timings.behindSchedule().recordValue(lateMicros);
+    return new EndedRun(
+        new RunInfo("r", "c", plan, Instant.EPOCH, true, speed, false, false, "", 0),
+        new RunResult(
+            RunResult.Verdict.CONSISTENT,
+            "",
+            1,
+            Counts.ZERO,
+            RunResult.FinalState.EQUAL,
+            List.of(),
+            1,
+            0,
+            0,
+            1,
+            false),
+        timings,
+        0);
   }
 }

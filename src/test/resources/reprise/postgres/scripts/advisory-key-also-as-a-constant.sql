@@ -8,3 +8,4 @@ SELECT pg_advisory_unlock(key) FROM keys
 SELECT pg_advisory_lock(key) FROM keys
 SELECT pg_advisory_unlock(hashtext(current_database()))
 \expect quiet
+\counts undecidable<=10

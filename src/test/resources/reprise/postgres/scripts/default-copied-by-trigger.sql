@@ -7,3 +7,4 @@ CREATE TRIGGER code BEFORE INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION code()
 INSERT INTO parcel (id) VALUES (1), (2), (3) ON CONFLICT DO NOTHING
 SELECT code FROM parcel WHERE id = 2
 \expect quiet
+\counts undecidable<=1 final_state="different"

@@ -14,6 +14,10 @@ SELECT pg_sleep(0.5)
 COMMIT
 @direct SELECT pg_replication_origin_session_reset()
 TABLE t
+\expect inconclusive 23505
+\says
+1 part is untested and not accepted (the writes to public.t that passed no gateway
+\again
 \accept
-\expect consistent 23505
+\expect consistent
 \counts undecidable=0

@@ -8,6 +8,10 @@ INSERT INTO inbox VALUES (0, 0);
 INSERT INTO inbox VALUES (1, price(10))
 @direct WITH moved AS (DELETE FROM inbox RETURNING *) INSERT INTO archive TABLE moved
 TABLE archive
+\expect inconclusive
+\says
+2 parts are untested and not accepted (such as the writes to public.
+\again
 \accept
 \expect consistent
 \counts undecidable=0

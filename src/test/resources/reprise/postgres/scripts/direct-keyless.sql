@@ -11,6 +11,10 @@ SELECT sum(kwh) FROM reading
 @direct DO $$ BEGIN FOR i IN 1..300 LOOP UPDATE counter SET n = (n + 1) % 7; END LOOP; END $$
 @direct DELETE FROM reading WHERE meter % 100 = 0; COMMIT
 SELECT count(note), (TABLE counter) FROM reading
+\expect inconclusive
+\says
+2 parts are untested and not accepted (such as the writes to public.
+\again
 \accept
 \expect consistent
 \counts undecidable=0

@@ -13,3 +13,4 @@ SELECT try_job()
 @direct ROLLBACK
 SELECT n FROM jobs
 \expect quiet
+\counts undecidable<=3 final_state="different"

@@ -21,4 +21,4 @@ SELECT try_job()
 @direct ROLLBACK
 TABLE tries
 \expect quiet
-\counts undecidable=2
+\counts undecidable=2 final_state="different"

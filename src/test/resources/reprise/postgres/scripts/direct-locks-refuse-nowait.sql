@@ -7,3 +7,4 @@ CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2);
 SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE NOWAIT
 @direct ROLLBACK
 \expect quiet 55P03
+\counts undecidable<=1

@@ -16,6 +16,10 @@ CREATE TABLE hold (id int PRIMARY KEY, at timestamptz CHECK (at = now()), tags t
 SELECT at, tags[2] IS NULL, (SELECT stock FROM closed) FROM hold
 UPDATE depot SET code = 'none'
 INSERT INTO hold (id, at) VALUES (2, '2001-01-01')
+\expect inconclusive 23514 42704
+\says
+3 parts are untested and not accepted (such as the writes to public.
+\again
 \accept
-\expect consistent 23514 42704
+\expect consistent
 \counts undecidable=0

@@ -13,6 +13,10 @@ END $$;
 @direct INSERT INTO t VALUES (1, NULL, chr(92) || chr(39), 't', '-1 day +1 hour'), (2, NULL, NULL, NULL, NULL)
 @direct UPDATE t SET id = 3 WHERE id = 2; DELETE FROM t WHERE id = 3
 SELECT id, s, i FROM t
+\expect inconclusive
+\says
+1 part is untested and not accepted (the writes to public.t that passed no gateway
+\again
 \accept
 \expect consistent
 \counts undecidable=0

@@ -13,6 +13,5 @@ SELECT pg_sleep(2.5)
 INSERT INTO t VALUES (1)
 @direct SELECT 1
 TABLE t
-\accept
 \expect consistent 23505
 \counts undecidable=0

@@ -14,6 +14,7 @@ SELECT fee FROM (SELECT fee, random() AS r FROM quote) q WHERE r < 0.5
 \test
 CREATE INDEX back ON parcel (id DESC); CLUSTER parcel USING back
 \expect quiet
+\counts undecidable<=6
 \again
 \test
 CREATE OR REPLACE FUNCTION fee(id int) RETURNS int LANGUAGE sql AS 'SELECT -id'

@@ -9,3 +9,4 @@ CREATE OR REPLACE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg 
 \expect regressions
 \again
 \expect quiet
+\counts undecidable<=2

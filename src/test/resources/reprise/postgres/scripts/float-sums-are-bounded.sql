@@ -17,6 +17,7 @@ SELECT sum(billed(kg) * random()) FROM parcel
 \test
 CREATE INDEX back ON parcel (id DESC); CLUSTER parcel USING back
 \expect quiet
+\counts undecidable<=8
 \again
 \test
 CREATE INDEX back ON parcel (id DESC); CLUSTER parcel USING back;

@@ -15,3 +15,4 @@ SELECT string_agg(label, ',') FROM parcel GROUP BY ROLLUP (label)
 \test
 CREATE INDEX back ON parcel (id DESC); CLUSTER parcel USING back
 \expect quiet
+\counts undecidable<=6

@@ -15,3 +15,4 @@ TABLE member
 DROP INDEX parcels_expr_idx
 ALTER TABLE member ADD UNIQUE USING INDEX one_email
 \expect quiet 22012 23505
+\counts undecidable<=11 final_state="different"

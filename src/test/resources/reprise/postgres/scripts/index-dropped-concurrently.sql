@@ -11,6 +11,7 @@ INSERT INTO member VALUES (2, 'a')
 INSERT INTO parcels VALUES (1, 5)
 SELECT price(kg) FROM parcels
 \expect quiet
+\counts undecidable<=3 final_state="different"
 \again
 \test
 CREATE OR REPLACE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg * 3'

@@ -11,6 +11,7 @@ TABLE t
 SELECT clock_timestamp()
 SELECT f()
 \expect quiet
+\counts undecidable<=1
 \again
 \accept
 \expect consistent

@@ -10,3 +10,4 @@ EXCEPTION WHEN lock_not_available THEN RETURN false; END $$;
 SELECT try_job()
 @other ROLLBACK
 \expect quiet
+\counts undecidable<=1

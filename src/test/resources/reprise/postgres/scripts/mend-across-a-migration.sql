@@ -13,4 +13,5 @@ UPDATE t SET n = random(), twice = 5 WHERE id = 1
 @direct INSERT INTO t VALUES (5, 5, 0.5, '{}', 7)
 SELECT t.* FROM t ORDER BY id
 \expect quiet
+\counts undecidable<=2
 \counts final_state="equal"

@@ -93,4 +93,5 @@ UPDATE t SET c = 'now'::timestamptz WHERE id = 9
 MERGE INTO t USING dice d ON d.id = t.id WHEN MATCHED THEN UPDATE SET a = d.a
 SELECT *, (SELECT count(*) FROM log), (SELECT sum(code) FROM child) FROM t JOIN u USING (id)
 \expect quiet
+\counts undecidable<=196
 \counts final_state="equal"

@@ -9,6 +9,7 @@ DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET default_text_search_config = e
 INSERT INTO parcel (id, at) VALUES (1, coalesce(clock_timestamp()))
 UPDATE note SET words = to_tsvector(body), at = coalesce(clock_timestamp()) WHERE id = 1
 \expect quiet
+\counts undecidable<=2
 \shows
 "mended":"it wrote at = 20
 \again

@@ -26,6 +26,7 @@ SELECT length(image) FROM label
 SELECT code FROM parcel WHERE id = 2
 SELECT lane, count(*) FROM sample GROUP BY 1 ORDER BY 1
 \expect quiet
+\counts undecidable<=5
 \counts final_state="equal"
 \shows
 it changed image, which production left unchanged

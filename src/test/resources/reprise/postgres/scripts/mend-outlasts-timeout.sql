@@ -10,5 +10,6 @@ SET statement_timeout = '1s'
 UPDATE t SET at = coalesce(clock_timestamp())
 UPDATE t SET at = NULL
 \expect quiet
+\counts undecidable<=1
 \says
 mended with production's rows: 1

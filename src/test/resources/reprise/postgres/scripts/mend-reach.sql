@@ -17,6 +17,7 @@ DELETE FROM van WHERE id = (SELECT id FROM van ORDER BY random() LIMIT 1)
 INSERT INTO visit VALUES (0, coalesce(clock_timestamp()))
 SELECT sum(cents), (SELECT count(*) FROM parcel) FROM refunds
 \expect quiet
+\counts undecidable<=9
 \says
 a new version, did not run
 of the mended statements on production's rows

@@ -23,4 +23,5 @@ UPDATE total SET cents = (SELECT sum(cents) FROM account), at = coalesce(clock_t
 UPDATE visit SET n = n + 1, at = coalesce(clock_timestamp()) WHERE page = :any AND n % 2 = 0
 SELECT (SELECT sum(cents) FROM history), (SELECT sum(n) FROM visit), (SELECT sum(tries) FROM job), sum(cents) FROM total
 \expect quiet
+\counts undecidable<=1050
 \counts final_state="equal"

@@ -14,6 +14,7 @@ CREATE OR REPLACE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg 
 would settle that
 \again
 \expect quiet
+\counts undecidable=0 final_state="different"
 \again
 \test
 CREATE OR REPLACE FUNCTION price(kg int) RETURNS int LANGUAGE sql AS 'SELECT kg * 3'

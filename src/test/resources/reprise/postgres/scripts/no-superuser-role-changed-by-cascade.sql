@@ -9,3 +9,4 @@ CREATE TRIGGER leave AFTER DELETE ON item FOR EACH ROW EXECUTE FUNCTION leave();
 DELETE FROM "Box"
 SELECT current_user
 \expect quiet
+\counts undecidable=0

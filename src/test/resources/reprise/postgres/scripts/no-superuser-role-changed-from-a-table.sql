@@ -7,3 +7,4 @@ CREATE FUNCTION work() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE (TABLE 
 SELECT work()
 SELECT current_user
 \expect quiet
+\counts undecidable=0

@@ -16,5 +16,7 @@ INSERT INTO log VALUES (1)
 @d SELECT run('SET ROLE staff')
 @e SELECT set_config('session_authorization', 'shop', false)
 \expect quiet 42501
+\counts undecidable=0
 \again
 \expect quiet
+\counts undecidable=0

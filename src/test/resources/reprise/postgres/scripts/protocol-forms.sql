@@ -18,3 +18,4 @@ CREATE FUNCTION check_form() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
   ASSERT (NEW.form = ''extended'') = EXISTS (SELECT FROM pg_cursors); RETURN NEW; END';
 CREATE TRIGGER check_form BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION check_form()
 \expect quiet
+\counts undecidable=0

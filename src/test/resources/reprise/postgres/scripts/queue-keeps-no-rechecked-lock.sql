@@ -14,4 +14,4 @@ SELECT 1
 @other UPDATE job SET state = 2 WHERE id = 1 &
 SELECT pg_sleep(0.2)
 COMMIT
-\expect quiet
+\expect consistent

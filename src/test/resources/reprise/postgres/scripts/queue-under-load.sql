@@ -9,6 +9,7 @@ SELECT id, weight FROM job ORDER BY urgency(weight), id LIMIT 2 FOR UPDATE SKIP 
 SELECT count(*) FROM job
 COMMIT
 \expect quiet
+\counts undecidable<=120
 \again
 \test
 CREATE OR REPLACE FUNCTION urgency(weight int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -weight'

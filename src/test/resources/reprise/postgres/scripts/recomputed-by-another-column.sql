@@ -13,3 +13,4 @@ UPDATE crate SET n = moved(n) WHERE code = 11
 UPDATE crate SET n = moved(n) WHERE id = 1
 SELECT count(*) FROM moves
 \expect quiet
+\counts undecidable<=960 final_state="(equal|different)"

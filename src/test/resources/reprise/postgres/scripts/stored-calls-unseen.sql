@@ -19,4 +19,5 @@ INSERT INTO parcel VALUES (gen_random_uuid(), 3), (gen_random_uuid(), 301) ON CO
 INSERT INTO parcel (tag) VALUES (4), (302) ON CONFLICT (tag) DO UPDATE SET code = 'again' WHERE parcel.tag < 0
 SELECT * FROM parcel, late ORDER BY tag
 \expect quiet
+\counts undecidable<=7
 \counts final_state="equal"

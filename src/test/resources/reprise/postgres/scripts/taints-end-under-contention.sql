@@ -14,3 +14,4 @@ UPDATE parcel SET n = :round WHERE id = :any
 ROLLBACK
 SELECT n FROM parcel WHERE id = :any
 \expect quiet
+\counts undecidable<=720 final_state="(equal|different)"

@@ -21,4 +21,4 @@ TABLE a
 TABLE b
 TABLE c
 \expect quiet
-\counts undecidable=3
+\counts undecidable=3 final_state="different"

@@ -21,8 +21,8 @@ import reprise.sqltext.Token;
 
 /**
  * Checks the statements that one session prepared without running them. That is no request, so a
- * difference becomes a remark on the run, unless the session runs the statement later. An attempt may
- * end before its sessions do, so the remark is made at once, and withdrawn if need be.
+ * difference becomes a remark on the run, unless the session runs the statement later. An attempt
+ * may end before its sessions do, so the remark is made at once, and withdrawn if need be.
  */
 public final class Preparations {
   private static final int MOST = 1024;
