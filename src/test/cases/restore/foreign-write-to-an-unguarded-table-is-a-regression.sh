@@ -1,5 +1,4 @@
 # Right: someone else's write to the test database is never a regression.
-# Cause: StandIns.guards leaves out tables that the test URL's user may not alter, and a difference in them is not doubted.
 # Takes: an ordinary fault: a test URL that is no superuser, a table of rates that the server's administrator added as the change under test, and a write to it during the run.
 . "$CASES_LIB"
 roles='CREATE ROLE shop LOGIN; CREATE ROLE admin LOGIN CREATEDB IN ROLE shop'

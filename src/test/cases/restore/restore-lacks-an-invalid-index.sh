@@ -1,5 +1,4 @@
 # Right: an unchanged server gives no regression. What a restore cannot copy is named, and makes a difference inconclusive.
-# Cause: pg_dump leaves out every invalid index, and Omissions.of lists only the unique ones.
 # Takes: plain use: a client drops what a failed CREATE INDEX CONCURRENTLY left before the capture.
 . "$CASES_LIB"
 servers

@@ -1,5 +1,4 @@
 # Right: a template gives the database that a new restore would. So once the server's fault is put right, a replay is consistent.
-# Cause: Bases.restore keeps a template even if Restore.refresh has left something out, and Bases.TERMS does not show why it failed. Only `clean` gets rid of it, and nothing says so.
 # Takes: an ordinary fault: a refresh that fails once, here for want of room for temporary files.
 . "$CASES_LIB"
 servers

@@ -1,5 +1,4 @@
 # Right: a complete capture can be replayed on an unchanged server. Every replay is told to "restore it first" just after its own restore.
-# Cause: the server drops an xml value's declaration and one newline each time it prints it. Piece copies rows as text, so the restored value prints otherwise, and TestServer refuses the base.
 # Takes: plain use: one xml value with a blank line after its declaration, in any table.
 . "$CASES_LIB"
 servers

@@ -1,5 +1,4 @@
 # Right: a write past the gateways is applied as rows, and the run is consistent.
-# Cause: a guess: per-table.sql's column_code leaves virtual columns out, so `computed` lacks them, and rows.sql sets one. That fails with 428C9.
 # Takes: plain use on version 18: a direct update of a table with no key, REPLICA IDENTITY FULL and a virtual column.
 . "$CASES_LIB"
 OLD=$P18 NEW=$P18 PATH=$P18:$PATH

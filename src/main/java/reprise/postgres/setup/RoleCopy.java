@@ -111,6 +111,7 @@ public final class RoleCopy {
     production.memberships().stream()
         .filter(it -> !present.contains(it.subList(0, 2)) && !it.get(1).equals(server.url().user()))
         .forEach(this::grant);
+    production.parameterRightsMissingOn(server).forEach(it -> attempt(it.grant()));
     for (String role : made) {
       if (!server.mayActAs(role)) {
         attempt(

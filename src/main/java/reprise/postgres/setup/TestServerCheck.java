@@ -11,6 +11,7 @@ import reprise.postgres.connection.Database;
 import reprise.postgres.connection.Problems;
 import reprise.postgres.replay.database.ProductionServer;
 import reprise.postgres.state.base.CronTables;
+import reprise.postgres.state.describe.RoleList;
 import reprise.postgres.state.describe.ServerSettings;
 
 /**
@@ -91,6 +92,9 @@ final class TestServerCheck {
         () -> ProductionServer.requireOther(server, production.url(), production.serverIdentity()));
     checkRowSecurity();
     checkRoles();
+    for (var right : RoleList.of(production).parameterRightsMissingOn(server)) {
+      found.weakens("it lacks " + right.inWords(), "run `reprise roles`, or " + right.grant());
+    }
     production
         .pairs(EXTENSIONS)
         .forEach((name, needed) -> checkExtension(name, needed.equals("true")));

@@ -8,7 +8,7 @@ TABLE heir
 INSERT INTO u VALUES (1)
 INSERT INTO c VALUES (1)
 \expect inconclusive 23505
-\counts mismatches=3
+\counts mismatches=2
 \says
 the order of the columns of public.heir
 the invalid index public.half

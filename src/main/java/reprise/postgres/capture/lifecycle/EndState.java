@@ -45,7 +45,7 @@ record EndState(
   /** The same under an earlier snapshot. Unknown statements may have changed the rows since. */
   EndState earlier(Snapshot last, long clock, TableDigests unknown) {
     return new EndState(
-        new CaptureBoundary(last, moment.catalog(), moment.versions()),
+        new CaptureBoundary(last, moment.catalog(), moment.versions(), moment.fingerprint()),
         clock,
         server,
         unknown,

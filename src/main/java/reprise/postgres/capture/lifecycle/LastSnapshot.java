@@ -32,6 +32,7 @@ import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.describe.CatalogVersions;
+import reprise.postgres.state.describe.Fingerprint;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.vault.Vault;
 
@@ -121,10 +122,11 @@ final class LastSnapshot {
     SubclassFlags flags =
         startNotes.map(it -> reader.read(db -> SubclassFlags.since(it.parents(), db))).orElse(null);
     CatalogVersions versions = reader.read(CatalogVersions::of);
+    Fingerprint fingerprint = reader.read(Fingerprint::of);
     List<AlteredRelation> altered = reader.read(it -> AlteredRelation.since(first, it));
     reader.thaw();
     return new EndState(
-        new CaptureBoundary(snapshot, last.catalog(), versions),
+        new CaptureBoundary(snapshot, last.catalog(), versions, fingerprint),
         after,
         present.serverIdentity(),
         digests,

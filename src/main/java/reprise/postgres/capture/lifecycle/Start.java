@@ -45,6 +45,7 @@ import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.describe.CatalogVersions;
 import reprise.postgres.state.describe.DatabaseProperties;
+import reprise.postgres.state.describe.Fingerprint;
 import reprise.postgres.state.describe.RecoveryPoint;
 import reprise.postgres.state.describe.SchemaOutline;
 import reprise.postgres.state.scan.ContentDigests;
@@ -167,7 +168,11 @@ final class Start {
             reader.xids())
         .save(loop, vault, folder);
     var moment =
-        new CaptureBoundary(begun.snapshot, inventory.catalog(), reader.read(CatalogVersions::of));
+        new CaptureBoundary(
+            begun.snapshot,
+            inventory.catalog(),
+            reader.read(CatalogVersions::of),
+            reader.read(Fingerprint::of));
     var beginning =
         new Beginning(
             Beginning.VERSION,
@@ -303,6 +308,10 @@ final class Start {
     }
     if (database.text("SHOW track_counts").equals("off")) {
       throw Failure.badInput("a capture needs track_counts = on, to record sequences' values");
+    }
+    if (!database.text("SELECT to_regnamespace('reprise')").isEmpty()) {
+      throw Failure.refused(
+          "the database has a schema named reprise, which a replay needs for itself: rename it");
     }
   }
 }

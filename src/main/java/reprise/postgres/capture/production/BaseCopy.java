@@ -15,6 +15,7 @@ import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.base.RowCopy;
 import reprise.postgres.state.base.ShippedRows;
 import reprise.postgres.state.describe.BaseParts;
+import reprise.postgres.state.describe.Supplement;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.ScanRange;
 import reprise.postgres.state.scan.ScanSession;
@@ -45,6 +46,8 @@ public final class BaseCopy {
 
   private List<Integer> schema = List.of();
   private List<Integer> others = List.of();
+  private List<Integer> site = List.of();
+  private Supplement supplement = Supplement.NONE;
   private List<BaseParts.Load> added = List.of();
   private List<BaseParts.Load> shipped = List.of();
   private List<List<String>> sequences = List.of();
@@ -63,6 +66,7 @@ public final class BaseCopy {
               SnapshotReader.awaitStuckLockers(database);
               return run(Dump.schema(database), reader, database);
             });
+    supplement = reader.read(Supplement::of);
   }
 
   public void copySequences(SnapshotReader reader) {
@@ -80,6 +84,9 @@ public final class BaseCopy {
                 Dump.largeObjects(database)
                     .map(dump -> run(dump, reader, database))
                     .orElse(List.of()));
+    if (!supplement.siteObjects().isEmpty()) {
+      site = reader.read(database -> run(Dump.builtInSchema(), reader, database));
+    }
     added = loads(reader, ShippedRows::added);
     shipped = loads(reader, ShippedRows::pieces);
   }
@@ -119,7 +126,9 @@ public final class BaseCopy {
         sequences,
         indexes,
         shipped,
-        added);
+        added,
+        site,
+        supplement);
   }
 
   public int count() {

@@ -124,6 +124,17 @@ public final class Users {
     }
   }
 
+  /** In words, the rights on parameters that they had on production, and lack here. */
+  public List<String> missingRights() {
+    var roles = new TreeSet<>(names);
+    captured.forEach(user -> roles.addAll(user.memberOf()));
+    return Optional.ofNullable(properties.roleList()).stream()
+        .flatMap(it -> it.parameterRightsMissingOn(server).stream())
+        .filter(it -> it.isForAnyOf(roles))
+        .map(it -> it.inWords() + " without `reprise roles`")
+        .toList();
+  }
+
   /** What they are on the test server and were not on production. */
   public List<Deviation> differences() {
     var differences = new ArrayList<Deviation>();

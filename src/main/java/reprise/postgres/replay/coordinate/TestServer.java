@@ -178,7 +178,9 @@ public final class TestServer implements TestDatabase {
               new Bases(server, templates, capture, beginning, archive)
                   .make(name, trusted, old -> OldRestores.makeRoom(server, old));
           try (var database = new Database(url.withDatabase(name))) {
-            AsRestored.keep(database, leftOut);
+            AsRestored.keep(
+                database,
+                Stream.concat(leftOut.stream(), accepted.users.missingRights().stream()).toList());
           }
           loop.call(stillWanted);
           restored.markComplete(server, name, capture.name());

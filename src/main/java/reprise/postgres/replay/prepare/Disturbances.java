@@ -20,19 +20,14 @@ import reprise.postgres.state.describe.ServerSettings;
  * @param commits how many of someone else's have changed its rows or its schema, at least
  * @param notes sentences on those that changed the schema
  * @param doubt a fault or a change of the server that may explain a difference
+ * @param ofServer such a change, in words. It may also have hidden one.
  */
-public record Disturbances(long commits, List<String> notes, Optional<Uncertainty> doubt) {
+public record Disturbances(
+    long commits, List<String> notes, Optional<Uncertainty> doubt, Optional<String> ofServer) {
   private static final String DATABASE_SETTINGS =
       """
       SELECT ARRAY(SELECT setconfig::text FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase
         WHERE setrole = 0 AND (setdatabase = 0 OR datname = current_database()) ORDER BY 1)::text
-      """;
-
-  private static final String UNGUARDED =
-      """
-      SELECT FROM pg_class c WHERE relkind = 'r' AND relpersistence <> 't' AND oid >= 16384
-        AND relnamespace <> 'reprise'::regnamespace
-        AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'reprise_guard') LIMIT 1
       """;
 
   /**
@@ -83,7 +78,7 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
     database.execute(
         "TRUNCATE reprise.foreign_writes, reprise.foreign_commands, reprise.begun; COMMIT");
     // No guard would stop them.
-    if (!isWatched(database) || !database.rows(UNGUARDED).isEmpty()) {
+    if (!isWatched(database) || UnguardedTables.existIn(database)) {
       endEarlierSessions(database);
     }
   }
@@ -95,9 +90,8 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
   /** Keeps the definitions and settings with which the run begins. */
   public static void begin(Database database) {
     state(database).storeIn(database, "reprise.begun");
-    if (!isWatched(database)) {
-      new RestoredCode(LeftAlone.outlinesOf(database)).storeIn(database, "reprise.begun");
-    }
+    new RestoredCode(LeftAlone.outlinesOf(database, isWatched(database)))
+        .storeIn(database, "reprise.begun");
   }
 
   /** {@code changesSchema} tells whether the run's own requests may have. */
@@ -115,7 +109,7 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
     long writes = database.number("SELECT count(DISTINCT xmin::text) FROM reprise.foreign_writes");
     if (database.text("SELECT to_regclass('reprise.begun')").isEmpty()) {
       // An earlier release began the run.
-      return new Disturbances(writes, List.of(), Optional.empty());
+      return new Disturbances(writes, List.of(), Optional.empty(), Optional.empty());
     }
     RestoredCode kept = RestoredCode.stored(database, "reprise.begun");
     RestoredCode begun = kept.only("(?!%s$).*".formatted(LeftAlone.KIND));
@@ -130,11 +124,19 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
                 .limit(1)
                 .map(it -> "changed " + it.inWords())
                 .toList();
+    // What is new among roles and rights turns nobody away.
+    Optional<String> ofServer =
+        gone.stream()
+            .filter(Disturbances::isOfServer)
+            .findFirst()
+            .map(
+                it -> "someone changed %s during the replay: replay again".formatted(it.inWords()));
     return new Disturbances(
         writes + changes.size(),
         changes.stream().distinct().sorted().map("Someone else %s."::formatted).toList(),
-        doubt(database, gone, () -> unasked.apply(kept))
-            .map(it -> Uncertainty.whole(Cause.TEST_DISTURBED, it)));
+        doubt(database, ofServer, () -> unasked.apply(kept))
+            .map(it -> Uncertainty.whole(Cause.TEST_DISTURBED, it)),
+        ofServer);
   }
 
   private static boolean isWatched(Database database) {
@@ -143,26 +145,21 @@ public record Disturbances(long commits, List<String> notes, Optional<Uncertaint
         .isEmpty();
   }
 
-  /** What is new among roles and rights turns nobody away. */
   private static Optional<String> doubt(
-      Database database, List<Definition> gone, Supplier<Optional<String>> unasked) {
+      Database database, Optional<String> ofServer, Supplier<Optional<String>> unasked) {
     if (database.number("SELECT count(*) FROM reprise.no_crash") == 0) {
       return Optional.of(
           "the test server crashed during the replay, which empties unlogged tables and may"
               + " lose commits: see its log, and replay again");
     }
-    return gone.stream()
-        .filter(Disturbances::isOfServer)
-        .findFirst()
-        .map(it -> "someone changed %s during the replay: replay again".formatted(it.inWords()))
-        .or(
-            () ->
-                unasked
-                    .get()
-                    .map(
-                        ("%s changed during the replay and not on production, so someone else may"
-                                + " have worked on the test database: replay again")
-                            ::formatted));
+    return ofServer.or(
+        () ->
+            unasked
+                .get()
+                .map(
+                    ("%s changed during the replay and not on production, so someone else may"
+                            + " have worked on the test database: replay again")
+                        ::formatted));
   }
 
   /** No replayed request alters these, and no event trigger sees them. */

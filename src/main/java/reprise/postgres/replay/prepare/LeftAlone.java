@@ -22,6 +22,7 @@ import reprise.postgres.state.base.RestoredCode;
 import reprise.postgres.state.base.RestoredCode.Definition;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.describe.CatalogVersions;
+import reprise.postgres.state.describe.Fingerprint;
 import reprise.postgres.state.scan.ContentDigests;
 
 /**
@@ -32,15 +33,19 @@ import reprise.postgres.state.scan.ContentDigests;
  * @param largeObjects their digest, unless production changed any
  * @param changedCode as {@link AsRestored#changedCode} gives them
  * @param production how its catalog changed, unless the capture is from before format 8
+ * @param objectsOfProduction how its objects did, unless it is from before format 10
  */
 public record LeftAlone(
     List<String> objects,
     Optional<TableDigests.Digest> largeObjects,
     Set<String> changedCode,
-    Optional<CatalogVersions.Change> production) {
+    Optional<CatalogVersions.Change> production,
+    Optional<Fingerprint.Change> objectsOfProduction) {
   static final String KIND = "outline";
 
   private static final String VERSION = "version";
+  private static final String OBJECT = "object";
+  private static final String ROWS = "rows";
   private static final Pattern WRITES_LARGE_OBJECTS =
       Pattern.compile("(?i)\\b(lowrite|lo_(put|create?|from_bytea|unlink|truncate|import|manage))");
 
@@ -62,12 +67,25 @@ public record LeftAlone(
             .flatMap(
                 before ->
                     last.map(CaptureBoundary::versions)
-                        .map(after -> new CatalogVersions.Change(before, after))));
+                        .map(after -> new CatalogVersions.Change(before, after))),
+        Optional.ofNullable(first.fingerprint())
+            .flatMap(
+                before ->
+                    last.map(CaptureBoundary::fingerprint)
+                        .map(after -> new Fingerprint.Change(before, after))));
   }
 
-  /** To be kept as a run begins. */
-  static List<Definition> outlinesOf(Database database) {
+  /** To be kept as a run begins. {@code isWatched} tells whether triggers see schema changes. */
+  static List<Definition> outlinesOf(Database database, boolean isWatched) {
     var kept = new ArrayList<Definition>();
+    UnguardedTables.versionsIn(database, _ -> true)
+        .forEach((id, text) -> kept.add(new Definition(KIND, id, ROWS, text)));
+    if (isWatched) {
+      return kept;
+    }
+    Fingerprint.of(database)
+        .objects()
+        .forEach((id, text) -> kept.add(new Definition(KIND, id, OBJECT, text)));
     outlines(Catalog.read(database))
         .forEach((id, text) -> kept.add(new Definition(KIND, id, "", text)));
     CatalogVersions.of(database)
@@ -78,12 +96,8 @@ public record LeftAlone(
 
   /** The first that the test database no longer has as its run began, in words. */
   Optional<String> changedIn(Database database, RestoredCode begun) {
-    var changed = new TreeMap<String, String>();
-    var versions = new TreeMap<String, String>();
-    begun
-        .only(KIND)
-        .all()
-        .forEach(it -> (it.name().equals(VERSION) ? versions : changed).put(it.id(), it.text()));
+    Map<String, String> changed = kept(begun, "");
+    Map<String, String> versions = kept(begun, VERSION);
     if (!changed.isEmpty()) {
       changed.entrySet().removeAll(outlines(Catalog.read(database)).entrySet());
     }
@@ -95,7 +109,36 @@ public record LeftAlone(
                 versions.isEmpty()
                     ? Optional.empty()
                     : newVersion(database, new CatalogVersions(versions)))
+        .or(() -> otherObject(database, kept(begun, OBJECT)))
+        .or(() -> writtenTable(database, kept(begun, ROWS)))
         .or(() -> Optional.of("large objects").filter(_ -> hasOtherLargeObjects(database, begun)));
+  }
+
+  private static Map<String, String> kept(RestoredCode begun, String name) {
+    var kept = new TreeMap<String, String>();
+    begun.only(KIND).all().stream()
+        .filter(it -> it.name().equals(name))
+        .forEach(it -> kept.put(it.id(), it.text()));
+    return kept;
+  }
+
+  private Optional<String> otherObject(Database database, Map<String, String> begun) {
+    return objectsOfProduction
+        .filter(_ -> !begun.isEmpty())
+        .flatMap(
+            production -> {
+              Fingerprint now = Fingerprint.of(database);
+              return new Fingerprint.Change(new Fingerprint(now.version(), begun), now)
+                  .beyond(production);
+            });
+  }
+
+  /** Nothing tells who wrote to it. */
+  private static Optional<String> writtenTable(Database database, Map<String, String> begun) {
+    return UnguardedTables.versionsIn(database, begun::containsKey).entrySet().stream()
+        .filter(it -> !it.getValue().equals(begun.get(it.getKey())))
+        .map(it -> "the rows of " + it.getKey())
+        .findFirst();
   }
 
   /** Without production's versions, any change may be someone else's. */

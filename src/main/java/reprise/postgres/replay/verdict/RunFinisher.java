@@ -158,7 +158,8 @@ public record RunFinisher(
     if (!unlike.isEmpty()) {
       notes.add("Unlike on production, " + String.join("; ", unlike) + ".");
     }
-    String untested = untested(positions, rows, contents, last, catalog);
+    String untested =
+        disturbances.ofServer().orElseGet(() -> untested(positions, rows, contents, last, catalog));
     notes.addAll(notifications.notes());
     return new FinalState(
         contents.digests(),

@@ -56,13 +56,14 @@ public record BaseState(
 
   /** That of a test database. */
   public static BaseState of(Database database, Manifest capture, Beginning beginning) {
-    return beginning.hasRows()
-        ? copied(capture, List.of())
-        : read(database, capture)
-            .orElseThrow(
-                () ->
-                    Failure.refused(
-                        database.url() + " is not the capture's base: restore it first"));
+    return read(database, capture)
+        .or(
+            () ->
+                Optional.of(capture)
+                    .filter(_ -> beginning.hasRows())
+                    .map(it -> copied(it, List.of())))
+        .orElseThrow(
+            () -> Failure.refused(database.url() + " is not the capture's base: restore it first"));
   }
 
   BaseState withDigests(TableDigests atBase, TableDigests atEnd) {

@@ -179,9 +179,20 @@ public final class Bases {
   }
 
   private BaseState restore(NewDatabase target, Set<String> trusted, String mark) {
-    var state = BaseState.copied(capture, new Restore(target, beginning, archive).run(trusted));
-    try (var database = new Database(target.url)) {
-      state.saveIn(database);
+    var restore = new Restore(target, beginning, archive);
+    BaseState copied = BaseState.copied(capture, restore.run(trusted));
+    BaseState state =
+        within(
+            target,
+            database -> {
+              BaseState found =
+                  RestoredRows.allowedFor(database, copied, beginning.moment().catalog());
+              found.saveIn(database);
+              return found;
+            });
+    if (!restore.isRepeatable()) {
+      LOG.warn("no template is kept for the next restore, which may get further");
+      return state;
     }
     String name = Templates.newName();
     try {

@@ -62,6 +62,11 @@ public final class Dump {
     return new Dump(selection);
   }
 
+  /** All of pg_catalog but its tables, since no option selects what a site has made there. */
+  public static Dump builtInSchema() {
+    return new Dump(List.of("--section=pre-data", "--schema=pg_catalog", "--exclude-table=*.*"));
+  }
+
   /** Empty if there are none. */
   public static Optional<Dump> largeObjects(Database source) {
     if (source.rows("SELECT FROM pg_largeobject_metadata LIMIT 1").isEmpty()) {

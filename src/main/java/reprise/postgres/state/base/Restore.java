@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -12,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
@@ -22,6 +24,7 @@ import reprise.postgres.connection.SessionPool;
 import reprise.postgres.state.describe.BaseParts;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.DatabaseProperties;
+import reprise.postgres.state.describe.Fingerprint;
 import reprise.postgres.state.describe.PublicSchema;
 import reprise.postgres.state.scan.SearchPaths;
 
@@ -54,6 +57,8 @@ public final class Restore {
   /** The server reads the bounds of all earlier partitions as it attaches each. */
   private static final int MOST_REHEARSED_PARTITIONS = 100;
 
+  private static final int MOST_NAMED = 10;
+
   private static final Pattern ADD_KEY = Pattern.compile("(?ms)^(ALTER TABLE .*?);$");
 
   private final Database server;
@@ -64,6 +69,7 @@ public final class Restore {
   private final Archive archive;
   private final Archive base;
   private final BaseParts parts;
+  private final @Nullable Fingerprint fingerprint;
   private final List<String> leftOut = new CopyOnWriteArrayList<>();
 
   /** Whether the capture has put in doubt the requests that call such code by its name. */
@@ -71,6 +77,7 @@ public final class Restore {
 
   private boolean hasRows;
   private volatile boolean lacksExtension;
+  private boolean isRepeatable = true;
 
   public Restore(Database server, String name, Beginning beginning, Archive base) {
     this(new NewDatabase(server, name, beginning.shell()), beginning, base);
@@ -86,6 +93,7 @@ public final class Restore {
     url = target.url;
     properties = beginning.shell();
     production = beginning.moment().catalog();
+    fingerprint = beginning.moment().fingerprint();
     doubtsImmutableCode = beginning.version() >= 4;
   }
 
@@ -97,6 +105,11 @@ public final class Restore {
    */
   public List<String> run(Set<String> trusted) {
     return run(trusted, true);
+  }
+
+  /** False if a part of it failed, which a fault of the server may have caused. */
+  public boolean isRepeatable() {
+    return isRepeatable;
   }
 
   /** Those that a restore would leave. It loads no row, and leaves nothing behind. */
@@ -128,15 +141,18 @@ public final class Restore {
       remotes.noteProduction(listing.database());
       var paths = new SearchPaths(database, properties.server(), production);
       var owners = new OwnersRights(database);
-      define(database, entries, () -> prepareCode(remotes, paths, owners));
+      var repairs = new Repairs(database, parts.supplement());
+      define(database, entries, repairs, () -> prepareCode(remotes, paths, owners));
       if (withRows && !remotes.neededByRows().isEmpty()) {
         throw Failure.refused(remotes.needsTrust());
       }
       var checks = LiftedChecks.changeable(database);
       if (withRows) {
-        load(database);
+        GeneratedValues.takenDuring(database, () -> load(database));
       }
       buildRest(database, entries);
+      repairs.nameKeys();
+      repairs.leaveInvalidIndexes();
       leftOut.addAll(remotes.dropIndexes());
       leftOut.addAll(remotes.unforeseen(doubtsImmutableCode));
       owners.takeBack();
@@ -147,11 +163,30 @@ public final class Restore {
       Statistics.gather(database);
       paths.takeBack();
       restore(only(entries, EVENT_TRIGGER), List.of(), _ -> false);
+      leftOut.addAll(differences(database));
+      leftOut.addAll(repairs.wrongOwners());
+      leftOut.addAll(LoginTriggers.disableWriters(database));
+      isRepeatable &= !repairs.metFault();
       return leftOut;
     } catch (RuntimeException failure) {
       target.drop();
       throw failure;
     }
+  }
+
+  /** In words, the first few objects that are not as on production. */
+  private List<String> differences(Database database) {
+    if (fingerprint == null) {
+      return List.of();
+    }
+    List<String> all =
+        fingerprint.differencesIn(database, "SELECT to_regprocedure(routine) FROM reprise.cut_off");
+    var named = new ArrayList<>(all.stream().limit(MOST_NAMED).toList());
+    if (all.size() > MOST_NAMED) {
+      named.add(all.size() - MOST_NAMED + " more objects");
+    }
+    named.forEach(it -> LOG.warn("the restore differs from production in {}", it));
+    return named;
   }
 
   /** Fails if the base's definitions do not load. It loads no row, and leaves nothing behind. */
@@ -165,7 +200,8 @@ public final class Restore {
       var remotes = new Remotes(database, Set.of());
       var paths = new SearchPaths(database, properties.server(), production);
       var owners = new OwnersRights(database);
-      define(database, entries, () -> prepareCode(remotes, paths, owners));
+      var repairs = new Repairs(database, parts.supplement());
+      define(database, entries, repairs, () -> prepareCode(remotes, paths, owners));
       build(
           buildIndexes(database, entries),
           List.of("--section=post-data"),
@@ -188,24 +224,52 @@ public final class Restore {
    * Only a superuser can give an object to an owner who may not create any in its schema. Nobody
    * else can connect while the schemas are open.
    */
-  private void define(Database database, List<TocEntry> dumped, Runnable prepareCode) {
+  private void define(
+      Database database, List<TocEntry> dumped, Repairs repairs, Runnable prepareCode) {
     List<TocEntry> entries = CronTables.replace(database, production, dumped);
     if (entries.size() < dumped.size()) {
       lacksExtension = true;
       leftOut.add("the extension " + CronTables.EXTENSION + ", apart from its rows");
     }
-    if (database.isSuperuser()) {
+    if (database.isSuperuser() && !repairs.comeEarly()) {
       defineInStretches(entries, prepareCode);
+      repairs.allowNulls();
       return;
     }
     restore(only(entries, "SCHEMA"), List.of(), _ -> false);
-    List<String> closed = database.column(CLOSED_SCHEMAS);
+    List<String> closed = database.isSuperuser() ? List.of() : database.column(CLOSED_SCHEMAS);
     closed.forEach(schema -> database.execute("GRANT CREATE ON SCHEMA " + schema + " TO PUBLIC"));
+    repairs.makeExtensions();
+    List<TocEntry> waiting = defineInBuiltInSchema(siteEntries(), repairs);
     defineInStretches(
         entries.stream().filter(it -> !it.is("(ACL - )?SCHEMA")).toList(), prepareCode);
+    if (repairs.comeEarly()) {
+      defineInBuiltInSchema(waiting, repairs);
+      prepareCode.run();
+    }
+    repairs.allowNulls();
     closed.forEach(
         schema -> database.execute("REVOKE CREATE ON SCHEMA " + schema + " FROM PUBLIC"));
     restore(only(entries, "ACL - SCHEMA"), List.of(), _ -> false);
+  }
+
+  private List<TocEntry> siteEntries() {
+    if (parts.site().isEmpty()) {
+      return List.of();
+    }
+    Set<Long> made = Set.copyOf(parts.supplement().siteObjects());
+    return base.select(parts.site()).list(url).entries().stream()
+        .filter(it -> made.contains(it.oid()))
+        .toList();
+  }
+
+  /** Returns those that failed, as one does that needs an object of the main dump. */
+  private List<TocEntry> defineInBuiltInSchema(List<TocEntry> entries, Repairs repairs) {
+    repairs.repeatEdits();
+    Set<TocEntry> failed =
+        restore(base.select(parts.site()), entries, List.of(), _ -> true).keySet();
+    repairs.repeatEdits();
+    return List.copyOf(failed);
   }
 
   /**
@@ -222,7 +286,7 @@ public final class Restore {
                         || it.columns().stream().anyMatch(Catalog.Column::derived))
             .map(Catalog.Relation::oid)
             .collect(Collectors.toSet());
-    boolean hasNewCode = false;
+    boolean hasNewCode = !parts.supplement().edits().isEmpty();
     for (int from = 0, to = 0; to <= entries.size(); to++) {
       if (to == entries.size()
           || (hasNewCode
@@ -260,7 +324,9 @@ public final class Restore {
     List<String> extensions = Objects.requireNonNullElse(properties.extensions(), List.of());
     for (BaseParts.Load load : parts.shipped()) {
       try (var loader = new Database(url)) {
-        ShippedRows.restore(loader, load, base, encoding, extensions).ifPresent(leftOut::add);
+        Optional<String> lacking = ShippedRows.restore(loader, load, base, encoding, extensions);
+        lacking.ifPresent(leftOut::add);
+        isRepeatable &= lacking.isEmpty();
       }
     }
   }
@@ -272,6 +338,7 @@ public final class Restore {
             it -> it.is(FOREIGN_KEY + "|COMMENT"))
         .forEach(
             (entry, problem) -> {
+              isRepeatable &= problem.reason().startsWith("violates ");
               if (!(entry.is(FOREIGN_KEY) && addUnchecked(database, entry))) {
                 leaveOut(entry, problem);
               }
@@ -353,6 +420,7 @@ public final class Restore {
   private void leaveOut(TocEntry entry, RestoreErrors.Problem problem) {
     LOG.warn("{} is left out: {}", entry.description(), problem.reason());
     leftOut.add(entry.description());
+    isRepeatable = false;
   }
 
   private static List<TocEntry> only(List<TocEntry> entries, String kinds) {

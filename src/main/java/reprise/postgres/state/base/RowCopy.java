@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import reprise.model.ByteWriter;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
@@ -52,11 +53,23 @@ public final class RowCopy {
   /** A partition's rows go through its root, since hashes of enums and OIDs change in a restore. */
   static void load(Database database, BaseParts.Load load, Archive base, String encoding) {
     database.execute(LOADING);
+    String target = quoted(load.target());
+    Stream<byte[]> text = base.select(load.parts()).stream().map(CopyData::unpack);
     try {
+      String table = Tokens.of(target).slice(0, 3).text();
+      List<String> computed = GeneratedValues.computedIn(database, table);
+      if (load.isOf(table) && load.columns().stream().anyMatch(computed::contains)) {
+        List<Boolean> kept = load.columns().stream().map(it -> !computed.contains(it)).toList();
+        String columns =
+            load.columns().stream()
+                .filter(it -> !computed.contains(it))
+                .map(Database::quote)
+                .collect(joining(", ", " (", ")"));
+        target = table + (kept.contains(true) ? columns : "");
+        text = text.map(new GeneratedValues.Omitter(kept));
+      }
       database.copyIn(
-          "COPY %s FROM STDIN (ENCODING %s)"
-              .formatted(quoted(load.target()), Database.literal(encoding)),
-          base.select(load.parts()).stream().map(CopyData::unpack));
+          "COPY %s FROM STDIN (ENCODING %s)".formatted(target, Database.literal(encoding)), text);
     } catch (Failure failure) {
       if (failure.kind != Failure.Kind.FAILED) {
         throw failure;

@@ -17,6 +17,8 @@ import reprise.postgres.state.scan.ScanRange;
  *     8.
  * @param added the users' rows in extensions' tables, in the order to load them. An earlier base
  *     has them among {@code others}.
+ * @param site a dump of pg_catalog, if the site has made anything there
+ * @param supplement empty before format 10
  */
 public record BaseParts(
     List<Integer> schema,
@@ -25,10 +27,14 @@ public record BaseParts(
     List<List<String>> sequences,
     List<List<Long>> indexes,
     List<Load> shipped,
-    List<Load> added) {
+    List<Load> added,
+    List<Integer> site,
+    Supplement supplement) {
   public BaseParts {
     shipped = Objects.requireNonNullElse(shipped, List.of());
     added = Objects.requireNonNullElse(added, List.of());
+    site = Objects.requireNonNullElse(site, List.of());
+    supplement = Objects.requireNonNullElse(supplement, Supplement.NONE);
   }
 
   /** A {@link ScanRange}'s rows, as the compressed text of a COPY in the database's encoding. */
@@ -52,6 +58,15 @@ public record BaseParts(
   /** Before format 4, one dump had the definitions and the rows. */
   public static BaseParts ofOneDump(int count) {
     List<Integer> all = IntStream.rangeClosed(1, count).boxed().toList();
-    return new BaseParts(all, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+    return new BaseParts(
+        all,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        Supplement.NONE);
   }
 }

@@ -10,9 +10,13 @@ import reprise.postgres.raw.Snapshot;
  *
  * @param snapshot with a clock from just before it was taken
  * @param versions null before format 8
+ * @param fingerprint null before format 10
  */
 public record CaptureBoundary(
-    Snapshot snapshot, Catalog catalog, @Nullable CatalogVersions versions) {
+    Snapshot snapshot,
+    Catalog catalog,
+    @Nullable CatalogVersions versions,
+    @Nullable Fingerprint fingerprint) {
   /** Opens a transaction that keeps seeing the database as it is now. */
   public static Snapshot freeze(Database database) {
     long clock = clock(database);

@@ -1,6 +1,8 @@
 package reprise.postgres.state.describe;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import reprise.postgres.connection.Database;
 
 /**
@@ -10,9 +12,55 @@ import reprise.postgres.connection.Database;
  * @param memberships each a role, a member, and the options ADMIN, INHERIT and SET. The last two
  *     are empty before version 16.
  * @param defaults each a role, a setting and its value
+ * @param parameterRights empty before format 10
  */
 public record RoleList(
-    List<List<String>> roles, List<List<String>> memberships, List<List<String>> defaults) {
+    List<List<String>> roles,
+    List<List<String>> memberships,
+    List<List<String>> defaults,
+    List<ParameterRight> parameterRights) {
+  /** {@code grantee} is a role, or {@code public}. */
+  public record ParameterRight(
+      String privilege, String parameter, String grantee, boolean grantable) {
+    public String grant() {
+      return "GRANT %s ON PARAMETER %s TO %s%s"
+          .formatted(
+              privilege,
+              Database.quote(parameter),
+              grantee.equals(PUBLIC) ? "PUBLIC" : Database.quote(grantee),
+              grantable ? " WITH GRANT OPTION" : "");
+    }
+
+    public String inWords() {
+      return "the right of %s to %s %s".formatted(grantee, privilege, parameter);
+    }
+
+    public boolean isForAnyOf(Collection<String> roles) {
+      return grantee.equals(PUBLIC) || roles.contains(grantee);
+    }
+
+    private boolean isMissingOn(Database server) {
+      return (grantee.equals(PUBLIC) || server.hasRole(grantee))
+          && (!hasParameterRights(server)
+              || server
+                  .rows(
+                      "SELECT WHERE has_parameter_privilege(?::name, ?, ?)",
+                      grantee,
+                      parameter,
+                      privilege)
+                  .isEmpty());
+    }
+  }
+
+  private static final String PUBLIC = "public";
+
+  private static final String PARAMETER_RIGHTS =
+      """
+      SELECT privilege_type, parname, coalesce(rolname, 'public'), bool_or(is_grantable)::text
+      FROM pg_parameter_acl, aclexplode(paracl) LEFT JOIN pg_roles r ON r.oid = grantee
+      WHERE rolsuper IS NOT TRUE GROUP BY 1, 2, 3 ORDER BY 1, 2, 3
+      """;
+
   private static final String ROLES =
       """
       SELECT rolname, (rolcanlogin AND NOT rolsuper)::text,
@@ -37,12 +85,36 @@ public record RoleList(
       "SELECT rolname, split_part(item, '=', 1), substring(item, '=(.*)') FROM pg_roles,"
           + " unnest(rolconfig) AS item";
 
+  public RoleList {
+    parameterRights = Objects.requireNonNullElse(parameterRights, List.of());
+  }
+
   public static RoleList of(Database server) {
-    return new RoleList(server.rows(ROLES), server.rows(MEMBERSHIPS), server.rows(DEFAULTS));
+    List<List<String>> rights =
+        hasParameterRights(server) ? server.rows(PARAMETER_RIGHTS) : List.of();
+    return new RoleList(
+        server.rows(ROLES),
+        server.rows(MEMBERSHIPS),
+        server.rows(DEFAULTS),
+        rights.stream()
+            .map(
+                it ->
+                    new ParameterRight(
+                        it.get(0), it.get(1), it.get(2), Boolean.parseBoolean(it.get(3))))
+            .toList());
+  }
+
+  private static boolean hasParameterRights(Database server) {
+    return server.number("SHOW server_version_num") >= 150_000;
+  }
+
+  /** Those that another server's roles of the same names lack. */
+  public List<ParameterRight> parameterRightsMissingOn(Database server) {
+    return parameterRights.stream().filter(it -> it.isMissingOn(server)).toList();
   }
 
   /** For a capture, whose catalog has those that a replay needs. */
   RoleList withoutDefaults() {
-    return new RoleList(roles, memberships, List.of());
+    return new RoleList(roles, memberships, List.of(), parameterRights);
   }
 }

@@ -15,7 +15,7 @@ import reprise.postgres.connection.Database;
  * @param from what a query reads them from, with the source's columns
  * @param relations those that it reads
  * @param target the table and columns that a restore copies them into, or empty if it does not
- * @param columns that list alone
+ * @param columns the values for that list
  */
 public record ScanRange(
     ContentDigests.Source source,
@@ -32,6 +32,7 @@ public record ScanRange(
 
   /**
    * Sizes are the last VACUUM's or ANALYZE's, which takes no lock. Only 14 scans a range of pages.
+   * XML is copied as text, since printing it drops a declaration and a line break.
    */
   private static final String STORED =
       """
@@ -47,7 +48,11 @@ public record ScanRange(
         (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
           WHERE attrelid = root AND attnum > 0 AND NOT attisdropped),
         (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
-          WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
+          WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'),
+        (SELECT string_agg(quote_ident(attname) || CASE WHEN typoutput = 'xml_out'::regproc THEN '::pg_catalog.text'
+            WHEN 'xml[]'::regtype IN (atttypid, typbasetype) THEN '::pg_catalog.text[]' ELSE '' END, ', ' ORDER BY attnum)
+          FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+          WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v')
       FROM tree JOIN pg_class c ON c.oid = part JOIN pg_namespace n ON n.oid = relnamespace
       ORDER BY c.oid
       """
@@ -62,7 +67,8 @@ public record ScanRange(
       long pages,
       long weight,
       boolean splits,
-      String columns) {
+      String columns,
+      String values) {
     static Stored of(List<String> row) {
       return new Stored(
           Long.parseLong(row.get(1)),
@@ -72,7 +78,8 @@ public record ScanRange(
           Long.parseLong(row.get(4)),
           Long.parseLong(row.get(5)),
           row.get(6).equals("t"),
-          row.get(8));
+          row.get(8),
+          row.get(9));
     }
   }
 
@@ -140,6 +147,6 @@ public record ScanRange(
         tables.stream().map(Stored::select).collect(joining(" UNION ALL ", "(", range + ")")),
         tables.stream().map(Stored::oid).toList(),
         source.name() + (columns.isEmpty() ? "" : " (" + columns + ")"),
-        columns);
+        tables.getFirst().values);
   }
 }

@@ -61,7 +61,8 @@ LANGUAGE sql AS $$
     string_agg(input, ',') FILTER (WHERE NOT is_computed),
     string_agg(format('%I = CASE WHEN %1$L::text = ANY ($3) THEN %s ELSE t.%1$I END', name, input), ',') FILTER (WHERE is_settable),
     reprise.is_new()),
-    ROW(array_agg(name), coalesce(array_agg(name) FILTER (WHERE is_computed), '{}'), array_agg(name) FILTER (WHERE NOT is_computed),
+    ROW(array_agg(name), ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND attgenerated <> ''),
+      array_agg(name) FILTER (WHERE NOT is_computed),
       array_agg(name) FILTER (WHERE is_settable), array_agg(name) FILTER (WHERE is_key),
       (SELECT relhassubclass FROM pg_class WHERE oid = relation))::reprise.prepared_table
   FROM reprise.column_code(relation)

@@ -51,7 +51,23 @@ BEGIN
   END IF;
 END $$;
 
--- Guards the tables that the run makes, unless the database has event triggers which cannot be kept from seeing that.
+-- Copies the guard of reprise.guarded to a table that this transaction has made. No event trigger sees that.
+CREATE TABLE IF NOT EXISTS reprise.guarded ();
+CALL reprise.guard('reprise.guarded');
+CREATE OR REPLACE PROCEDURE reprise.copy_guard(relation oid) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  guard pg_trigger;
+BEGIN
+  SELECT * INTO STRICT guard FROM pg_trigger WHERE tgrelid = 'reprise.guarded'::regclass;
+  guard.oid := pg_nextoid('pg_trigger', 'oid', 'pg_trigger_oid_index');
+  guard.tgrelid := relation;
+  INSERT INTO pg_trigger SELECT guard.*;
+  INSERT INTO pg_depend VALUES ('pg_trigger'::regclass, guard.oid, 0, 'pg_class'::regclass, relation, 0, 'a'),
+    ('pg_trigger'::regclass, guard.oid, 0, 'pg_proc'::regclass, guard.tgfoid, 0, 'n');
+  UPDATE pg_class SET relhastriggers = true WHERE oid = relation;
+END $$;
+
+-- Guards the tables that the run makes. Beside event triggers that cannot be muted, that takes a superuser.
 CREATE OR REPLACE FUNCTION reprise.guard_new() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -62,8 +78,13 @@ BEGIN
   FOR made IN SELECT DISTINCT objid FROM pg_event_trigger_ddl_commands()
     WHERE object_type = 'table' AND schema_name <> 'pg_temp' AND command_tag = TG_TAG AND NOT in_extension
       AND current_setting('reprise.run', true) = {token}
-      AND NOT modes && '{A,R}'
   LOOP
+    IF modes && '{A,R}' THEN
+      IF has_table_privilege('pg_trigger', 'INSERT') THEN
+        CALL reprise.copy_guard(made);
+      END IF;
+      CONTINUE;
+    END IF;
     PERFORM set_config('session_replication_role', 'replica', true) WHERE 'O' = ANY (modes);
     CALL reprise.guard(made);
     PERFORM set_config('session_replication_role', usual, true) WHERE 'O' = ANY (modes);

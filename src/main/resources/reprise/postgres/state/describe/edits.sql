@@ -1,0 +1,37 @@
+-- For Supplement.java: the commands that repeat a site's edits of the server's and extensions' own objects, and
+-- make its functions in pg_catalog, which pg_dump never lists. Each comes with its extension.
+WITH members AS (
+  SELECT classid, objid, d.xmin, extname || ' ' || extversion AS extension
+  FROM pg_depend d JOIN pg_extension e ON e.oid = refobjid WHERE deptype = 'e'
+), edited AS (
+  SELECT catalog, id, coalesce(extension, '') AS extension FROM (
+    SELECT tableoid, oid, xmin FROM pg_proc UNION ALL SELECT tableoid, oid, xmin FROM pg_ts_dict
+    UNION ALL SELECT tableoid, oid, xmin FROM pg_cast
+  ) AS it (catalog, id, version) LEFT JOIN members ON (classid, objid) = (catalog, id)
+  WHERE CASE WHEN id < 16384 THEN version::text::bigint > {initdb} ELSE NOT version = members.xmin END
+    -- One transaction may have made and edited it, as for an index.
+    OR extension IS NOT NULL AND EXISTS (SELECT FROM pg_depend
+      WHERE (refclassid, refobjid) = (catalog, id) AND classid IN ('pg_class'::regclass, 'pg_attrdef'::regclass))
+)
+SELECT format('ALTER FUNCTION %s %s %s', oid::regprocedure, CASE provolatile WHEN 'i' THEN 'IMMUTABLE' WHEN 's' THEN 'STABLE' END,
+  CASE WHEN proleakproof THEN 'LEAKPROOF' END), extension
+FROM pg_proc JOIN edited ON (catalog, id) = (tableoid, oid) WHERE prokind = 'f' AND (provolatile <> 'v' OR proleakproof)
+UNION ALL
+-- A replay gives no stand-ins to pg_catalog, so a site's function there must need none.
+SELECT pg_get_functiondef(p.oid), '' FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+WHERE p.oid >= 16384 AND pronamespace = 'pg_catalog'::regnamespace AND prokind = 'f' AND provolatile = 'i' AND NOT prosecdef
+  AND lanname IN ('sql', 'plpgsql', 'c', 'internal')
+  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype IN ('e', 'i'))
+UNION ALL
+SELECT format('UPDATE pg_cast SET castcontext = %L WHERE castsource = %L::regtype AND casttarget = %L::regtype',
+  castcontext, castsource::regtype, casttarget::regtype), extension
+FROM pg_cast JOIN edited ON (catalog, id) = (tableoid, oid)
+UNION ALL
+SELECT format('ALTER TEXT SEARCH DICTIONARY %s (%s)', oid::regdictionary, concat_ws(', ', 'stopwords', dictinitoption)), extension
+FROM pg_ts_dict JOIN edited ON (catalog, id) = (tableoid, oid)
+UNION ALL
+SELECT string_agg(format('ALTER TEXT SEARCH CONFIGURATION %s DROP MAPPING IF EXISTS FOR %I', c.oid::regconfig, alias)
+  || coalesce(format('; ALTER TEXT SEARCH CONFIGURATION %s ADD MAPPING FOR %I WITH ', c.oid::regconfig, alias)
+    || (SELECT string_agg(mapdict::regdictionary::text, ', ' ORDER BY mapseqno) FROM pg_ts_config_map
+      WHERE mapcfg = c.oid AND maptokentype = tokid), ''), '; '), ''
+FROM pg_ts_config c, ts_token_type(cfgparser) WHERE c.oid IN ({edited configurations}) GROUP BY c.oid
