@@ -50,6 +50,9 @@ record GeneratedWorkload(
   /** From this seed on there are more shapes, and seven in eight have row changes. */
   private static final long FIRST_APPLICATION = 1000;
 
+  /** From this one up to the queues there is also SQL that meets a replay's stand-ins. */
+  private static final long FIRST_WITH_STAND_INS = 90_000;
+
   /** From this one on there are also queues, and READ COMMITTED alone. */
   private static final long FIRST_QUEUE = 100_000;
 
@@ -67,10 +70,12 @@ record GeneratedWorkload(
   static GeneratedWorkload of(long seed) {
     var random = new SplittableRandom(seed);
     boolean application = seed >= FIRST_APPLICATION;
+    boolean standIns = seed >= FIRST_WITH_STAND_INS && seed < FIRST_QUEUE;
     var grammar =
         new Grammar(
             rules("workload-grammar.txt")
                 + (application ? rules("workload-applications.txt") : "")
+                + (standIns ? rules("workload-stand-ins.txt") : "")
                 + (seed >= FIRST_QUEUE ? rules("workload-queues.txt") : ""));
     List<String> inPlay = List.of(grammar.expand("<in-play>", random).split(" ", 0));
     grammar.redefine("table", inPlay);
@@ -91,6 +96,7 @@ record GeneratedWorkload(
     boolean inTurns = (seed & 1) == 0;
     if (inTurns) {
       grammar.redefine("catching", List.of("<upsert>"));
+      grammar.redefine("lossy", List.of("<handed-out>"));
     }
     var statements = new ArrayList<List<String>>();
     for (String table : inPlay) {
