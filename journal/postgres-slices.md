@@ -20,7 +20,7 @@ that change a session. A cut is then "the commits whose step comes before this r
 | **Run them, unjudged** | Up to its end, the slice is a whole run. One comparison does, by the code that ends a whole run. | The database cannot go on to the next slice. |
 
 Only the second was built. It has one hole, found while designing: a wrong row can be read by the next slice's request and be overwritten before the comparison. The next
-slice has production's row there, so neither slice would report it. Such a request's difference therefore makes the run inconclusive. No test has that case yet.
+slice has production's row there, so neither slice would report it. Such a request's difference therefore makes the run inconclusive. `slices/tail-reads-a-wrong-row-that-is-overwritten` has that case.
 
 Transactions that are open at the start cannot be run, since their snapshots are gone. They are applied as rows at their commits.
 

@@ -151,7 +151,16 @@ public record Untested(
 
   /** The versions and settings that may shape a statement's result. */
   public Optional<String> serverBehindResult(String statement) {
-    return Stream.concat(upgradeIf(it -> it.reachesResultOf(statement)).stream(), settings.stream())
+    return serverIf(it -> it.reachesResultOf(statement));
+  }
+
+  /** Those that may shape what it writes. */
+  public Optional<String> serverBehindWrite(String statement) {
+    return serverIf(it -> it.reaches(statement));
+  }
+
+  private Optional<String> serverIf(Predicate<UpgradeReach> reaches) {
+    return Stream.concat(upgradeIf(reaches).stream(), settings.stream())
         .reduce((a, b) -> a + " and " + b);
   }
 

@@ -37,7 +37,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record Redefiner(
     OffLoop loop, Cluster cluster, Vault vault, Cuts cuts, ReplayAttempt.Ticket ticket) {
-  void run(Redefinition change) {
+  /** Returns the statements that it has run. */
+  List<String> run(Redefinition change) {
     Env env = loop.env();
     List<Long> steps = change.steps();
     List<Request> requests =
@@ -63,6 +64,10 @@ record Redefiner(
     } finally {
       env.execute(attempt::close);
     }
+    return requests.stream()
+        .filter(it -> it.kind() != Request.Kind.AUXILIARY && !it.outcome().failed())
+        .map(it -> it.call().statement().text())
+        .toList();
   }
 
   private ReplayAttempt newAttempt() {

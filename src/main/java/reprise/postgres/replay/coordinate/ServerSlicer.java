@@ -34,11 +34,13 @@ import reprise.postgres.replay.execute.ReplayAttempt;
 import reprise.postgres.replay.prepare.Disturbances;
 import reprise.postgres.replay.verdict.LostFindings;
 import reprise.postgres.replay.verdict.Notifications;
+import reprise.postgres.replay.verdict.RerunRows;
 import reprise.postgres.replay.verdict.RunFinisher;
 import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.advance.Templates;
 import reprise.postgres.state.cut.Crossing;
 import reprise.postgres.state.cut.Cuts;
+import reprise.postgres.state.cut.Redefinition;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Needs;
@@ -71,6 +73,11 @@ final class ServerSlicer implements Slicer.Resuming {
   /** A database that has been restored for a cut, and production's digests at later positions. */
   private record Ready(
       Cut cut, AdvancingDatabase approach, Map<Long, Optional<TableDigests>> forecasts) {}
+
+  /** Runs a schema change again in a second database. */
+  private interface Rerun {
+    void run(Database scratch, Redefinition change, Redefiner redefiner);
+  }
 
   private final TestServer server;
   private final OffLoop loop;
@@ -359,23 +366,25 @@ final class ServerSlicer implements Slicer.Resuming {
     unused = null;
     begun = ticket.database();
     Cuts cuts = open(capture);
-    goTo(database, cuts, ready.approach, slice.from(), ticket);
+    ready.approach.goTo(database, slice.from(), redefiner(database, cuts, ticket)::run);
     Optional<TableDigests> expected =
         forecast(database, cuts, ready, Crossing.endOf(slice, cuts.index), RowLoad.Runner.HERE);
     Crossing.of(slice, cuts, RowLoad.keys(cuts, database)).saveIn(database);
+    countWritesFromNow(database);
     database.execute(
-        "ALTER TABLE reprise.rows_run REPLICA IDENTITY FULL; UPDATE reprise.rows_run SET began = pg_current_xact_id()::xid; CREATE TABLE reprise.expected AS SELECT %s::text"
+        "CREATE TABLE reprise.expected AS SELECT %s::text"
             .formatted(Database.literal(expected.map(Json.MAPPER::writeValueAsString).orElse(""))));
   }
 
-  private void goTo(
-      Database database,
-      Cuts cuts,
-      AdvancingDatabase approach,
-      long goal,
-      ReplayAttempt.Ticket ticket) {
+  private static void countWritesFromNow(Database database) {
+    database.execute(
+        "ALTER TABLE reprise.rows_run REPLICA IDENTITY FULL;"
+            + " UPDATE reprise.rows_run SET began = pg_current_xact_id()::xid");
+  }
+
+  private Redefiner redefiner(Database database, Cuts cuts, ReplayAttempt.Ticket ticket) {
     database.text("SELECT set_config('reprise.run', ?, false)", ticket.token());
-    approach.goTo(database, goal, new Redefiner(loop, cluster, vault, cuts, ticket)::run);
+    return new Redefiner(loop, cluster, vault, cuts, ticket);
   }
 
   @Override
@@ -397,11 +406,27 @@ final class ServerSlicer implements Slicer.Resuming {
     }
     TableMapping layout = early ? AdvancingDatabase.layoutAt(database, cuts, end) : null;
     boolean unknown = layout != null && end > cuts.reach();
+    var reruns =
+        new RerunRows(
+            cuts,
+            Objects.requireNonNull(cuts.capture.closing()),
+            finish.ticket().untested(),
+            info.triesASlice());
+    Rerun rerun =
+        (scratch, change, redefiner) -> {
+          if (finish.ticket().unchanged() || change.commit() < slice.from()) {
+            redefiner.run(change);
+          } else {
+            countWritesFromNow(scratch);
+            reruns.check(scratch, change.xid(), redefiner.run(change));
+          }
+        };
     TableDigests expected =
         layout != null && unknown
             ? new Contents(database, base(database, cuts.capture).last(), layout, Set.of())
                 .digests()
-            : expectedAt(database, cuts, end, info);
+            : expectedAt(database, cuts, end, info, rerun);
+    reruns.untested.forEach(part -> loop.call(() -> runs.leaveUntested(info.run(), part)));
     FinalState state =
         finish
             .finalState(database, expected, layout, cuts.commitsBetween(slice.from(), end))
@@ -412,6 +437,12 @@ final class ServerSlicer implements Slicer.Resuming {
         state.doubting(
             expected.tables().keySet().stream().filter(it -> !lasting.contains(it)).toList(),
             List.of());
+    if (reruns.difference().isPresent()) {
+      state =
+          state.leavingUntested(
+              "after a transaction that changed the schema, %s: replay the capture whole"
+                  .formatted(reruns.difference().get()));
+    }
     if (unknown) {
       state =
           state.leavingUntested(
@@ -447,13 +478,13 @@ final class ServerSlicer implements Slicer.Resuming {
                         .taints(table, Uncertainty.END, Uncertainty.END));
   }
 
-  private TableDigests expectedAt(Database database, Cuts cuts, long end, RunInfo info) {
+  private TableDigests expectedAt(Database database, Cuts cuts, long end, RunInfo info, Rerun rerun) {
     if (end == cuts.end) {
       return base(database, cuts.capture).last();
     }
     String forecast = database.text("TABLE reprise.expected");
     return forecast.isEmpty()
-        ? inScratchAt(cuts, end, info, (scratch, approach) -> approach.digests(scratch))
+        ? inScratchAt(cuts, end, info, rerun, (scratch, approach) -> approach.digests(scratch))
         : Json.MAPPER.readValue(forecast, TableDigests.class);
   }
 
@@ -490,6 +521,7 @@ final class ServerSlicer implements Slicer.Resuming {
             cuts,
             cuts.reach(),
             info,
+            (_, change, redefiner) -> redefiner.run(change),
             (scratch, approach) ->
                 CutProof.of(scratch, cuts, base(scratch, cuts.capture), approach, end));
     if (proof.equals(CutProof.SOUND)) {
@@ -500,7 +532,7 @@ final class ServerSlicer implements Slicer.Resuming {
 
   /** Works in another database at that position, and drops it again. */
   private <T> T inScratchAt(
-      Cuts cuts, long position, RunInfo info, BiFunction<Database, AdvancingDatabase, T> work) {
+      Cuts cuts, long position, RunInfo info, Rerun rerun, BiFunction<Database, AdvancingDatabase, T> work) {
     TestServer scratch = server.onSeat(cluster.seat() + Cluster.MOST_SEATS + 1);
     try {
       loop.call(() -> scratch.restore(cuts.capture, Progress.NONE));
@@ -512,17 +544,16 @@ final class ServerSlicer implements Slicer.Resuming {
                     if (cuts.redefinitions(1, position).isEmpty()) {
                       approach.rollToward(database, position, RowLoad.Runner.HERE);
                     } else {
-                      goTo(
+                      Redefiner redefiner = redefiner(
                           database,
                           cuts,
-                          approach,
-                          position,
                           scratch.prepare(
                               database,
                               cuts.capture,
                               info.run(),
                               UUID.randomUUID().toString(),
                               null));
+                      approach.goTo(database, position, it -> rerun.run(database, it, redefiner));
                     }
                     return work.apply(database, approach);
                   }));

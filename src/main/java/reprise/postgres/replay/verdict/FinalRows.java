@@ -8,12 +8,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Json;
 import reprise.postgres.changes.logical.Authors;
 import reprise.postgres.changes.logical.RowChange;
+import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.Versions;
 import reprise.postgres.changes.logical.Versions.Row;
@@ -36,7 +39,7 @@ final class FinalRows {
   private record Difference(String words, @Nullable Version production) {}
 
   private final Database database;
-  private final RowLog.Window window;
+  private final RowKeys keys;
   private final Versions versions;
 
   /** What production added to tables whose rows have no key. */
@@ -51,15 +54,16 @@ final class FinalRows {
   private long followed;
 
   /**
+   * @param changes hands over production's, in their order
    * @param tables the qualified names of those that hold the rows themselves
    * @param schemaChanged whether clients may have rewritten rows with no change to show it
    */
-  FinalRows(Database database, RowLog.Window window, Set<String> tables, boolean schemaChanged) {
+  FinalRows(Database database, RowKeys keys, Consumer<RowLog.Visitor> changes, Set<String> tables, boolean schemaChanged) {
     whole = !schemaChanged;
     this.database = database;
-    this.window = window;
-    versions = new Versions(window.keys(), _ -> hasRoom());
-    window.forEach(
+    this.keys = keys;
+    versions = new Versions(keys, _ -> hasRoom());
+    changes.accept(
         (xid, change) -> {
           if (change.kind() == RowChange.Kind.TRUNCATE || tables.contains(change.table())) {
             take(xid, change);
@@ -81,6 +85,19 @@ final class FinalRows {
     return sentences;
   }
 
+  /** Whether each row that production left in the table can be looked for. */
+  boolean knowsAllOf(String table) {
+    return whole && keys.tables().containsKey(table) && !rewritten.contains(table);
+  }
+
+  /** The first of those that differs, in words. */
+  Optional<String> firstUnlikeProductions(String table) {
+    return compare(table).stream()
+        .filter(it -> it.production != null)
+        .map(Difference::words)
+        .findFirst();
+  }
+
   private static String author(@Nullable Version version, Map<Version, Long> requests) {
     if (version == null) {
       return "";
@@ -98,12 +115,12 @@ final class FinalRows {
   private void take(long xid, RowChange change) {
     versions.take(xid, change);
     if (change.kind() == RowChange.Kind.INSERT
-        && !window.keys().isUnique(change.table())
+        && !keys.isUnique(change.table())
         && hasRoom()) {
       added
           .computeIfAbsent(new Row(change.table(), change.after()), _ -> new ArrayList<>(1))
           .add(new Version(change.after(), xid, change.position()));
-    } else if (!window.keys().isUnique(change.table())) {
+    } else if (!keys.isUnique(change.table())) {
       rewritten.add(change.table());
       rewritten.addAll(change.truncated());
     }
@@ -120,18 +137,18 @@ final class FinalRows {
     if (columns.isEmpty()) {
       return List.of();
     }
-    return window.keys().isUnique(table)
+    return keys.isUnique(table)
         ? compareByKey(table, columns)
         : compareAdded(table, columns);
   }
 
   private List<Difference> compareByKey(String table, List<String> columns) {
-    if (!columns.containsAll(window.keys().of(table, Map.of()).keySet())) {
+    if (!columns.containsAll(keys.of(table, Map.of()).keySet())) {
       return List.of();
     }
     var own = new LinkedHashMap<Row, Map<String, @Nullable String>>();
     for (Map<String, @Nullable String> cells : written(table, columns)) {
-      own.put(new Row(table, window.keys().of(table, cells)), cells);
+      own.put(new Row(table, keys.of(table, cells)), cells);
     }
     var differences = new ArrayList<Difference>();
     var others = new ArrayList<Map.Entry<Row, Version>>();
@@ -156,7 +173,7 @@ final class FinalRows {
   private List<Difference> compareAdded(String table, List<String> columns) {
     List<Row> rows = added.keySet().stream().filter(it -> it.table().equals(table)).toList();
     List<String> shown = rows.isEmpty() ? columns : List.copyOf(rows.getFirst().key().keySet());
-    boolean decoded = window.keys().tables().containsKey(table);
+    boolean decoded = keys.tables().containsKey(table);
     if (!whole || !decoded || rewritten.contains(table) || !columns.containsAll(shown)) {
       return List.of();
     }

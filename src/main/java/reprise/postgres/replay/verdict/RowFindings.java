@@ -96,7 +96,8 @@ final class RowFindings {
       var rows =
           new FinalRows(
               database,
-              window,
+              window.keys(),
+              window::forEach,
               tables.stream().flatMap(List::stream).collect(Collectors.toSet()),
               use.get().schemaChanged());
       tables.forEach(it -> notes.addAll(rows.describe(it, new Authors(loop, vault, folder))));
