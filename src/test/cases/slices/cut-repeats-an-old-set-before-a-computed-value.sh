@@ -1,6 +1,5 @@
 # A session changes its search path, computes a setting, and then replaces a text search configuration that the old path had found.
-# A stretch after that gets no verdict. Right: `consistent`, as in the whole replay (the control). Promises L1 and L7.
-# Cause: the cut repeats the old configuration without its path, and the computed value may depend on it.
+# Right: a stretch after that is `consistent`, as in the whole replay (the control). Promises L1 and L7.
 . "$CASES_LIB"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 setup <<'SQL'

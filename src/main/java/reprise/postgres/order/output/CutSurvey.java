@@ -63,6 +63,7 @@ public final class CutSurvey {
   private final CutIndexWriter index;
   private final UnfollowedCode unfollowed;
   private final Redefinitions redefinitions;
+  private final LibrarySettings libraries;
   private final Set<String> undecoded;
 
   /** The decoded tables whose updates and deletes do not say which row they are of. */
@@ -94,6 +95,7 @@ public final class CutSurvey {
     keys = rows.keys.withRedefined();
     unfollowed = new UnfollowedCode(schema.catalog());
     redefinitions = new Redefinitions(unfollowed);
+    libraries = new LibrarySettings(schema.catalog());
     undecoded =
         schema.catalog().relations().stream()
             .filter(it -> it.kind().equals("r"))
@@ -172,6 +174,9 @@ public final class CutSurvey {
 
     /** The first place of its first transaction that may have left a custom setting defined. */
     private long definedSetting = NEVER;
+
+    /** The same for one that may have loaded a library, which is any. */
+    private long loadedLibrary = NEVER;
 
     /** The same for one that may have left a time in its cached code. */
     private long cachedTime = NEVER;
@@ -492,6 +497,10 @@ public final class CutSurvey {
       }
       if (definedSetting != NEVER && action.footprint.effects.readsSettings()) {
         index.pin(definedSetting, first, "a setting that a routine's SET clause has defined");
+      }
+      loadedLibrary = Math.min(loadedLibrary, first);
+      if (libraries.mayDecide(action)) {
+        index.pin(loadedLibrary, first, "a library whose setting it uses later");
       }
       if (action.footprint.cachesZonedTime()) {
         cachedTime = Math.min(cachedTime, first);

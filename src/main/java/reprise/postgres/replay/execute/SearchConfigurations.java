@@ -6,10 +6,7 @@ import java.util.stream.IntStream;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.state.cut.SessionChange;
 
-/**
- * A cut may repeat a superseded text search configuration without the search path that it was found
- * by. Keeping that path too would keep all of a pooled session's history.
- */
+/** A cut may repeat the SET of a superseded text search configuration that is gone by then. */
 final class SearchConfigurations {
   private SearchConfigurations() {}
 

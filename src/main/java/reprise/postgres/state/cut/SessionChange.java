@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import reprise.model.Call;
 
@@ -48,6 +49,10 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
                 + "|lc_(monetary|numeric|time)|search_path|schema|default_text_search_config"
                 + "|xml\\s*(binary|option)|array_nulls|transform_null_equals|quote_all_identifiers"
                 + "|reset\\s+all)(?![\\w.])");
+
+    /** The one of those whose value is itself looked up, by the search path. */
+    private static final Pattern SEARCH_CONFIGURATION =
+        Pattern.compile("(?i)default_text_search_config");
 
     /**
      * A change may depend on earlier ones, and keeps those from being superseded: a PREPARE on any
@@ -113,11 +118,18 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
     }
 
     private void dropUnneeded() {
+      var configurations = new TreeSet<Long>();
+      superseded.stream()
+          .filter(it -> SEARCH_CONFIGURATION.matcher(it.change.name).find() && isNeeded(it))
+          .forEach(it -> configurations.add(it.from));
       superseded.removeIf(
-          it ->
-              changes.subMap(it.from, it.until).values().stream()
-                  .noneMatch(isOfUser(it.change) ? History::isOfRole : History::setsAValue));
+          it -> !isNeeded(it) && configurations.subSet(it.from, false, it.until, false).isEmpty());
       neededLastTime = superseded.size();
+    }
+
+    private boolean isNeeded(Superseded old) {
+      return changes.subMap(old.from, old.until).values().stream()
+          .anyMatch(isOfUser(old.change) ? History::isOfRole : History::setsAValue);
     }
 
     private static boolean setsAValue(SessionChange change) {

@@ -2,6 +2,7 @@ package reprise.postgres.state.describe;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.SettingNames;
 import reprise.postgres.connection.Database;
@@ -30,7 +31,18 @@ public final class CustomSettings {
       plpgsql.print_strict_params plperl.use_strict postgis.enable_outdb_rasters postgis.gdal_enabled_drivers
       """;
 
+  /** What the settings of the server's own and of common libraries begin with. */
+  private static final Pattern OF_LIBRARY =
+      Pattern.compile(
+          "(?i)(pg_\\w+|pl(pgsql|perl|tcl|v8)|postgis\\w*|hnsw|ivfflat|isn|auto_explain|pgcrypto"
+              + "|postgres_fdw|pgaudit|hypopg|orafce)\\..+");
+
   private CustomSettings() {}
+
+  /** Whether a library defines the setting, as it is loaded. */
+  public static boolean isOfLibrary(String name) {
+    return OF_LIBRARY.matcher(name).matches();
+  }
 
   /** A digest of each value that this session has, since one may be a secret. */
   public static Map<String, String> of(Database database, Catalog code) {
