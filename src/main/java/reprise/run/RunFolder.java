@@ -114,6 +114,13 @@ record RunFolder(Env env, Vault vault, String run) {
     return new ByteWriter().varint(FORMAT).value(value, codec).toArray();
   }
 
+  /** Whether this release's format is the one that the run was begun in. */
+  CompletableFuture<Boolean> hasCurrentFormat() {
+    return lastKey(INFO)
+        .thenCompose(key -> getBytes(key.orElseThrow()))
+        .thenApply(bytes -> new ByteReader(bytes).varint() == FORMAT);
+  }
+
   /** Makes sure of a blob whose writer may have died before it was confirmed. */
   CompletableFuture<Done> confirm(String key) {
     return getBytes(key).thenCompose(bytes -> putBytes(key, bytes));

@@ -141,6 +141,10 @@ public final class Runs {
         .thenApply(info -> info.orElseThrow(() -> unknown(run)));
   }
 
+  public CompletableFuture<Boolean> isOfEarlierRelease(String run) {
+    return folder(run).hasCurrentFormat().thenApply(current -> !current);
+  }
+
   private static Failure unknown(String run) {
     return Failure.badInput("there is no run " + run + "; `reprise runs` lists them");
   }

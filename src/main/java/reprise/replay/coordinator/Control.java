@@ -180,8 +180,13 @@ public final class Control {
               OpenDoubts.of(runs, capture),
               (onTest, ofCapture) -> {
                 OpenDoubts doubts = ofCapture.withRun(onTest.doubts());
-                return hasRegressions()
-                        || Verdicts.isSound(capture, info, result.counts(), onTest, doubts)
+                boolean sound = Verdicts.isSound(capture, info, result.counts(), onTest, doubts);
+                // A command that goes on with a killed one's check reads the state anew.
+                if (hasRegressions() && !sound) {
+                  throw Failure.failed(
+                      "the test server has crashed, or someone has changed it, since the run ended");
+                }
+                return sound
                     ? replay().thenCompose(control -> revise(last, onTest, doubts, control))
                     : completedFuture(result);
               })

@@ -261,7 +261,8 @@ public final class Replays {
                                     + "`");
                           }
                           return info;
-                        }));
+                        }))
+        .thenCompose(this::ofThisRelease);
   }
 
   /** Takes a run over from its last checkpoint, whether its coordinator is dead or not. */
@@ -278,6 +279,24 @@ public final class Replays {
                 .thenCompose(_ -> saveAccepted(info))
                 .thenCompose(_ -> claim(capture, info, until))
                 .thenCompose(job -> unlessFinished(info, () -> goOn.apply(job))));
+  }
+
+  /**
+   * Unless its requests can be repeated, a run goes on from what its release has put into the test
+   * database, and keeps what that release has let pass.
+   */
+  private CompletableFuture<RunInfo> ofThisRelease(RunInfo info) {
+    return runs.isOfEarlierRelease(info.run())
+        .thenCombine(
+            runs.result(info.run()),
+            (earlier, result) -> {
+              if (earlier && !database.canRepeat() && result.filter(RunResult::finished).isEmpty()) {
+                throw Failure.refused(
+                    "an earlier release began run %s, and this one cannot go on with it: replay without --resume"
+                        .formatted(info.run()));
+              }
+              return info;
+            });
   }
 
   /** A run that ended early and cannot go on keeps its result too. */
