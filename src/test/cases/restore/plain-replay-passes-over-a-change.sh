@@ -1,7 +1,7 @@
 # After `restore` and a change by hand, a replay that would begin from a new copy is refused, and names both ways on.
 . "$CASES_LIB"
 servers
-setup -c 'CREATE TABLE t (id int PRIMARY KEY)' -c "CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1'"
+setup -c 'CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE rate AS SELECT 1 AS cents; CREATE SEQUENCE s' -c "CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1'"
 capture -c 'INSERT INTO t VALUES (1)' -c 'SELECT fee()'
 plain() { restored=; expect "$@"; }
 change -c "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'"
@@ -13,5 +13,9 @@ change -c 'ALTER TABLE t SET (fillfactor = 50)'
 plain refused
 change <<<"SELECT format('ALTER DATABASE %I SET work_mem = 100', current_database()) \gexec"
 plain refused
+for edit in 'UPDATE rate SET cents = 2' 'DELETE FROM rate' 'ALTER INDEX t_pkey SET (fillfactor = 50)' "SELECT setval('s', 100)"; do
+  change -c "$edit"
+  plain refused
+done
 change -c 'VACUUM ANALYZE' -c 'CREATE TEMP TABLE look AS TABLE t'
 plain consistent

@@ -28,6 +28,7 @@ import reprise.plan.format.Plan;
 import reprise.plan.read.PlanRepair;
 import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
+import reprise.postgres.connection.OffLoop;
 import reprise.postgres.replay.coordinate.TestServer;
 import reprise.postgres.replay.database.UntestedChange;
 import reprise.replay.TestDatabase;
@@ -169,7 +170,7 @@ final class ReplayCommand extends ClusterCommand {
             .env()
             .offload(
                 () -> {
-                  UntestedChange.requireNone(cluster, in.capture);
+                  UntestedChange.requireNone(cluster, new OffLoop(in.context.env()), in.vault, in.capture);
                   return Done.DONE;
                 });
   }

@@ -4,11 +4,16 @@ import java.util.Optional;
 import java.util.function.Function;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.state.advance.BaseState;
+import reprise.postgres.state.base.Dump;
+import reprise.postgres.state.describe.Beginning;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
+import reprise.vault.Vault;
 
 /** Keeps a replay that restores from passing for a test of what was changed after a restore. */
 public final class UntestedChange {
@@ -16,6 +21,17 @@ public final class UntestedChange {
       """
       SELECT md5((datacl, ARRAY(SELECT (setrole, setconfig) FROM pg_db_role_setting WHERE setdatabase = d.oid ORDER BY setrole))::text)
       FROM pg_database d WHERE datname = current_database()
+      """;
+
+  /** What no definition shows. A comment or an ANALYZE changes none of it. */
+  private static final String INDEXES_AND_SEQUENCES =
+      """
+      SELECT md5(ARRAY(SELECT (c.oid, relname, relfilenode, reloptions, reltablespace,
+          ARRAY(SELECT attstattarget FROM pg_attribute WHERE attrelid = c.oid ORDER BY attnum),
+          CASE WHEN relkind = 'S' THEN CASE WHEN has_sequence_privilege(c.oid, 'SELECT, USAGE')
+            THEN pg_sequence_last_value(c.oid) END END)
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relkind IN ('i', 'I', 'S') AND nspname !~ '^(pg_|(reprise|information_schema)$)' ORDER BY c.oid)::text)
       """;
 
   /** Each replay makes the second table before it judges anything. */
@@ -31,10 +47,10 @@ public final class UntestedChange {
   }
 
   /** Refused if the test database is this capture's, has been changed, and has had no replay. */
-  public static void requireNone(Cluster cluster, Manifest capture) {
+  public static void requireNone(Cluster cluster, OffLoop loop, Vault vault, Manifest capture) {
     ServerUrl url = ServerUrl.of(cluster, Node.Side.TEST);
     ask(url, new Restored(cluster)::newestByHand)
-        .flatMap(name -> ask(url.withDatabase(name), database -> ifChanged(database, capture)))
+        .flatMap(name -> ask(url.withDatabase(name), database -> ifChanged(database, capture, Beginning.read(loop, vault, capture.folder()))))
         .ifPresent(
             changed -> {
               throw Failure.refused(
@@ -45,19 +61,27 @@ public final class UntestedChange {
             });
   }
 
-  private static Optional<ServerUrl> ifChanged(Database database, Manifest capture) {
-    return Optional.of(database.url())
-        .filter(
-            _ ->
-                !database.rows(NEVER_REPLAYED).isEmpty()
-                    && BaseState.read(database, capture).isPresent()
-                    && !database
-                        .text("TABLE reprise.restored_version")
-                        .equals(versionOf(database)));
+  private static Optional<ServerUrl> ifChanged(Database database, Manifest capture, Beginning captured) {
+    return Optional.of(database)
+        .filter(_ -> !database.rows(NEVER_REPLAYED).isEmpty())
+        .flatMap(_ -> BaseState.read(database, capture))
+        .filter(base -> hasOtherVersion(database) || hasOtherRows(database, base, captured))
+        .map(_ -> database.url());
+  }
+
+  /** An earlier release kept only the start of it. */
+  private static boolean hasOtherVersion(Database database) {
+    return !versionOf(database).startsWith(database.text("TABLE reprise.restored_version"));
+  }
+
+  private static boolean hasOtherRows(Database database, BaseState base, Beginning captured) {
+    Catalog own = Catalog.read(database);
+    var layout = new TableMapping(captured.format().hasEnd() ? captured.moment().catalog() : own, own);
+    return Dump.hiddenRows(database, "the test URL").isEmpty() && !new Contents(database, base.first(), layout, layout.added()).differingRows().isEmpty();
   }
 
   private static String versionOf(Database database) {
-    return BaseState.definitionsOf(database) + database.text(PROPERTIES);
+    return BaseState.definitionsOf(database) + database.text(PROPERTIES) + database.text(INDEXES_AND_SEQUENCES);
   }
 
   /** The replay itself tells of a server that is away. */
