@@ -1,6 +1,5 @@
-# Both servers' pg_hba.conf admit a user from one address only, and none of production's clients has the test server's. The run is `consistent`.
-# Right: at best `inconclusive`. Promise B2.
-# Cause: a capture keeps no addresses, and two sites rightly differ in them.
+# Both servers' pg_hba.conf admit a user from one address only, and none of production's clients has the test server's.
+# Right: `inconclusive`, naming the user. With production's own rules, it is `consistent`. Promise B2.
 . "$CASES_LIB"
 admit() { printf 'host all %s trust\n' 'postgres 127.0.0.1/32' "clerk $2/32" >"$W/$1/pg_hba.conf"; }
 before_start() { admit production 127.0.0.1; admit test 127.0.0.2; }
@@ -8,4 +7,7 @@ servers
 for url in "$DIRECT" "$SERVER"; do q "$url" -c 'CREATE ROLE clerk LOGIN'; done
 cluster; GW=${GW/postgres@/clerk@}
 capture -c 'SELECT 1'
-expect 'regressions|inconclusive|refused'
+expect inconclusive
+grep -q 'the addresses that pg_hba.conf has for clerk' "$W/run.json" || fail "$(jq -r .reason "$W/run.json")"
+admit test 127.0.0.1; pg "$NEW/pg_ctl" -s -D "$W/test" reload
+expect consistent

@@ -170,7 +170,8 @@ final class ReplayCommand extends ClusterCommand {
             .env()
             .offload(
                 () -> {
-                  UntestedChange.requireNone(cluster, new OffLoop(in.context.env()), in.vault, in.capture);
+                  UntestedChange.requireNone(
+                      cluster, new OffLoop(in.context.env()), in.vault, in.capture);
                   return Done.DONE;
                 });
   }

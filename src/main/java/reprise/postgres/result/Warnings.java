@@ -16,6 +16,9 @@ public final class Warnings {
   private static final String OF_TEXT = " about its text";
   private static final String AS_NOTICE = " as a notice";
 
+  /** Stands for any other notices from within code. Plan caches decide how many there are. */
+  private static final String MINOR = "minor notices";
+
   /** Where the server tells what a schema change has skipped, merged or dropped besides. */
   private static final Pattern OF_SCHEMA =
       Pattern.compile(
@@ -47,9 +50,13 @@ public final class Warnings {
     boolean ofText = state.startsWith("22") || fields.containsKey('P') || fields.containsKey('p');
     // A session reads a routine's text only once, which may have been before the capture.
     boolean inRoutine = fields.containsKey('W') || fields.containsKey('p');
-    if ("NOTICE".equals(fields.get('V'))
-        && OF_SCHEMA.matcher(fields.getOrDefault('F', "")).matches()) {
-      return both(warnings, List.of(state + AS_NOTICE));
+    if ("NOTICE".equals(fields.get('V'))) {
+      if (OF_SCHEMA.matcher(fields.getOrDefault('F', "")).matches()) {
+        return both(warnings, List.of(state + AS_NOTICE));
+      }
+      // What a statement's own text causes is the same on both sides.
+      boolean minor = fields.containsKey('W') && NoticeDigest.of(notice) == NoticeDigest.NONE;
+      return minor ? both(warnings, List.of(MINOR)) : warnings;
     }
     if (!"WARNING".equals(fields.get('V'))
         || NoticeDigest.of(notice) != NoticeDigest.NONE
@@ -62,11 +69,9 @@ public final class Warnings {
     return both(warnings, List.of(ofText ? state + OF_TEXT : state));
   }
 
-  /** Whether it is one of the server's notices of which a capture keeps nothing. */
-  public static boolean isMinor(Backend.Report notice) {
-    return "NOTICE".equals(notice.fields().get('V'))
-        && NoticeDigest.of(notice) == NoticeDigest.NONE
-        && with(List.of(), notice).isEmpty();
+  /** Whether code has made the server send a notice that cannot be compared. */
+  public static boolean hasMinor(List<String> warnings) {
+    return warnings.contains(MINOR);
   }
 
   public static List<String> both(List<String> first, List<String> second) {
@@ -75,11 +80,13 @@ public final class Warnings {
         : Stream.concat(first.stream(), second.stream()).distinct().sorted().toList();
   }
 
-  /** Only the notices, or only the rest. */
+  /** Only the notices about schema changes, or only the warnings. */
   public static List<String> only(boolean notices, List<String> all) {
     return all.isEmpty()
         ? all
-        : all.stream().filter(it -> it.endsWith(AS_NOTICE) == notices).toList();
+        : all.stream()
+            .filter(it -> !it.equals(MINOR) && it.endsWith(AS_NOTICE) == notices)
+            .toList();
   }
 
   /** Leaves out notices, and the warnings that only a Parse gives. */

@@ -184,7 +184,8 @@ public final class Control {
                 // A command that goes on with a killed one's check reads the state anew.
                 if (hasRegressions() && !sound) {
                   throw Failure.failed(
-                      "the test server has crashed, or someone has changed it, since the run ended");
+                      "the test server has crashed, or someone has changed it, since the run"
+                          + " ended");
                 }
                 return sound
                     ? replay().thenCompose(control -> revise(last, onTest, doubts, control))

@@ -290,7 +290,9 @@ public final class Replays {
         .thenCombine(
             runs.result(info.run()),
             (earlier, result) -> {
-              if (earlier && !database.canRepeat() && result.filter(RunResult::finished).isEmpty()) {
+              if (earlier
+                  && !database.canRepeat()
+                  && result.filter(RunResult::finished).isEmpty()) {
                 throw Failure.refused(
                     "an earlier release began run %s, and this one cannot go on with it: replay without --resume"
                         .formatted(info.run()));

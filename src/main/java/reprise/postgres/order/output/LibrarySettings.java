@@ -47,16 +47,19 @@ final class LibrarySettings {
       String name = sql.is(2, ".") ? sql.name(1) + "." + sql.name(3) : sql.name(1);
       return CustomSettings.isOfLibrary(name);
     }
-    if (!readers.isEmpty() && effects.routines().stream().anyMatch(it -> readers.contains(it.name()))) {
+    if (!readers.isEmpty()
+        && effects.routines().stream().anyMatch(it -> readers.contains(it.name()))) {
       return true;
     }
-    boolean usesSettings = effects.readsSettings() || effects.setConfigCalls().findAny().isPresent();
+    boolean usesSettings =
+        effects.readsSettings() || effects.setConfigCalls().findAny().isPresent();
     for (int i = 0; usesSettings && i < sql.size(); i++) {
       if (sql.is(i, "current_setting", "(") || sql.is(i, "set_config", "(")) {
         String name = argument(action, sql.inside(i + 1), 0);
         // It returns the value as the library prints it, which for a whole number is the same.
         boolean echoes =
-            sql.is(i, "set_config") && argument(action, sql.inside(i + 1), 1).matches("[1-9]\\d*|on|off");
+            sql.is(i, "set_config")
+                && argument(action, sql.inside(i + 1), 1).matches("[1-9]\\d*|on|off");
         if (CustomSettings.isOfLibrary(name) && (refused || !echoes)) {
           return true;
         }

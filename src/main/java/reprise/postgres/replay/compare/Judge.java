@@ -23,6 +23,7 @@ import reprise.postgres.replay.execute.ReplayConnection;
 import reprise.postgres.replay.execute.ReplayShape;
 import reprise.postgres.replay.execute.Sender;
 import reprise.postgres.result.NoticeDigest;
+import reprise.postgres.result.Warnings;
 import reprise.postgres.sql.text.OrderBy;
 import reprise.postgres.sql.text.Tokens;
 
@@ -97,8 +98,13 @@ public final class Judge {
   }
 
   private Optional<String> minorNotice(Notices notices) {
-    return notices.hasMinor() && attempt.ticket.isChangedCodeIn(text)
-        ? Optional.of("it uses changed code, and got a notice of a kind that no capture keeps")
+    boolean here = notices.hasMinor();
+    return (here || Warnings.hasMinor(directions.warnings)) && attempt.ticket.isChangedCodeIn(text)
+        ? Optional.of(
+            here
+                ? "it uses changed code, and got a notice of a kind that no capture keeps"
+                : "it uses changed code, and got none of the server's notices that it got in"
+                      + " production")
         : Optional.empty();
   }
 

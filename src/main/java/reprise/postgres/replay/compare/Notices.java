@@ -14,23 +14,19 @@ public final class Notices {
   private int count;
   private String first = "";
   private List<String> warnings = List.of();
-  private boolean hasMinor;
 
   public void add(Frame notice) {
     var report = (Backend.Report) Backend.parse(notice);
     long raised = NoticeDigest.of(report);
     warnings = Warnings.with(warnings, report);
-    // What a statement's own text causes is the same on both sides.
-    hasMinor |= Warnings.isMinor(report) && report.fields().containsKey('W');
     if (raised != NoticeDigest.NONE) {
       digest = NoticeDigest.both(digest, raised);
       first = count++ == 0 ? report.message() : first;
     }
   }
 
-  /** Whether the database's code has made the server send a notice that no capture keeps. */
   boolean hasMinor() {
-    return hasMinor;
+    return Warnings.hasMinor(warnings);
   }
 
   long digest() {

@@ -478,7 +478,8 @@ final class ServerSlicer implements Slicer.Resuming {
                         .taints(table, Uncertainty.END, Uncertainty.END));
   }
 
-  private TableDigests expectedAt(Database database, Cuts cuts, long end, RunInfo info, Rerun rerun) {
+  private TableDigests expectedAt(
+      Database database, Cuts cuts, long end, RunInfo info, Rerun rerun) {
     if (end == cuts.end) {
       return base(database, cuts.capture).last();
     }
@@ -532,7 +533,11 @@ final class ServerSlicer implements Slicer.Resuming {
 
   /** Works in another database at that position, and drops it again. */
   private <T> T inScratchAt(
-      Cuts cuts, long position, RunInfo info, Rerun rerun, BiFunction<Database, AdvancingDatabase, T> work) {
+      Cuts cuts,
+      long position,
+      RunInfo info,
+      Rerun rerun,
+      BiFunction<Database, AdvancingDatabase, T> work) {
     TestServer scratch = server.onSeat(cluster.seat() + Cluster.MOST_SEATS + 1);
     try {
       loop.call(() -> scratch.restore(cuts.capture, Progress.NONE));
@@ -544,15 +549,16 @@ final class ServerSlicer implements Slicer.Resuming {
                     if (cuts.redefinitions(1, position).isEmpty()) {
                       approach.rollToward(database, position, RowLoad.Runner.HERE);
                     } else {
-                      Redefiner redefiner = redefiner(
-                          database,
-                          cuts,
-                          scratch.prepare(
+                      Redefiner redefiner =
+                          redefiner(
                               database,
-                              cuts.capture,
-                              info.run(),
-                              UUID.randomUUID().toString(),
-                              null));
+                              cuts,
+                              scratch.prepare(
+                                  database,
+                                  cuts.capture,
+                                  info.run(),
+                                  UUID.randomUUID().toString(),
+                                  null));
                       approach.goTo(database, position, it -> rerun.run(database, it, redefiner));
                     }
                     return work.apply(database, approach);

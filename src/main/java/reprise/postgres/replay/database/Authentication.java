@@ -74,7 +74,10 @@ public final class Authentication {
           List<LoginRule> now = rulesFor(user, after, names);
           if (asksMore(old, now)) {
             changes.add("the methods that pg_hba.conf has for " + user.name());
-          } else if (singleOut(now) && !singleOut(old) && !admit(rulesFor(user, fromHere, names))) {
+          } else if (singleOut(now)
+              && (!singleOut(old)
+                  || old.stream().anyMatch(it -> !it.isForAllUsers() && it.isLostIn(now)))
+              && !admit(rulesFor(user, fromHere, names))) {
             changes.add("the addresses that pg_hba.conf has for " + user.name());
           }
         }

@@ -50,7 +50,13 @@ public final class UntestedChange {
   public static void requireNone(Cluster cluster, OffLoop loop, Vault vault, Manifest capture) {
     ServerUrl url = ServerUrl.of(cluster, Node.Side.TEST);
     ask(url, new Restored(cluster)::newestByHand)
-        .flatMap(name -> ask(url.withDatabase(name), database -> ifChanged(database, capture, Beginning.read(loop, vault, capture.folder()))))
+        .flatMap(
+            name ->
+                ask(
+                    url.withDatabase(name),
+                    database ->
+                        ifChanged(
+                            database, capture, Beginning.read(loop, vault, capture.folder()))))
         .ifPresent(
             changed -> {
               throw Failure.refused(
@@ -61,7 +67,8 @@ public final class UntestedChange {
             });
   }
 
-  private static Optional<ServerUrl> ifChanged(Database database, Manifest capture, Beginning captured) {
+  private static Optional<ServerUrl> ifChanged(
+      Database database, Manifest capture, Beginning captured) {
     return Optional.of(database)
         .filter(_ -> !database.rows(NEVER_REPLAYED).isEmpty())
         .flatMap(_ -> BaseState.read(database, capture))
@@ -76,12 +83,16 @@ public final class UntestedChange {
 
   private static boolean hasOtherRows(Database database, BaseState base, Beginning captured) {
     Catalog own = Catalog.read(database);
-    var layout = new TableMapping(captured.format().hasEnd() ? captured.moment().catalog() : own, own);
-    return Dump.hiddenRows(database, "the test URL").isEmpty() && !new Contents(database, base.first(), layout, layout.added()).differingRows().isEmpty();
+    var layout =
+        new TableMapping(captured.format().hasEnd() ? captured.moment().catalog() : own, own);
+    return Dump.hiddenRows(database, "the test URL").isEmpty()
+        && !new Contents(database, base.first(), layout, layout.added()).differingRows().isEmpty();
   }
 
   private static String versionOf(Database database) {
-    return BaseState.definitionsOf(database) + database.text(PROPERTIES) + database.text(INDEXES_AND_SEQUENCES);
+    return BaseState.definitionsOf(database)
+        + database.text(PROPERTIES)
+        + database.text(INDEXES_AND_SEQUENCES);
   }
 
   /** The replay itself tells of a server that is away. */

@@ -58,7 +58,12 @@ final class FinalRows {
    * @param tables the qualified names of those that hold the rows themselves
    * @param schemaChanged whether clients may have rewritten rows with no change to show it
    */
-  FinalRows(Database database, RowKeys keys, Consumer<RowLog.Visitor> changes, Set<String> tables, boolean schemaChanged) {
+  FinalRows(
+      Database database,
+      RowKeys keys,
+      Consumer<RowLog.Visitor> changes,
+      Set<String> tables,
+      boolean schemaChanged) {
     whole = !schemaChanged;
     this.database = database;
     this.keys = keys;
@@ -114,9 +119,7 @@ final class FinalRows {
 
   private void take(long xid, RowChange change) {
     versions.take(xid, change);
-    if (change.kind() == RowChange.Kind.INSERT
-        && !keys.isUnique(change.table())
-        && hasRoom()) {
+    if (change.kind() == RowChange.Kind.INSERT && !keys.isUnique(change.table()) && hasRoom()) {
       added
           .computeIfAbsent(new Row(change.table(), change.after()), _ -> new ArrayList<>(1))
           .add(new Version(change.after(), xid, change.position()));
@@ -137,9 +140,7 @@ final class FinalRows {
     if (columns.isEmpty()) {
       return List.of();
     }
-    return keys.isUnique(table)
-        ? compareByKey(table, columns)
-        : compareAdded(table, columns);
+    return keys.isUnique(table) ? compareByKey(table, columns) : compareAdded(table, columns);
   }
 
   private List<Difference> compareByKey(String table, List<String> columns) {

@@ -81,7 +81,11 @@ public final class RerunRows {
     tables.removeAll(keys.views());
     var rows =
         new FinalRows(
-            database, keys, visitor -> written.forEach(it -> visitor.visit(xid, it)), tables, false);
+            database,
+            keys,
+            visitor -> written.forEach(it -> visitor.visit(xid, it)),
+            tables,
+            false);
     boolean all = true;
     for (String table : tables) {
       if (rows.knowsAllOf(table) && !closing.taints(table, 1, Uncertainty.END)) {
@@ -102,9 +106,10 @@ public final class RerunRows {
 
   private static boolean writesRows(Tokens sql) {
     return switch (Verb.of(sql)) {
-      case SCHEMA -> sql.is(0, "create")
- ? sql.slice(0, 4).has("table") && sql.find(0, Set.of("as")) < sql.size()
- : sql.isAny(0, Set.of("select", "with"));
+      case SCHEMA ->
+          sql.is(0, "create")
+              ? sql.slice(0, 4).has("table") && sql.find(0, Set.of("as")) < sql.size()
+              : sql.isAny(0, Set.of("select", "with"));
       case QUERY, DATA, COPY -> true;
       default -> false;
     };

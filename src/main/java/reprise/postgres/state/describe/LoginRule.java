@@ -3,15 +3,22 @@ package reprise.postgres.state.describe;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.connection.Database;
 
 /**
- * A line of {@code pg_hba.conf} for logins over the network. Its addresses belong to its site, and
- * its options may hold secrets, so neither is kept.
+ * A line of {@code pg_hba.conf} for logins over the network. Its options may hold secrets, and are
+ * not kept.
  *
  * @param type such as {@code hostssl}
+ * @param addresses a hash of those that it is for, which captures before version 10 lack
  */
-public record LoginRule(String type, List<String> databases, List<String> users, String method) {
+public record LoginRule(
+    String type,
+    List<String> databases,
+    List<String> users,
+    String method,
+    @Nullable String addresses) {
   /**
    * The server knows its own regular expressions best, so they become the roles that they match.
    */
@@ -22,7 +29,8 @@ public record LoginRule(String type, List<String> databases, List<String> users,
         UNION ALL
         SELECT rolname FROM unnest(user_name) AS item, pg_roles WHERE CASE WHEN item !~ '^/' THEN false
           WHEN current_setting('server_version_num')::int < 160000 THEN rolname = item
-          ELSE rolname ~ substr(item, 2) END), chr(31)), auth_method
+          ELSE rolname ~ substr(item, 2) END), chr(31)), auth_method,
+        left(encode(sha256(convert_to((address, netmask)::text, 'UTF8')), 'hex'), 16)
       FROM pg_hba_file_rules WHERE type <> 'local' AND error IS NULL
       """;
 
@@ -46,7 +54,10 @@ public record LoginRule(String type, List<String> databases, List<String> users,
 
   private static List<LoginRule> read(Database database, String query) {
     return database.rows(query).stream()
-        .map(row -> new LoginRule(row.get(0), items(row.get(1)), items(row.get(2)), row.get(3)))
+        .map(
+            row ->
+                new LoginRule(
+                    row.get(0), items(row.get(1)), items(row.get(2)), row.get(3), row.get(4)))
         .toList();
   }
 
@@ -77,6 +88,13 @@ public record LoginRule(String type, List<String> databases, List<String> users,
     return (anyConnection && method.equals("trust"))
         || others.stream()
             .anyMatch(it -> it.method.equals(method) && (anyConnection || it.type.equals(type)));
+  }
+
+  /** Whether it is known to admit addresses for which none of the others is. */
+  public boolean isLostIn(List<LoginRule> others) {
+    return addresses != null
+        && !rejects()
+        && others.stream().noneMatch(it -> !it.rejects() && addresses.equals(it.addresses));
   }
 
   private static List<String> items(String list) {
