@@ -40,7 +40,9 @@ public final class Failure extends RuntimeException {
     /** A node has no room for a replayed transaction's changes and sorts. */
     OUT_OF_MEMORY,
     /** PostgreSQL failed by a shortage, a lost link or an administrator, and not by the request. */
-    SERVER_FAULT
+    SERVER_FAULT,
+    /** A blob is lost that only one recorder is known to have had, as one never confirmed. */
+    ONLY_COPY_LOST
   }
 
   public final Kind kind;

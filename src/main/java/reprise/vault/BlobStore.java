@@ -202,7 +202,8 @@ final class BlobStore {
     Place place = entry == null ? null : entry.place;
     if (place == null) {
       Holding none = deleted.contains(name.folder()) ? Holding.DELETED : Holding.ABSENT;
-      return completedFuture(new Read(entry != null ? Holding.DAMAGED : none, NOTHING));
+      Holding lacking = entry != null && entry.spoilt ? Holding.DAMAGED : Holding.UNCOPIED;
+      return completedFuture(new Read(entry != null ? lacking : none, NOTHING));
     }
     return how.apply(place)
         .thenCompose(

@@ -35,6 +35,9 @@ final class Folder {
 
     boolean durable;
 
+    /** Whether a copy here has gone bad. */
+    boolean spoilt;
+
     /** Never synced, and not read since a restart, so a power loss may have torn it. */
     boolean doubtful;
   }
@@ -155,6 +158,7 @@ final class Folder {
     Entry entry = entries.get(key);
     if (entry != null && place.equals(entry.place)) {
       entry.place = null;
+      entry.spoilt = true;
       place.segment().spoil();
       if (!entry.durable) {
         entries.remove(key);

@@ -66,8 +66,10 @@ final class Protocol {
     GOOD,
     /** Good now, and copied from a peer for this request. */
     REPAIRED,
-    /** The blob exists, and this recorder has no good copy. */
+    /** This recorder's copy has gone bad. */
     DAMAGED,
+    /** A peer has listed the blob, and this recorder has not been able to copy it. */
+    UNCOPIED,
     ABSENT,
     DELETED;
 

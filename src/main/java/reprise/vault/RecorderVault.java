@@ -139,7 +139,11 @@ final class RecorderVault implements Vault {
       return Optional.empty();
     }
     if (copies.size() == RECORDERS && copies.stream().allMatch(Copy::current)) {
-      throw Failure.refused("no good copy is left of " + name);
+      boolean heldOnce = copies.stream().filter(it -> it.holding() == Holding.DAMAGED).count() == 1;
+      throw new Failure(
+          Failure.Kind.REFUSED,
+          heldOnce ? Failure.Code.ONLY_COPY_LOST : Failure.Code.NONE,
+          "no good copy is left of " + name);
     }
     throw round.tooFew();
   }

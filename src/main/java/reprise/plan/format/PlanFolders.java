@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.runtime.Futures;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
 /**
@@ -78,15 +79,22 @@ public final class PlanFolders {
             plans -> plans.reversed().stream().flatMap(Optional::stream).filter(test).findFirst());
   }
 
+  /** A plan whose description is lost can be made again, so it must not stand in the way. */
   public CompletableFuture<Optional<Plan>> finished(String folder) {
-    return vault.get(folder, DESCRIPTION_KEY).thenApply(blob -> blob.map(CODEC::decode));
+    return Refusals.orElse(vault.get(folder, DESCRIPTION_KEY), Optional.empty())
+        .thenApply(blob -> blob.map(CODEC::decode));
+  }
+
+  /** Whether the build has put its description, even if that is lost. */
+  private CompletableFuture<Boolean> hasEnded(String folder) {
+    return Refusals.orElse(vault.get(folder, DESCRIPTION_KEY).thenApply(Optional::isPresent), true);
   }
 
   /** Whether the build has been neither finished nor deleted. */
   public CompletableFuture<Boolean> isUnderWay(String folder) {
     return vault
         .get(folder, BEGUN_KEY)
-        .thenCombine(finished(folder), (begun, plan) -> begun.isPresent() && plan.isEmpty());
+        .thenCombine(hasEnded(folder), (begun, ended) -> begun.isPresent() && !ended);
   }
 
   /**
@@ -104,10 +112,10 @@ public final class PlanFolders {
               }
               String last = folders.getLast();
               boolean same = last.startsWith(options, prefix.length() + SERIAL_DIGITS);
-              return finished(last)
+              return hasEnded(last)
                   .thenApply(
-                      plan ->
-                          same && plan.isEmpty()
+                      ended ->
+                          same && !ended
                               ? new Chosen(last, true)
                               : new Chosen(name(serial(last) + 1, options, random), false));
             })

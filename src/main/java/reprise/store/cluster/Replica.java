@@ -87,7 +87,7 @@ final class Replica implements Voter.Listener {
     ask(SequencerCalls.WRITE_AHEAD, (_, _) -> tuning.runAheadBytes());
     server.answer(SequencerCalls.CROWDED, crowded::during);
     tell(SequencerCalls.UNPIN, Ledger::unpin);
-    tell(SequencerCalls.RESET, (it, reset) -> it.reset(reset.request(), reset.seen()));
+    tell(SequencerCalls.RESET, Ledger::reset);
     server.on(SequencerCalls.LOAD, load -> serving().load(load));
     server.on(SequencerCalls.FORGET_BELOW, low -> serving().forgetBelow(low));
     server.answer(

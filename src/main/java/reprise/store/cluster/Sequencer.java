@@ -173,7 +173,7 @@ final class Sequencer {
                   if (!fits) {
                     throw StoreFull.ofReplay();
                   }
-                  ledger.load(load.rows(), load.seen());
+                  ledger.load(load.rows(), load.by());
                   return Done.DONE;
                 }));
   }

@@ -12,6 +12,7 @@ import reprise.runtime.Method;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.KvCodecs;
 import reprise.store.kv.LogRecord;
+import reprise.store.kv.RestoreTry;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
 import reprise.store.kv.StoreSnapshot;
@@ -128,18 +129,13 @@ final class SequencerCalls {
               },
               in -> new ClosedWindow(readSnapshot(in), in.list(Codec.STRING), in.varint())));
   static final Method<String, Done> UNPIN = Method.of("store.unpin", Codec.STRING);
-  static final Method<Reset, Done> RESET =
-      Method.of(
-          "store.reset",
-          new Codec<>(
-              (it, out) -> out.signed(it.request()).varint(it.seen()),
-              in -> new Reset(in.signed(), in.varint())));
+  static final Method<RestoreTry, Done> RESET = Method.of("store.reset", RestoreTry.CODEC);
   static final Method<Load, Done> LOAD =
       Method.of(
           "store.load",
           new Codec<>(
-              (it, out) -> out.bytes(it.rows.stored()).varint(it.seen),
-              in -> new Load(new RowPack(in.bytes()), in.varint())));
+              (it, out) -> out.bytes(it.rows.stored()).value(it.by, RestoreTry.CODEC),
+              in -> new Load(new RowPack(in.bytes()), in.value(RestoreTry.CODEC))));
   static final Method<Attempt, Long> BEGIN_ATTEMPT =
       Method.of(
           "store.beginAttempt",
@@ -201,9 +197,7 @@ final class SequencerCalls {
 
   record End(String run, long attempt) {}
 
-  record Reset(long request, long seen) {}
-
-  record Load(RowPack rows, long seen) {}
+  record Load(RowPack rows, RestoreTry by) {}
 
   record Settle(String incarnation, long snapshot, long transaction) {}
 

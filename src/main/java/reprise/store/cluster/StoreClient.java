@@ -16,6 +16,7 @@ import reprise.runtime.Futures;
 import reprise.runtime.Lineage;
 import reprise.runtime.Node;
 import reprise.store.kv.CommitResult;
+import reprise.store.kv.RestoreTry;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.SentCommit;
@@ -179,16 +180,15 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Done> reset(long seen) {
-    return sequencer.call(
-        SequencerCalls.RESET, new SequencerCalls.Reset(sequencer.newRequest(), seen));
+  public CompletableFuture<Done> reset(RestoreTry by) {
+    return sequencer.call(SequencerCalls.RESET, by);
   }
 
   @Override
-  public CompletableFuture<Done> load(RowPack rows, long seen) {
+  public CompletableFuture<Done> load(RowPack rows, RestoreTry by) {
     return rows.stored().length > MAX_WRITE_BYTES
         ? tooLarge()
-        : sequencer.call(SequencerCalls.LOAD, new SequencerCalls.Load(rows, seen));
+        : sequencer.call(SequencerCalls.LOAD, new SequencerCalls.Load(rows, by));
   }
 
   @Override

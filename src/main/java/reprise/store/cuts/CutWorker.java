@@ -7,6 +7,7 @@ import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.replay.Cut;
 import reprise.runtime.Progress;
+import reprise.store.kv.RestoreTry;
 
 /** Does the work on a test store that has to read all of a capture's rows. */
 public interface CutWorker {
@@ -21,7 +22,11 @@ public interface CutWorker {
   /**
    * @param held the last commit of the cut that the store holds, or null to start from nothing
    * @param cut null for the base
-   * @param seen see {@link reprise.store.kv.StoreAdmin#reset}
    */
-  record Load(Manifest capture, @Nullable Long held, @Nullable Cut cut, long seen) {}
+  record Load(Manifest capture, @Nullable Long held, @Nullable Cut cut, RestoreTry by) {
+    /** It starts from nothing, since only a reset fences the tries before. */
+    Load again() {
+      return new Load(capture, null, cut, by.next());
+    }
+  }
 }

@@ -3,8 +3,11 @@ package reprise.store.cuts;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.replay.Cut;
@@ -35,20 +38,21 @@ public final class RemoteWorker implements CutWorker {
 
   @Override
   public CompletableFuture<List<Cut>> scan(Scan task, Progress progress) {
-    return run(new Start(task, null), progress);
+    return run(() -> new Start(task, null), progress);
   }
 
   @Override
   public CompletableFuture<Done> load(Load task, Progress progress) {
-    return run(new Start(null, task), progress).thenApply(_ -> Done.DONE);
+    Iterator<Load> tries = Stream.iterate(task, Load::again).iterator();
+    return run(() -> new Start(null, tries.next()), progress).thenApply(_ -> Done.DONE);
   }
 
-  private CompletableFuture<List<Cut>> run(Start start, Progress progress) {
-    byte[] task = WorkerService.START_CODEC.encode(start);
+  private CompletableFuture<List<Cut>> run(Supplier<Start> nextTry, Progress progress) {
     return Futures.retry(
         env,
         PATIENCE,
         () -> {
+          byte[] task = WorkerService.START_CODEC.encode(nextTry.get());
           int tried = chosen;
           RpcClient node = nodes.get(tried);
           return node.call(WorkerService.START, task, WorkerService.LAPSE)

@@ -61,7 +61,7 @@ final class StateLoad {
   CompletableFuture<Done> run(RowChanges changes) {
     Long held = task.held();
     if (held == null) {
-      loaded = store.reset(task.seen()).thenCompose(_ -> loadBase());
+      loaded = store.reset(task.by()).thenCompose(_ -> loadBase());
     }
     Cut cut = task.cut();
     return cut == null ? loaded : loadChanges(changes, held == null ? RowBatch.BASE : held, cut);
@@ -193,6 +193,6 @@ final class StateLoad {
 
   private CompletableFuture<Done> load(RowPack pack) {
     meter.check();
-    return store.load(pack, task.seen());
+    return store.load(pack, task.by());
   }
 }

@@ -27,7 +27,10 @@ public final class Ledger {
 
   private String identity = "";
   private long timestamp;
+
+  /** The rank of the try that last emptied the store. */
   private long lastReset;
+
   private long bulkBytes;
   private long originBytes;
   private @Nullable PendingCheckpoint checkpoint;
@@ -63,7 +66,7 @@ public final class Ledger {
   public void takeOver(String newIdentity) {
     if (identity.isEmpty()) {
       identity = newIdentity;
-      reset(0, 0);
+      empty();
     } else {
       decide(new LogRecord.Elected());
     }
@@ -213,16 +216,18 @@ public final class Ledger {
     decide(new LogRecord.Unpinned(folder));
   }
 
-  /** A late copy of the same {@code request} does nothing. See {@link StoreAdmin#reset(long)}. */
-  public void reset(long request, long seen) {
+  /** A late copy of the call does nothing. See {@link StoreAdmin#reset}. */
+  public void reset(RestoreTry by) {
     if (windows.current() != null) {
       throw Failure.refused("the store cannot be reset while a capture is recording");
-    } else if (request == lastReset && timestamp > 0) {
-      return;
-    } else if (run != null && run.base > seen) {
-      throw overtaken(run);
+    } else if (by.rank() != lastReset) {
+      requireLatest(by);
+      lastReset = by.rank();
+      empty();
     }
-    lastReset = request;
+  }
+
+  private void empty() {
     oldestWriter = ++timestamp;
     retention = new Retention(timestamp, false);
     attemptLive = false;
@@ -236,18 +241,22 @@ public final class Ledger {
     log.accept(origin);
   }
 
-  /** A restore that wakes from a pause must not write under the run that overtook it. */
-  public void load(RowPack rows, long seen) {
+  public void load(RowPack rows, RestoreTry by) {
     if (windows.current() != null) {
       throw Failure.refused("the store cannot be loaded while a capture is recording");
-    } else if (run != null && run.base > seen) {
-      throw overtaken(run);
     }
+    requireLatest(by);
     decide(new LogRecord.Loaded(timestamp + 1, rows));
   }
 
-  private static Failure overtaken(Run by) {
-    return Failure.failed("run " + by.name + " has begun on the test store since this restore did");
+  /** A try that wakes from a pause must not write under the run or the try that overtook it. */
+  private void requireLatest(RestoreTry by) {
+    if (run != null && run.base > by.seen()) {
+      throw Failure.failed(
+          "run " + run.name + " has begun on the test store since this restore did");
+    } else if (by.rank() < lastReset) {
+      throw Failure.failed("another restore has begun on the test store since this one did");
+    }
   }
 
   public long beginAttempt(String name, boolean first, String fault, long reached) {
@@ -494,7 +503,9 @@ public final class Ledger {
     retention = origin.retention();
     beginAt(origin);
     identity = in.string();
-    lastReset = in.int64();
+    // Earlier releases kept a random number here.
+    long rank = in.int64();
+    lastReset = RestoreTry.isRank(rank, origin.timestamp()) ? rank : 0;
     oldestWriter = in.varint();
     attempt = in.varint();
     attemptLive = in.bool();

@@ -156,13 +156,13 @@ public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Done> reset(long seen) {
-    return perform(() -> ledger.reset(++requests, seen));
+  public CompletableFuture<Done> reset(RestoreTry by) {
+    return perform(() -> ledger.reset(by));
   }
 
   @Override
-  public CompletableFuture<Done> load(RowPack loaded, long seen) {
-    return perform(() -> ledger.load(loaded, seen));
+  public CompletableFuture<Done> load(RowPack loaded, RestoreTry by) {
+    return perform(() -> ledger.load(loaded, by));
   }
 
   @Override

@@ -39,16 +39,16 @@ public interface StoreAdmin {
   CompletableFuture<Done> unpin(String folder);
 
   /**
-   * Removes every table, and ends any replay. The log before it is dropped. It fails if the store's
-   * run has a base that is later than the timestamp {@code seen}.
+   * Removes every table, and ends any replay. The log before it is dropped. It fails if a run has
+   * begun since the try's restore did, or a later try has reset the store.
    */
-  CompletableFuture<Done> reset(long seen);
+  CompletableFuture<Done> reset(RestoreTry by);
 
   /**
    * Writes rows in bulk, with no conflict check, and ends any replay and every snapshot. It fails
    * as {@link #reset} does.
    */
-  CompletableFuture<Done> load(RowPack rows, long seen);
+  CompletableFuture<Done> load(RowPack rows, RestoreTry by);
 
   /** The last value that each sequence has handed out. */
   CompletableFuture<Map<String, Long>> sequences();

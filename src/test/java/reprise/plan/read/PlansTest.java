@@ -19,6 +19,7 @@ import reprise.plan.build.PlanRig;
 import reprise.plan.format.Plan;
 import reprise.plan.format.PlanFolders;
 import reprise.plan.format.Step;
+import reprise.vault.MemoryVault;
 
 class PlansTest {
   private final FlakyVault vault = new FlakyVault();
@@ -35,6 +36,20 @@ class PlansTest {
         .hasMessageContaining("plan the capture again");
     rig.plan(capture, 1);
     assertThat(rig.page(plan, 1, 0).last()).isTrue();
+  }
+
+  @Test
+  void aDescriptionWithNoGoodCopyDoesNotBlockPlanning() {
+    var damaged = new MemoryVault();
+    var own = new PlanRig(1, damaged);
+    Manifest capture = own.capture("c", Histories.of(3, Style.PLAIN, 100));
+    Plan lost = own.plan(capture, 2);
+    damaged.damage(lost.folder(), "plan");
+    var plans = new Plans(own.env, damaged);
+    assertThat(own.sim.await(plans.find(capture))).isEmpty();
+    Plan again = own.plan(capture, 2);
+    assertThat(again.folder()).isNotEqualTo(lost.folder());
+    assertThat(own.sim.await(plans.find(capture))).contains(again);
   }
 
   @Test

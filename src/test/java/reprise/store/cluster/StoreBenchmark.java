@@ -23,6 +23,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.store.kv.MemoryStore;
+import reprise.store.kv.RestoreTry;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.Storage;
@@ -77,7 +78,7 @@ class StoreBenchmark {
       }
       Env env = clients.getFirst().env();
       StoreClient store = clients.getFirst().store();
-      on(env, () -> store.reset(Long.MAX_VALUE));
+      on(env, () -> store.reset(RestoreTry.first(0)));
       time("load", () -> on(env, () -> load(store)));
       StoreSnapshot loaded = on(env, () -> store.snapshot());
       time("digests", () -> on(env, () -> store.digests(loaded)));
@@ -117,7 +118,7 @@ class StoreBenchmark {
                   IntStream.range(first, first + ROWS_PER_LOAD)
                       .mapToObj(i -> new Row(key(i % ROWS), VALUE))
                       .toList()),
-              0);
+              RestoreTry.first(0));
         });
   }
 

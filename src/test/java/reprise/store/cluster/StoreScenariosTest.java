@@ -25,6 +25,7 @@ import reprise.sim.SimDisk;
 import reprise.sim.Simulation;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.Model;
+import reprise.store.kv.RestoreTry;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.StoreSnapshot;
@@ -392,7 +393,7 @@ class StoreScenariosTest {
   void aLongScanMergesThePartitionsInOrder() {
     List<Row> rows =
         LongStream.range(0, 12_000).mapToObj(i -> new Row(key(i), new byte[300])).toList();
-    sim.await(client.load(RowPack.of("big", rows), 0));
+    sim.await(client.load(RowPack.of("big", rows), RestoreTry.first(0)));
     StoreSnapshot snapshot = sim.await(client.snapshot());
     assertThat(Model.show(sim.await(client.scan(snapshot, "big", key(5), null, 11_000))))
         .isEqualTo(Model.show(rows.subList(5, 11_005)));

@@ -18,6 +18,7 @@ import reprise.store.kv.FaultInjector;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Model;
 import reprise.store.kv.ReplayStorage;
+import reprise.store.kv.RestoreTry;
 import reprise.store.kv.Row;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.StoreAdmin;
@@ -85,11 +86,14 @@ class TicketsUnderFaultsTest {
   }
 
   private long restoreAndBegin(StoreAdmin admin, String fault) {
-    await(admin.load(RowPack.of("left over", List.of(new Row(Model.key(1), Model.key(1)))), 0));
-    await(admin.reset(Long.MAX_VALUE));
+    await(
+        admin.load(
+            RowPack.of("left over", List.of(new Row(Model.key(1), Model.key(1)))),
+            RestoreTry.first(0)));
+    await(admin.reset(RestoreTry.first(0)));
     List<Row> rows =
         LongStream.range(0, KEYS).mapToObj(i -> new Row(Model.key(37 * i), Model.key(i))).toList();
-    await(admin.load(RowPack.of("orders", rows), 0));
+    await(admin.load(RowPack.of("orders", rows), RestoreTry.first(0)));
     return await(admin.beginAttempt("run", true, fault));
   }
 

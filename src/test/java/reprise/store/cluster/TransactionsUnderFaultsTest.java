@@ -22,6 +22,7 @@ import reprise.runtime.Futures;
 import reprise.sim.Machine;
 import reprise.store.kv.MemoryStore;
 import reprise.store.kv.Model;
+import reprise.store.kv.RestoreTry;
 import reprise.store.kv.RowPack;
 import reprise.store.kv.StoreAdmin.ClosedWindow;
 import reprise.store.kv.StoreSnapshot;
@@ -83,7 +84,9 @@ class TransactionsUnderFaultsTest {
         .isEqualTo(1 + commits.size() + 2L * windows.size());
     var copy = new MemoryStore();
     for (String table : Model.TABLES) {
-      copy.load(RowPack.of(table, model.scan(last.timestamp(), table, new byte[0], null, 1000)), 0)
+      copy.load(
+              RowPack.of(table, model.scan(last.timestamp(), table, new byte[0], null, 1000)),
+              RestoreTry.first(0))
           .join();
     }
     assertThat(digests).isEqualTo(copy.digests(copy.snapshot().join()).join());

@@ -60,7 +60,7 @@ class MemoryStoreTest {
   /** A new store has no digest to remember. */
   private static TableDigests.Digest digestOf(String table, List<Row> rows) {
     var fresh = new MemoryStore();
-    fresh.load(RowPack.of(table, rows), 0).join();
+    fresh.load(RowPack.of(table, rows), RestoreTry.first(0)).join();
     return fresh.digests(fresh.snapshot().join()).join().tables().get(table);
   }
 
@@ -79,7 +79,7 @@ class MemoryStoreTest {
     StoreSnapshot base = store.openWindow("w").join();
     assertThat(store.openWindow("w").join()).isEqualTo(base);
     assertFails(store.openWindow("other"), Failure.Kind.REFUSED, "another capture");
-    assertFails(store.reset(Long.MAX_VALUE), Failure.Kind.REFUSED, "recording");
+    assertFails(store.reset(now()), Failure.Kind.REFUSED, "recording");
     churn();
     assertThat(read(base, 1)).isEqualTo(text("base"));
     store.unpin("w").join();
@@ -110,7 +110,7 @@ class MemoryStoreTest {
     store.forgetBelow(second, 2).join();
     assertFails(store.snapshot(new Ticket(second, 1)), Failure.Kind.REFUSED, "forget");
     assertThat(store.endRun("run", second).join()).as("commits without a ticket").isEqualTo(3000);
-    store.reset(Long.MAX_VALUE).join();
+    store.reset(now()).join();
     assertFails(store.beginAttempt("run", false, ""), Failure.Kind.REFUSED, "restored");
   }
 
@@ -139,8 +139,31 @@ class MemoryStoreTest {
   void aLateLoadCannotWriteUnderARun() {
     store.beginAttempt("run", true, "").join();
     List<Row> late = List.of(new Row(key(1), text("base")));
-    assertFails(store.load(RowPack.of("t", late), 0), Failure.Kind.FAILED, "has begun");
+    assertFails(
+        store.load(RowPack.of("t", late), RestoreTry.first(0)), Failure.Kind.FAILED, "has begun");
     assertThat(store.digests(store.snapshot().join()).join().tables()).doesNotContainKey("t");
+  }
+
+  @Test
+  void onlyTheLatestTryAtARestoreChangesTheStore() {
+    RestoreTry first = now();
+    RestoreTry second = first.next();
+    RowPack rows = RowPack.of("t", List.of(new Row(key(1), text("base"))));
+    store.reset(second).join();
+    store.load(rows, second).join();
+    assertFails(store.reset(first), Failure.Kind.FAILED, "another restore");
+    assertFails(store.load(rows, first), Failure.Kind.FAILED, "another restore");
+    store.reset(second).join();
+    assertThat(store.digests(store.snapshot().join()).join().tables()).containsKey("t");
+    store.reset(now()).join();
+    assertFails(store.load(rows, second.next()), Failure.Kind.FAILED, "another restore");
+    assertThat(store.digests(store.snapshot().join()).join().tables()).isEmpty();
+  }
+
+  private RestoreTry now() {
+    StoreSnapshot latest = store.snapshot().join();
+    store.release(latest);
+    return RestoreTry.first(latest.timestamp());
   }
 
   @Test
@@ -148,7 +171,7 @@ class MemoryStoreTest {
     long created = commit(put(Storage.CATALOG, 1, "table")).timestamp();
     churn();
     assertThat(store.snapshot().join().schemaTimestamp()).isEqualTo(created);
-    store.reset(Long.MAX_VALUE).join();
+    store.reset(now()).join();
     assertThat(store.snapshot().join().schemaTimestamp()).isGreaterThan(created);
   }
 
@@ -161,7 +184,8 @@ class MemoryStoreTest {
     var loaded = new MemoryStore();
     loaded
         .load(
-            RowPack.of("t", List.of(new Row(key(2), text("two")), new Row(key(1), text("one")))), 0)
+            RowPack.of("t", List.of(new Row(key(2), text("two")), new Row(key(1), text("one")))),
+            RestoreTry.first(0))
         .join();
     var digests = loaded.digests(loaded.snapshot().join()).join();
     assertThat(store.digests(store.snapshot().join()).join()).isEqualTo(digests);
@@ -178,7 +202,7 @@ class MemoryStoreTest {
         .load(
             RowPack.of(
                 "t", LongStream.range(0, 50).mapToObj(i -> new Row(key(i), key(0))).toList()),
-            0)
+            RestoreTry.first(0))
         .join();
     long attempt = store.beginAttempt("run", true, fault).join();
     int wrong = 0;

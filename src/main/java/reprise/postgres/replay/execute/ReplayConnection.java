@@ -227,6 +227,7 @@ public final class ReplayConnection implements Wire.Handler {
             fetching++;
             return pieces
                 .apply(key)
+                .exceptionallyCompose(this::stallWithoutData)
                 .whenComplete((_, _) -> fetching--)
                 .thenApply(Frontend.CopyData::new);
           });
@@ -236,6 +237,18 @@ public final class ReplayConnection implements Wire.Handler {
       wire.send('d', data, from, Math.min(COPY_PIECE_BYTES, data.length - from));
     }
     pipe.send(Frontend.Signal.COPY_DONE, _ -> {});
+  }
+
+  /**
+   * Fails the steps, and keeps the connection until the attempt ends. Its loss would pass for the
+   * server's doing, and would free locks that production's session held.
+   */
+  private CompletableFuture<byte[]> stallWithoutData(Throwable error) {
+    Failure failure = Failure.failed("a COPY's data cannot be read: " + Failure.describe(error));
+    // The batch that the COPY is in may not have been ended yet.
+    env.execute(
+        () -> List.copyOf(unanswered).forEach(it -> it.answered.completeExceptionally(failure)));
+    return new CompletableFuture<>();
   }
 
   /** Whether the server waits for data that the recorders have yet to hand over. */

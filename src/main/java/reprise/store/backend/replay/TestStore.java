@@ -30,6 +30,7 @@ import reprise.store.backend.record.StoreSource;
 import reprise.store.cuts.CutWorker;
 import reprise.store.cuts.Digests;
 import reprise.store.cuts.LocalWorker;
+import reprise.store.kv.RestoreTry;
 import reprise.store.kv.Storage;
 import reprise.store.kv.StoreAdmin;
 import reprise.store.kv.StoreSnapshot;
@@ -113,7 +114,9 @@ public final class TestStore implements TestDatabase, Slicer.Rewinding {
         .thenCompose(
             seen -> {
               Function<@Nullable Long, CompletableFuture<Done>> load =
-                  held -> worker.load(new CutWorker.Load(capture, held, cut, seen), progress);
+                  held ->
+                      worker.load(
+                          new CutWorker.Load(capture, held, cut, RestoreTry.first(seen)), progress);
               return (cut == null ? completedFuture(false) : advance(cut, load))
                   .thenCompose(reached -> reached ? Futures.done() : load.apply(null))
                   .thenCompose(_ -> checkStillReady(capture));
