@@ -10,4 +10,4 @@ Resolving each name over the gateway's own connection was rejected on paper: the
 
 **Cost.** One round trip for each such session. A start waits for one whose transaction was open before it could be asked, even in another database. Gateways now follow the protocol in every database's sessions.
 
-**Tests.** `proxy/poolers-alias-goes-unrecorded`, `proxy/poolers-other-names-are-left-alone`. The marked `proxy/poolers-repointed-name-goes-unrecorded` stays open: in transaction mode, a reload can move a session after it has answered.
+**Tests.** `proxy/poolers-alias-goes-unrecorded`, `proxy/poolers-other-names-are-left-alone`. A reload can [move a session after it has answered](bug-poolers-repointed-name.md).

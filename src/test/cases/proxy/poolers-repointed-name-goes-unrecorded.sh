@@ -1,29 +1,11 @@
 # Class: LOSS
 # Right: every request that a gateway passes to the captured database is in the capture, or the capture has a gap (the brief, PP3).
 # Takes: PgBouncer with a pool for reports in transaction mode. It leads to another server, as to a replica, and a RELOAD in the window points it at production.
-. "$CASES_LIB"
-before_finish() { kill -KILL "$(cat "$W/pooler.pid")"; }
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_pooler.sh"
 servers; q "$SERVER" -c 'CREATE DATABASE copy'
 for url in "$DIRECT" "${SERVER%/*}/copy"; do q "$url" -c 'CREATE TABLE orders AS SELECT id FROM generate_series(1, 100) id'; done
-echo '"postgres" ""' >"$W/users"
 first="port=$PP dbname=app"; trigger declare -g first="port=$TP dbname=copy"
-cat >"$W/pooler.ini" <<INI
-[databases]
-app = host=127.0.0.1 port=$PP
-app_reports = host=127.0.0.1 $first pool_mode=transaction
-[pgbouncer]
-listen_addr = 127.0.0.1
-listen_port = $((PORT + 92))
-unix_socket_dir =
-auth_type = trust
-auth_file = $W/users
-admin_users = postgres
-ignore_startup_parameters = extra_float_digits
-pidfile = $W/pooler.pid
-logfile = $W/pooler.log
-INI
-POOLER=${DIRECT/$PP/$((PORT + 92))}
-pg pgbouncer -q -d "$W/pooler.ini"; await answers "$POOLER"
+pooler "app_reports = host=127.0.0.1 $first pool_mode=transaction"
 cluster "$POOLER"; start
 q "$GW" -c 'UPDATE orders SET id = 0 WHERE id = 1'
 { echo 'SELECT 1;'

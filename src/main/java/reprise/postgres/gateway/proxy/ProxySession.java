@@ -1,6 +1,7 @@
 package reprise.postgres.gateway.proxy;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,8 @@ final class ProxySession {
 
   private static final Loss UNTOLD =
       Loss.unrecordable("the server did not say which database a pooler's name stands for");
+  private static final Loss MOVED =
+      Loss.unrecordable("a pooler may have moved a session to the captured database");
   private static final Loss FORGOTTEN =
       Loss.unrecordable(
           "a client ran a prepared statement that did not fit in the gateway's heap: raise its"
@@ -82,7 +85,7 @@ final class ProxySession {
   /** The state of a session that a recording has lost, until it is greeted again. */
   private record InGap(Recording recording, Loss why) {}
 
-  /** Whether it is a logical replication connection to the captured database. */
+  /** Whether it is a replication connection that can also run SQL. */
   boolean runsUnrecordedSql;
 
   private final Worker worker;
@@ -194,6 +197,7 @@ final class ProxySession {
   private CompletableFuture<Done> locate() {
     locating = true;
     busySince = worker.env.nanoTime();
+    Recording recording = worker.recording();
     CompletableFuture<Done> asked =
         whereabouts
             .ask(worker.env, idleQueries, memory.statement("") != null)
@@ -201,6 +205,10 @@ final class ProxySession {
     return asked.whenCompleteAsync(
         (_, _) -> {
           locating = false;
+          OptionalLong since = whereabouts.strayedSince();
+          if (recording != null && since.isPresent()) {
+            recording.prolong(MOVED, recording.clock.at(since.getAsLong()));
+          }
           advance();
         },
         worker.env);
@@ -437,6 +445,10 @@ final class ProxySession {
         && recorder.isQuiet()) {
       dropRecorder();
     }
+    if (isInAWindow() && pipe.isIdle() && whereabouts.isDue(worker.env.nanoTime(), type)) {
+      Futures.detach(worker.env, locate());
+      return false;
+    }
     if (next == null || login == null || !mayBeCaptured() || (recorder == null && type == 'X')) {
       return next != null;
     }
@@ -485,6 +497,11 @@ final class ProxySession {
         || pipe.isCopyingIn()
         || "dcf".indexOf(type) >= 0
         || !(pipe.isIdle() || pipe.awaitsReady());
+  }
+
+  private boolean isInAWindow() {
+    Recording recording = worker.recording();
+    return recording != null && !recording.early;
   }
 
   private boolean expectsRecording() {
@@ -615,7 +632,10 @@ final class ProxySession {
     }
     if (login == null) {
       Recording recording = worker.recording();
-      if (runsUnrecordedSql && recording != null && Replication.isSql(frame)) {
+      if (runsUnrecordedSql
+          && recording != null
+          && whereabouts.place() != Whereabouts.Place.ELSEWHERE
+          && Replication.isSql(frame)) {
         recording.gap(
             Loss.unrecordable(
                 "a client ran SQL on a replication connection, which cannot be recorded"));
@@ -631,6 +651,9 @@ final class ProxySession {
     }
     if (frame.type() != 'X') {
       prolongGap();
+      if (isInAWindow() && whereabouts.passing(worker.env.nanoTime())) {
+        worker.env.schedule(Whereabouts.ANSWER_HOLDS, this::advance);
+      }
     }
     StateChanges changes = worker.stateChanges();
     if (recorder == null || changes != null) {

@@ -2,7 +2,9 @@ package reprise.postgres.gateway.proxy;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
@@ -14,8 +16,13 @@ import reprise.postgres.gateway.proxy.CapturedDatabase.Identity;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
-/** Whether a session is in the {@link CapturedDatabase}. */
+/**
+ * Whether a session is in the {@link CapturedDatabase}. A pooler's reload can move it there between
+ * two transactions, so what passes as another database's stands between two answers.
+ */
 final class Whereabouts {
+  static final Duration ANSWER_HOLDS = Duration.ofMillis(100);
+
   /** A cancel or a timeout may fail the question. */
   private static final int MAX_TRIES = 3;
 
@@ -33,6 +40,10 @@ final class Whereabouts {
   private Place found = Place.UNASKED;
   private @Nullable String answer;
   private int tries;
+  private long answeredNanos;
+
+  /** When the first request went that no later answer vouches for. */
+  private OptionalLong passed = OptionalLong.empty();
 
   /** {@code named} is true if the client asked for the URL's database by that name. */
   Whereabouts(CapturedDatabase database, boolean named) {
@@ -52,22 +63,61 @@ final class Whereabouts {
     return identity == null ? Place.ELSEWHERE : identity.equals(askedFor) ? found : Place.UNASKED;
   }
 
+  /** A request goes unrecorded in a capture. Returns whether that makes a question due soon. */
+  boolean passing(long nanos) {
+    boolean first = passed.isEmpty() && mayMove();
+    passed = first ? OptionalLong.of(nanos) : passed;
+    return first;
+  }
+
+  /** Whether an idle session is asked again, ahead of a message of that type, or of none. */
+  boolean isDue(long nanos, char next) {
+    boolean old = nanos - answeredNanos >= ANSWER_HOLDS.toNanos();
+    return passed.isPresent()
+        ? old || next == 'X' || found == Place.UNASKED
+        : old && next != 0 && next != 'X' && mayMove();
+  }
+
+  /** After an answer: since when requests may have reached the captured database unrecorded. */
+  OptionalLong strayedSince() {
+    if (found == Place.UNASKED) {
+      return OptionalLong.empty();
+    }
+    OptionalLong since = found == Place.ELSEWHERE ? OptionalLong.empty() : passed;
+    passed = OptionalLong.empty();
+    return since;
+  }
+
+  private boolean mayMove() {
+    return place() == Place.ELSEWHERE
+        && database.identity() != null
+        && answer != null
+        && !answer.isEmpty();
+  }
+
   /** Takes an idle session one step towards a known place. */
   CompletableFuture<Done> ask(Env env, IdleQueries idleQueries, boolean hasUnnamedStatement) {
     Identity identity = database.identity();
+    if (identity == null || !identity.equals(askedFor)) {
+      passed = OptionalLong.empty();
+    }
     if (identity == null) {
       return Futures.done();
     }
     if (!identity.text().isDone()) {
       return Futures.back(env, identity.text()).thenApply(_ -> Done.DONE);
     }
-    tries = identity.equals(askedFor) ? tries + 1 : 1;
+    tries = identity.equals(askedFor) && found == Place.UNASKED ? tries + 1 : 1;
     askedFor = identity;
     found = Place.UNASKED;
     answer = null;
     return idleQueries
         .askAnyServer(CapturedDatabase.IDENTITY, hasUnnamedStatement, this::hear)
-        .whenComplete((_, _) -> found = judge(identity.text().resultNow()));
+        .whenComplete(
+            (_, _) -> {
+              found = judge(identity.text().resultNow());
+              answeredNanos = env.nanoTime();
+            });
   }
 
   private void hear(Frame reply) {
