@@ -19,6 +19,8 @@ import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
+import reprise.postgres.changes.wal.ServingNotice;
+import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.gateway.proxy.Proxy;
@@ -39,7 +41,7 @@ import reprise.vault.Vault;
  * <p>After a drain that word is all that a stop has, so clients wait for it. They do so too if the
  * gateway's folder is new or a copy, as it may have been drained. After any other end the unsealed
  * stream is a gap already, and they go on without it. A disk that was rolled back looks the same,
- * so the word is then owed, by later lives too.
+ * so the word is then owed, by later lives too. Meanwhile it goes to the peers and into the WAL.
  */
 public final class Enrolment implements FrontDoor.Service {
   /** Answers whether the life has had a request of which it has yet to leave word. */
@@ -65,12 +67,14 @@ public final class Enrolment implements FrontDoor.Service {
       "this gateway is new or was drained, and serves once it reaches two recorders";
 
   private static final Duration FOR_PEERS = Duration.ofMillis(250);
+  private static final Duration BETWEEN_NOTICES = Duration.ofSeconds(5);
   private static final Duration TO_JOIN = Duration.ofSeconds(5);
   private static final Duration IF_UNKNOWN = Duration.ofSeconds(15);
 
   private final Env env;
   private final GatewayIncarnations lives;
   private final GatewayIncarnations.Life life;
+  private final ServerUrl url;
   private final Proxy proxy;
   private final Joining joining;
   private final Supplier<List<RpcClient>> peers;
@@ -95,6 +99,7 @@ public final class Enrolment implements FrontDoor.Service {
       Supplier<List<RpcClient>> peers,
       ServerUrl url) {
     this.env = env;
+    this.url = url;
     this.proxy = proxy;
     this.peers = peers;
     lives = new GatewayIncarnations(vault);
@@ -172,14 +177,43 @@ public final class Enrolment implements FrontDoor.Service {
       joining.noteServing();
       Futures.detach(
           env,
-          keepTellingPeers(env.nanoTime())
-              .runAfterEither(Futures.sleep(env, FOR_PEERS), this::clear));
+          atMost(FOR_PEERS, keepTellingPeers(env.nanoTime()))
+              .runAfterBoth(atMost(BRIEFLY, keepTellingTheServer()), this::clear));
     }
+  }
+
+  private CompletableFuture<Done> atMost(Duration wait, CompletableFuture<Done> work) {
+    return work.applyToEither(Futures.sleep(env, wait), done -> done);
+  }
+
+  private boolean owesWord() {
+    return !proxy.isRecording() && (word == null || !Futures.succeeded(word));
+  }
+
+  /** It repeats itself, since a capture may yet start that does not know of this gateway. */
+  private CompletableFuture<Done> keepTellingTheServer() {
+    if (!owesWord()) {
+      return Futures.done();
+    }
+    return env.offload(
+            () -> {
+              try (var database = new Database(url)) {
+                ServingNotice.write(database, life.name());
+                return Done.DONE;
+              }
+            })
+        .handle(
+            (_, error) -> {
+              env.schedule(
+                  error == null ? BETWEEN_NOTICES : BRIEFLY,
+                  () -> Futures.detach(env, keepTellingTheServer()));
+              return Done.DONE;
+            });
   }
 
   /** One that records can mark the gap, should this life end before it has left word. */
   private CompletableFuture<Done> keepTellingPeers(long servingSince) {
-    if (proxy.isRecording() || (word != null && Futures.succeeded(word))) {
+    if (!owesWord()) {
       return Futures.done();
     }
     env.schedule(BRIEFLY, () -> Futures.detach(env, keepTellingPeers(servingSince)));
@@ -228,7 +262,7 @@ public final class Enrolment implements FrontDoor.Service {
     }
     return (word == null ? Futures.done() : word)
         .thenCompose(_ -> Refusals.orElse(proxy.retire(), Done.DONE))
-        .thenCompose(_ -> endLives().applyToEither(Futures.sleep(env, BRIEFLY), done -> done));
+        .thenCompose(_ -> atMost(BRIEFLY, endLives()));
   }
 
   @Override

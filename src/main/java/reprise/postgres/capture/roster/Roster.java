@@ -18,6 +18,7 @@ import reprise.capture.StreamWriter;
 import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.Incarnation;
 import reprise.postgres.capture.stream.RawBlocks;
+import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.state.describe.Beginning;
@@ -190,7 +191,18 @@ public record Roster(
     var names = new TreeSet<String>();
     loop.call(() -> new GatewayIncarnations(vault).late(folder, streams))
         .forEach(life -> names.add(Incarnation.gatewayOf(life)));
+    new WalCommits(loop, vault, GatewayControl.rawFolder(folder))
+        .serving().stream()
+            .filter(this::isUnaccounted)
+            .forEach(life -> names.add(Incarnation.gatewayOf(life)));
     return names;
+  }
+
+  /** One that has joined dates its own gap, and so does one whose predecessor left no seal. */
+  private boolean isUnaccounted(String life) {
+    return streams.stream()
+        .filter(it -> Incarnation.gatewayOf(it).equals(Incarnation.gatewayOf(life)))
+        .noneMatch(it -> it.startsWith(life) || !(hasSuccessor(it) || isSealed(it)));
   }
 
   private boolean hasSuccessor(String stream) {

@@ -34,6 +34,7 @@ public final class WalCommits {
 
   private static final String PARTS = "trail/";
   private static final String SEQUENCES = "trail-sequences/";
+  private static final String SERVING = "trail-serving/";
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MAX_COMMITS = 500_000;
   private static final String WRITING =
@@ -156,6 +157,13 @@ public final class WalCommits {
     return parts().flatMap(part -> part.times.stream());
   }
 
+  /** The lives that have left a {@link ServingNotice}. */
+  public List<String> serving() {
+    return loop.call(() -> vault.keys(folder, SERVING)).stream()
+        .map(key -> key.substring(SERVING.length()))
+        .toList();
+  }
+
   /** Brings the trail up to the present, or fails with the reason why it cannot. */
   public void catchUp(Database database) {
     long goal = database.currentLsn();
@@ -240,6 +248,7 @@ public final class WalCommits {
         wal.look();
       }
     }
+    decoder.serving.forEach(life -> loop.put(vault, folder, SERVING + life, new byte[0]));
     return new Part(
         from.position,
         wal.position(),

@@ -19,8 +19,8 @@ import reprise.postgres.connection.Database;
 
 /**
  * Sums up the WAL's records by transaction. It reads only which file a record changes, and never
- * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h, xact.h and
- * sinval.h.
+ * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h, xact.h,
+ * sinval.h and message.h.
  */
 final class WalDecoder {
   private static final int NEWEST_VERSION = 19;
@@ -58,6 +58,9 @@ final class WalDecoder {
   private static final int DELETE = 0x10;
   private static final int UPDATE = 0x20;
   private static final int HOT_UPDATE = 0x40;
+
+  private static final int MESSAGE_MANAGER = 21;
+  private static final int MESSAGE_AT = 24;
 
   private static final int SHORT_DATA = 255;
   private static final int ORIGIN = 253;
@@ -97,6 +100,9 @@ final class WalDecoder {
   private final Int2ObjectMap<String> catalogs = new Int2ObjectOpenHashMap<>();
 
   final SequenceMoves sequences = new SequenceMoves();
+
+  /** The lives that have left a {@link ServingNotice}. */
+  final Set<String> serving = new LinkedHashSet<>();
 
   /** The server's clock at the end of the latest transaction. */
   long endedMicros;
@@ -171,8 +177,22 @@ final class WalDecoder {
           write(xid, INSERT, record);
         }
       }
+      case MESSAGE_MANAGER -> {
+        if (atData(record).getInt(record.position()) == ours) {
+          ServingNotice.read(skip(record, MESSAGE_AT)).ifPresent(serving::add);
+        }
+      }
       default -> {}
     }
+  }
+
+  /** For a record that changes no block. */
+  private static ByteBuffer atData(ByteBuffer record) {
+    int header = Byte.toUnsignedInt(record.get());
+    while (header == ORIGIN || header == TOP_XID) {
+      header = Byte.toUnsignedInt(skip(record, header == ORIGIN ? 2 : 4).get());
+    }
+    return skip(record, header == SHORT_DATA ? 1 : 4);
   }
 
   /** All blocks of such a record are in one file, which the first of them names. */
@@ -245,12 +265,7 @@ final class WalDecoder {
 
   /** Joins a transaction with those of its subtransactions that were not rolled back. */
   private WalTransaction end(int xid, int info, ByteBuffer record) {
-    int header = Byte.toUnsignedInt(record.get());
-    while (header == ORIGIN || header == TOP_XID) {
-      header = Byte.toUnsignedInt(skip(record, header == ORIGIN ? 2 : 4).get());
-    }
-    endedMicros =
-        skip(record, header == SHORT_DATA ? 1 : 4).getLong() - Timestamps.fromUnixMicros(0);
+    endedMicros = atData(record).getLong() - Timestamps.fromUnixMicros(0);
     int parts = (info & HAS_INFO) == 0 ? 0 : record.getInt();
     skip(record, (parts & HAS_DATABASE) == 0 ? 0 : 8);
     details.clear();
