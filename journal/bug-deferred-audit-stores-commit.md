@@ -14,6 +14,6 @@
 
 **Cost.** Such a workload now has a gap, unless its clients open their own blocks or use extended messages.
 
-**Left.** A trigger that is newer than the start is not on the list, as `proxy/deferred-audit-made-in-a-capture` shows.
+[A later fix](bug-deferred-audit-is-a-gap.md) records most such writes, and covers newer triggers.
 
 **Test.** `proxy/deferred-audit-stores-commit`.

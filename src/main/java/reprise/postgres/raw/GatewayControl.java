@@ -96,6 +96,10 @@ public final class GatewayControl {
   public static final Method<Done, Done> DEALLOCATES =
       Method.of("postgres.deallocates", Codec.DONE);
 
+  /** From another gateway: what its clients' schema changes are about to bring, or have. */
+  public static final Method<Hazards.Quoting.Pieces, Done> QUOTING =
+      Method.of("postgres.quoting", Codec.json(Hazards.Quoting.Pieces.class));
+
   /** From another gateway: a client is about to make probing unsafe, for this cause. */
   public static final Method<String, Done> VETO = Method.of("postgres.veto", Codec.STRING);
 
@@ -123,7 +127,7 @@ public final class GatewayControl {
       Method.of("postgres.news", Codec.STRING, Codec.json(News.class));
 
   /** {@code clock} is no later than the server's. */
-  public record News(long clock, boolean deallocates, @Nullable String veto, Exposed exposed) {}
+  public record News(long clock, boolean deallocates, @Nullable String veto, Exposed exposed, Hazards.Quoting.Pieces quoting) {}
 
   /** From another gateway: what its clients have drawn lately. */
   public static final Method<Drawn, Done> DRAWN =

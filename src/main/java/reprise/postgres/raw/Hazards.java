@@ -1,6 +1,7 @@
 package reprise.postgres.raw;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -13,8 +14,6 @@ import reprise.sqltext.Token;
  *
  * @param stateful the names that may lead to a lasting change of a session's state
  * @param rereading those that may lead to a change of {@link #READING_SETTINGS}
- * @param quotingAtCommit the tables whose writes may fire a deferred trigger that reads its
- *     session's query, and the routines that may write to those
  * @param answering the tables and views whose rules may add a query's rows to a write
  * @param exposing the names that may lead to a catalog which holds passwords.
  * @param passwords those for other servers, with a character for each byte. They are never stored.
@@ -28,7 +27,7 @@ import reprise.sqltext.Token;
 public record Hazards(
     Set<String> stateful,
     Set<String> rereading,
-    Set<String> quotingAtCommit,
+    Quoting quoting,
     Sequences sequences,
     Set<String> answering,
     Map<String, Exposure> exposing,
@@ -118,6 +117,34 @@ public record Hazards(
       Map<String, List<Serial>> serials,
       Map<String, Set<Long>> namesakes,
       Map<Long, Position> positions) {}
+
+  /**
+   * What reads its session's query, and so can tell a gateway's COMMIT from its client's write.
+   *
+   * @param readers the names that may lead to such code
+   * @param defers whether any trigger is deferrable
+   * @param atCommit the tables whose writes may fire a deferred trigger that leads there, and the
+   *     routines that may write to those
+   */
+  public record Quoting(Set<String> readers, boolean defers, Set<String> atCommit) {
+    private static final Pattern READS =
+        Pattern.compile("(?i)\\b(current_query|pg_stat_get_backend_activity)\\b");
+
+    /** What a schema change may add. */
+    public enum Piece {
+      READER,
+      DEFERRED_TRIGGER
+    }
+
+    public record Pieces(Set<Piece> all) {}
+
+    /** Whether code itself may read it. Strings count, since they may be dynamic SQL. */
+    public static boolean isIn(String code) {
+      String lower = code.toLowerCase(Locale.ROOT);
+      return READS.matcher(lower).find()
+          || (lower.contains("pg_stat_activity") && lower.contains("query"));
+    }
+  }
 
   /** A column whose default may draw from a sequence. The first has position 1. */
   public record Drawing(String name, int position) {}

@@ -114,7 +114,7 @@ public final class HazardFinder {
     return new Hazards(
         stateful(catalog, users),
         leadingTo(users, routines(catalog, HazardFinder::namesReadingSetting)),
-        quotingAtCommit(catalog, users),
+        quoting(catalog, users),
         new Hazards.Sequences(
             revoked(database, ProbeQuery.functions(true)).isEmpty(),
             leadingTo(users, routines(catalog, body -> Hazards.unsettles(Tokens.of(body)))),
@@ -249,10 +249,20 @@ public final class HazardFinder {
     return leadingTo(users, sources);
   }
 
-  private static Set<String> quotingAtCommit(Catalog catalog, Map<String, Set<String>> users) {
-    var sources = new ArrayList<>(routines(catalog, HazardFinder::readsItsActivity));
+  private static Hazards.Quoting quoting(Catalog catalog, Map<String, Set<String>> users) {
+    var sources = new ArrayList<>(routines(catalog, Hazards.Quoting::isIn));
     sources.add("current_query");
-    Set<String> quoting = leadingTo(users, sources);
+    Set<String> readers = leadingTo(users, sources);
+    return new Hazards.Quoting(
+        readers,
+        catalog.relations().stream()
+            .flatMap(it -> it.triggers().stream())
+            .anyMatch(HazardFinder::isDeferrable),
+        quotingAtCommit(catalog, users, readers));
+  }
+
+  private static Set<String> quotingAtCommit(
+      Catalog catalog, Map<String, Set<String>> users, Set<String> quoting) {
     List<String> tables =
         catalog.relations().stream()
             .filter(
@@ -277,11 +287,6 @@ public final class HazardFinder {
     var firing = new ArrayList<>(routines(catalog, body -> Tokens.of(body).has("execute")));
     firing.addAll(tables);
     return leadingTo(writers, firing);
-  }
-
-  private static boolean readsItsActivity(String body) {
-    Tokens code = Tokens.of(body);
-    return code.has("pg_stat_activity") && code.has("query");
   }
 
   private static boolean isDeferrable(Catalog.Trigger trigger) {

@@ -27,6 +27,7 @@ import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.gateway.proxy.Proxy;
 import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.describe.End;
@@ -206,7 +207,8 @@ final class Joining {
           CaptureBoundary.clock(database),
           false,
           null,
-          new GatewayControl.Exposed(Map.of(), Set.of()));
+          new GatewayControl.Exposed(Map.of(), Set.of()),
+ new Hazards.Quoting.Pieces(Set.of()));
     }
   }
 

@@ -122,7 +122,7 @@ public final class ProbeVeto {
     return null;
   }
 
-  private static String withoutComments(Tokens sql) {
+  static String withoutComments(Tokens sql) {
     return IntStream.range(0, sql.size())
         .mapToObj(i -> Repeatable.isBody(sql, i) ? Tokens.of(sql.string(i)) : sql.slice(i, i + 1))
         .map(Tokens::canonical)
@@ -134,7 +134,7 @@ public final class ProbeVeto {
   }
 
   /** Code in strings counts. */
-  private static boolean names(Tokens sql, Set<String> names) {
+  static boolean names(Tokens sql, Set<String> names) {
     return IntStream.range(0, sql.size())
         .anyMatch(
             i ->

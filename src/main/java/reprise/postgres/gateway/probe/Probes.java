@@ -194,6 +194,25 @@ public final class Probes {
             }));
   }
 
+  /** Leaves a probe for the present transaction's commit to run. */
+  public void deferSnapshot(Consumer<Frame> failed) {
+    run(SnapshotProbe.AT_COMMIT, List.of(), listener(failed, _ -> {}));
+  }
+
+  /**
+   * Asks for what that has found, with a Sync behind it. Its snapshot is from before the statement,
+   * and only its clock from the commit.
+   */
+  public void deferredSnapshot(int parts, Consumer<Frame> failed, Consumer<Reading> found) {
+    ask(
+        ProbeQuery.ANSWER,
+        List.of(),
+        failed,
+        row -> found.accept(read(SnapshotProbe.ALL, parts, row.iterator())));
+    pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
+    pipe.send(new Frontend.Close(true, ANSWER), Pipe.UNHEARD);
+  }
+
   private Reading read(int parts, int wanted, Iterator<byte @Nullable []> row) {
     var snapshot = new ByteReader(Objects.requireNonNull(row.next()));
     long clock = number(row.next(), 0) + EPOCH_MICROS;

@@ -28,6 +28,12 @@ public final class SnapshotProbe {
           .mapToObj(parts -> new ProbeStatement(ProbeStatement.PREFIX + "s" + parts, text(parts)))
           .toList();
 
+  /** The server runs a held cursor as it commits, behind the deferred triggers. */
+  static final ProbeStatement AT_COMMIT =
+      new ProbeStatement(
+          ProbeStatement.PREFIX + "at_commit",
+          "DECLARE %s NO SCROLL CURSOR WITH HOLD FOR %s".formatted(Probes.ANSWER, text(ALL)));
+
   private SnapshotProbe() {}
 
   static ProbeStatement of(int parts) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
+import reprise.postgres.gateway.probe.NewQuoting;
 import reprise.postgres.gateway.probe.ProbeVeto;
 import reprise.postgres.gateway.record.Recording;
 import reprise.postgres.gateway.redact.NewPasswords;
@@ -16,6 +17,7 @@ import reprise.postgres.gateway.statement.ParseCost;
 import reprise.postgres.gateway.statement.SimpleQuery;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.gateway.wire.ReportedSettings;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.sql.text.Sql;
 import reprise.runtime.Futures;
 
@@ -28,6 +30,7 @@ final class Preview {
 
   final @Nullable String veto;
   final boolean deallocates;
+  final Set<Hazards.Quoting.Piece> quoting;
   final List<NewCode> newCode;
   final Set<String> newPasswords;
 
@@ -42,6 +45,7 @@ final class Preview {
     boolean onRows = isOneStatementOnRows(text);
     veto = onRows ? null : ProbeVeto.calledForBy(text, recording.hazards.answering());
     deallocates = Deallocation.isBroughtBy(text, recording.hints.deallocating());
+    quoting = onRows ? Set.of() : NewQuoting.broughtBy(text, recording.hazards.quoting());
     newCode = onRows ? List.of() : NewCode.in(text);
     newPasswords = onRows ? Set.of() : NewPasswords.in(sql);
     query = simple ? new SimpleQuery(sql, settings, recording.hazards) : null;
@@ -54,6 +58,9 @@ final class Preview {
     }
     CompletableFuture<Done> known =
         deallocates ? worker.commons.deallocation().announce() : Futures.done();
+    if (!quoting.isEmpty()) {
+      known = worker.commons.quoting().announce(quoting).thenCombine(known, (done, _) -> done);
+    }
     if (!newCode.isEmpty()) {
       known = recording.exposures.announce(newCode).thenCombine(known, (done, _) -> done);
     }

@@ -30,6 +30,7 @@ import reprise.pgwire.Startup;
 import reprise.postgres.connection.Dialer;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.gateway.probe.NewQuoting;
 import reprise.postgres.gateway.probe.ProbeVeto;
 import reprise.postgres.gateway.record.RawWriter;
 import reprise.postgres.gateway.record.Recording;
@@ -73,6 +74,8 @@ public final class Proxy implements FrontDoor.Service {
       new ProbeVeto(
           cause -> announce(GatewayControl.VETO, cause),
           () -> announce(GatewayControl.PILED_UP, Done.DONE));
+  private final NewQuoting quoting =
+      new NewQuoting(veto, news -> announce(GatewayControl.QUOTING, news));
   private final PasswordExposures exposures =
       new PasswordExposures(news -> announce(GatewayControl.EXPOSED, news));
 
@@ -122,7 +125,7 @@ public final class Proxy implements FrontDoor.Service {
     captured = new CapturedDatabase(env, url);
     var budget = new MemoryBudget(env.heapBytes() / 2);
     var statements = new StatementPool(env.heapBytes() / 3, budget::charge);
-    var commons = new Worker.Commons(deallocation, veto, exposures, budget, statements, captured);
+    var commons = new Worker.Commons(deallocation, veto, quoting, exposures, budget, statements, captured);
     loops.forEach(loop -> loads.put(new Worker(loop, url, commons), 0));
   }
 
@@ -150,6 +153,7 @@ public final class Proxy implements FrontDoor.Service {
             })
         .answer(GatewayControl.NEWS, this::news)
         .answer(GatewayControl.VETO, this::veto)
+        .answer(GatewayControl.QUOTING, quoting::hear)
         .answer(GatewayControl.PILED_UP, _ -> veto.pause())
         .on(GatewayControl.EXPOSED, news -> exposures.hear(news).thenApplyAsync(done -> done, env))
         .answer(GatewayControl.RECORD_EARLY, this::recordEarly)
@@ -281,6 +285,7 @@ public final class Proxy implements FrontDoor.Service {
       deallocation.setPooled(next.hazards().pooled());
       captured.expectCapture(next.hazards().pooled());
       veto.reset();
+      quoting.reset(next.hazards().quoting());
       exposures.reset(next.hazards());
     }
   }
@@ -374,7 +379,7 @@ public final class Proxy implements FrontDoor.Service {
   private GatewayControl.News news(String folder) {
     long clock = sharedFor(folder).clock().at(env.nanoTime());
     return new GatewayControl.News(
-        clock, deallocation.isPossible(), veto.cause(), exposures.soFar());
+        clock, deallocation.isPossible(), veto.cause(), exposures.soFar(), quoting.soFar());
   }
 
   /** Records in a capture that others have begun. Call it after {@link #prepare}. */
@@ -384,6 +389,7 @@ public final class Proxy implements FrontDoor.Service {
         expectDeallocation();
       }
       Optional.ofNullable(told.veto()).ifPresent(veto::set);
+      quoting.hear(told.quoting());
       Futures.detach(env, exposures.hear(told.exposed()));
     }
     long clock = news.stream().mapToLong(GatewayControl.News::clock).max().orElseThrow();

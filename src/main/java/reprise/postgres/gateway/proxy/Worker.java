@@ -19,6 +19,7 @@ import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
 import reprise.postgres.connection.Dialer;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.gateway.probe.NewQuoting;
 import reprise.postgres.gateway.probe.ProbeVeto;
 import reprise.postgres.gateway.record.EarlierStatements;
 import reprise.postgres.gateway.record.RawWriter;
@@ -45,6 +46,7 @@ public final class Worker {
   public record Commons(
       Deallocation deallocation,
       ProbeVeto veto,
+      NewQuoting quoting,
       PasswordExposures exposures,
       MemoryBudget budget,
       StatementPool statements,
@@ -98,7 +100,7 @@ public final class Worker {
                 client.ended().run();
               } else {
                 var session = new ProxySession(this, client, server, login(parameters), named);
-                session.runsUnrecordedSql = named && Replication.isLogical(parameters);
+                session.runsUnrecordedSql = Replication.isLogical(parameters);
                 sessions.add(session);
                 session.start(new Startup.Hello(client.hello().version(), parameters));
               }

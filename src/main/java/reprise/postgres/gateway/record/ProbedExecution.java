@@ -334,14 +334,18 @@ public final class ProbedExecution {
     }
   }
 
-  /** Sends a simple query as it is. */
-  void query(OutgoingMessage piece) {
+  /** Sends a simple query as it is. If it {@code commitsItself}, it gets no block. */
+  void query(OutgoingMessage piece, boolean commitsItself) {
     if (prepared.fastPath != null) {
       exchange.arguments = prepared.fastPath.bind().arguments();
       transcript.bound(prepared.fastPath.bind());
     }
     recorder.statementsSent++;
     recorder.running = this;
+    if (commitsItself && !needsNoProbe()) {
+      queryAndCommit(piece);
+      return;
+    }
     if (isProbedAsAQuery()) {
       queryBetweenProbes(piece);
       return;
@@ -372,6 +376,36 @@ public final class ProbedExecution {
     forgetWhatItDrops();
     probeAfter(piece);
     block.end();
+  }
+
+  /**
+   * The Query ends the transaction that its probes have begun, so deferred triggers run under its
+   * own text. No probe sees its draws, or a snapshot at its end.
+   */
+  private void queryAndCommit(OutgoingMessage piece) {
+    stepsLeft = 2;
+    recorder.bufferReplies();
+    probeBefore(piece);
+    recorder.probes.deferSnapshot(failed(piece));
+    forgetPositions();
+    pipe.send(piece.frame(), results(piece, true));
+    forgetWhatItDrops();
+    recorder.probes.deferredSnapshot(
+        partsBehind(),
+        _ -> {
+          if (!spoilt) {
+            sessionLog.gap("the probe behind a committed write failed, as at a late cancel");
+            stepDone(piece);
+          }
+        },
+        reading -> {
+          requireSameTransaction(sessionLog.transaction.note(reading, exchange.start));
+          endsAt(reading);
+          exchange.after = null;
+          stepDone(piece);
+        });
+    sessionLog.syncing();
+    pipe.send(Frontend.Signal.SYNC, reply -> recorder.ready(SessionRecorder.OWN_SYNC, reply));
   }
 
   /** A Parse takes the locks that a probe needs. The statement itself will repeat its notices. */
@@ -502,9 +536,7 @@ public final class ProbedExecution {
     }
     probe(
         piece,
-        SnapshotProbe.TIMEOUT
-            | SnapshotProbe.LOG
-            | (shape.mayReturnWrittenRows() ? SnapshotProbe.STYLE : 0),
+        partsBehind(),
         reading -> {
           exchange.draws = drawn;
           if (draws != null) {
@@ -515,6 +547,12 @@ public final class ProbedExecution {
           }
           stepDone(piece);
         });
+  }
+
+  private int partsBehind() {
+    return SnapshotProbe.TIMEOUT
+        | SnapshotProbe.LOG
+        | (shape.mayReturnWrittenRows() ? SnapshotProbe.STYLE : 0);
   }
 
   /** Takes a probe from after the statement had all its locks and snapshots. */

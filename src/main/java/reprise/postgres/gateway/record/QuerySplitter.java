@@ -52,6 +52,9 @@ final class QuerySplitter {
     ENDING
   }
 
+  /** Whether its one statement goes as a Query with no block, whatever it is. */
+  boolean commitsItself;
+
   private final SessionRecorder recorder;
   private final Pipe pipe;
   private final SimpleQuery query;
@@ -173,7 +176,7 @@ final class QuerySplitter {
       return giveUp();
     }
     boolean probed = !execution.needsNoProbe();
-    boolean asQuery = !onePipeline && (!probed || execution.isProbedAsAQuery());
+    boolean asQuery = commitsItself || (!onePipeline && (!probed || execution.isProbedAsAQuery()));
     Tokens sql = execution.tokens();
     if (!sql.isAny(0, SimpleQuery.CONTROL)) {
       // Behind a pooler, a write goes only once its block is known to be open.

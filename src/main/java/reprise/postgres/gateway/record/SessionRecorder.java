@@ -516,23 +516,21 @@ public final class SessionRecorder {
   private void query(OutgoingMessage piece) {
     if (splitter != null) {
       memory.noteSettings(splitter.current().sql.text());
-      new ProbedExecution(this, splitter.current()).query(piece);
+      new ProbedExecution(this, splitter.current()).query(piece, splitter.commitsItself);
       splitter.sentLast();
       return;
     }
     SimpleQuery query = taking;
     if (query == null) {
       // It is malformed. The server answers it with an error, and goes on.
-      placeholder().query(piece);
+      placeholder().query(piece, false);
     } else if (query.mayAnswer || (query.mayExecute && preparedAnswers)) {
       preparedAnswers = true;
       // Only a Query gets the rows of a rule's SELECT.
       passUnrecorded(piece, RULE_ANSWERED);
     } else if ((query.mayBeQuotedAtCommit || (query.mayExecute && preparedIsQuoted))
         && (!sessionLog.inBlock || query.hasCommit())) {
-      preparedIsQuoted = true;
-      passUnrecorded(
-          piece, "a simple query committed a write whose deferred trigger reads the query's text");
+      passQuoted(piece, query);
     } else if (!mayOpenBlock()
         && !query.isSingle()
         && !(pipe.isSettled() && QuerySplitter.fitsOnePipeline(query, recording.shapes))) {
@@ -551,6 +549,35 @@ public final class SessionRecorder {
           "a query of several statements could not be split: it has two-phase commit, strings that"
               + " are not standard, or may change how its text is read");
     }
+  }
+
+  /** For a query whose commit may read its text, and so must be that query's own. */
+  private void passQuoted(OutgoingMessage piece, SimpleQuery query) {
+    preparedIsQuoted = true;
+    if (mayCommitItself(query)) {
+      splitter = new QuerySplitter(this, query, reported);
+      splitter.commitsItself = true;
+    } else {
+      passUnrecorded(
+          piece, "a simple query committed a write whose deferred trigger reads the query's text");
+    }
+  }
+
+  /**
+   * From PostgreSQL 18 on, a Query behind a probe commits nothing. A pooler could hand on the held
+   * cursor that brings the last probe's answer.
+   */
+  private boolean mayCommitItself(SimpleQuery query) {
+    if (!query.isSingle() || !query.canBeSplit || !pipe.isIdle()) {
+      return false;
+    }
+    StatementShapes.Shape shape = recording.shapes.of(query.readAhead(0));
+    return !shape.verb().isProbed()
+        || !(reported.isAtLeast(18)
+            || recording.hazards.pooled()
+            || shape.verb() == Verb.COPY
+            || shape.mayCommit()
+            || shape.mayWriteAtCommit());
   }
 
   private void call(OutgoingMessage piece) {

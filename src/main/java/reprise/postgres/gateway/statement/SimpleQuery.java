@@ -39,7 +39,7 @@ public final class SimpleQuery {
   /** Whether it may write to a table whose rules return rows. */
   public final boolean mayAnswer;
 
-  /** Whether it may reach one of {@link Hazards#quotingAtCommit}. */
+  /** Whether it may reach one of {@link Hazards.Quoting#atCommit}. */
   public final boolean mayBeQuotedAtCommit;
 
   /** Whether it may run a statement from PREPARE. */
@@ -75,7 +75,7 @@ public final class SimpleQuery {
             || (NAMES_SETTINGS.isIn(text) && mayWriteTo(text, Set.of(SETTINGS)));
     mayBeQuotedAtCommit = mayBeQuotedAtCommit(text, hazards);
     mayExecute =
-        !(answering.isEmpty() && hazards.quotingAtCommit().isEmpty())
+        !(answering.isEmpty() && hazards.quoting().atCommit().isEmpty())
             && parts.stream().anyMatch(it -> Tokens.of(it).is(0, "execute"));
     unclear = innerSemicolon && text.contains("\\'") && !settings.hasPlainBackslashes();
     canBeSplit = !unclear && (isSingle() || readsAlike(settings, hazards.rereading()));
@@ -134,7 +134,7 @@ public final class SimpleQuery {
   }
 
   public static boolean mayBeQuotedAtCommit(String text, Hazards hazards) {
-    Set<String> names = hazards.quotingAtCommit();
+    Set<String> names = hazards.quoting().atCommit();
     Tokens sql = Tokens.of(names.isEmpty() ? "" : text);
     for (int i = 0; i < sql.size(); i++) {
       if (names.contains(sql.name(i))

@@ -26,6 +26,7 @@ import reprise.pgwire.Message;
 import reprise.pgwire.Startup;
 import reprise.pgwire.Wire;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.gateway.probe.NewQuoting;
 import reprise.postgres.gateway.probe.ProbeVeto;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.record.RawWriter;
@@ -201,9 +202,11 @@ class ProxySessionTest {
   }
 
   private static Worker.Commons commons() {
+    var veto = new ProbeVeto(_ -> Futures.done(), Futures::done);
     return new Worker.Commons(
         new Deallocation(Futures::done),
-        new ProbeVeto(_ -> Futures.done(), Futures::done),
+        veto,
+        new NewQuoting(veto, _ -> Futures.done()),
         new PasswordExposures(_ -> Futures.done()),
         new MemoryBudget(1 << 20),
         new StatementPool(1 << 20, _ -> {}),

@@ -44,7 +44,7 @@ public class ProxyTest {
           new Hazards(
               Set.of(),
               Set.of(),
-              Set.of(),
+              new Hazards.Quoting(Set.of(), false, Set.of()),
               new Hazards.Sequences(true, Set.of(), Map.of(), Map.of(), Map.of(), Map.of()),
               Set.of(),
               Map.of(),
