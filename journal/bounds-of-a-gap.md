@@ -17,8 +17,7 @@ later requests too. The same held for a transaction that did something unrecorda
 
 Horizons are by the server's clock, and a stream's gaps by the gateway's. So a gap is dated by the horizon's age, and clocks that differ do not shift it.
 
-**Open.** A killed gateway cannot date its own gap. The stop takes the horizon as it is, and ends the gap by a peer's clock. After a jump of the server's clock alone, the two
-disagree (`capture/kill-after-a-clock-jump-dates-its-gap-late`). The stream's notes would have to carry the horizon by the gateway's clock.
+A killed gateway cannot date its own gap, so [its records carry the clocks' difference](bug-kill-after-a-clock-jump.md).
 
 ## A life that nobody heard of
 

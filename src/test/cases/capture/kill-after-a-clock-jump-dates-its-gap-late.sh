@@ -1,6 +1,5 @@
 # Production's clock jumps ahead of the gateway's. Later the gateway is killed, with a transaction open.
 # Right: the gap, which ends by the gateway's clock, covers that transaction by the same clock. Promise B5.
-# Cause: it begins at the stream's horizon, which is by the server's. See journal/bounds-of-a-gap.md.
 . "$CASES_LIB"
 . "${CASES_LIB%/*}/_salvage.sh"
 servers

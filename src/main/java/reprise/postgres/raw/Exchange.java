@@ -65,7 +65,8 @@ public final class Exchange {
           .with(
               RecordCodecs.listOf(RecordCodecs.NATURAL),
               e -> e.versionColumns,
-              (e, v) -> e.versionColumns = v);
+              (e, v) -> e.versionColumns = v)
+          .with(RecordCodecs.NATURAL, e -> e.leadMillis, (e, v) -> e.leadMillis = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -176,6 +177,9 @@ public final class Exchange {
 
   /** Every transaction of this stream that began before this time is in earlier records. */
   public long horizon;
+
+  /** How far the server's clock was ahead of its gateway's then, if at all. */
+  public int leadMillis;
 
   /** The transaction's ID, or 0 if it had none yet. */
   public long xid;

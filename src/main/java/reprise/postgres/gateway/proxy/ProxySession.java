@@ -43,6 +43,9 @@ final class ProxySession {
   /** More than the sockets hold, so that a server would have waited for its client by then. */
   private static final int MAX_UNREAD_BYTES = 16 << 20;
 
+  /** What may wait for either peer beyond the kernel's buffer. Thousands may stall at once. */
+  private static final int MAX_UNSENT_BYTES = 64 << 10;
+
   /** A cancel of the gateway's own that comes late would hit a later statement. */
   private static final Duration FOR_OWN_CANCEL = Duration.ofMinutes(5);
 
@@ -105,6 +108,7 @@ final class ProxySession {
   private final KnownState known;
   private final IdleQueries idleQueries;
   private final GapScreen gapScreen;
+  private final FromServer fromServer;
   private final @Nullable SessionState login;
   private @Nullable SessionRecorder recorder;
   private @Nullable MessageScreen screening;
@@ -169,11 +173,14 @@ final class ProxySession {
     known = new KnownState(probes, memory);
     idleQueries = new IdleQueries(pipe, probes, cancel);
     gapScreen = new GapScreen(worker, reported, this::advance);
+    fromServer = new FromServer();
   }
 
   void start(Startup.Hello hello) {
     client.wire().handTo(new FromClient());
-    server.handTo(new FromServer());
+    server.handTo(fromServer);
+    client.wire().limitUnsent(MAX_UNSENT_BYTES);
+    server.limitUnsent(MAX_UNSENT_BYTES);
     server.limit(LargeReplies.WHOLE_BYTES);
     server.limitInParts(Pipe.MAX_MESSAGE_BYTES);
     handshake.start(hello);
@@ -338,7 +345,7 @@ final class ProxySession {
         && waiting.isEmpty()
         && server.writable()
         && pipe.isAnswered()
-        && (recorder == null || !recorder.isRestating())) {
+        && (recorder == null || !recorder.holdsMessages())) {
       releaseLarge();
     }
     if (!holdsBack()) {
@@ -799,6 +806,7 @@ final class ProxySession {
   private void caughtUp() {
     worker.commons.budget().giveBack(readPast);
     readPast = 0;
+    fromServer.replies.release();
   }
 
   private void refuse(String sqlState, String why) {
@@ -877,8 +885,9 @@ final class ProxySession {
   }
 
   private final class FromServer implements Wire.Handler {
-    private final LargeReplies replies =
-        new LargeReplies(pipe, client.wire(), this::reply, this::cut);
+    final LargeReplies replies =
+        new LargeReplies(
+            pipe, client.wire(), worker.commons.budget(), () -> recorder != null, this::reply, this::cut);
 
     @Override
     public void message(Frame frame) {
@@ -894,7 +903,7 @@ final class ProxySession {
 
     private void cut() {
       if (recorder != null) {
-        recorder.sessionLog.gap("an error or notice of over 16 MiB was cut");
+        recorder.sessionLog.gap("an error or notice was cut: it had over 16 MiB, or found no room in the gateway's heap");
       }
     }
 
@@ -956,6 +965,7 @@ final class ProxySession {
       dropRecorder();
       large.end();
       releaseLarge();
+      replies.end();
       memory.close();
       waiting.clear();
       client.wire().close();

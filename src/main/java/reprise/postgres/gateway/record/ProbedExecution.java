@@ -14,6 +14,7 @@ import reprise.postgres.gateway.probe.SnapshotProbe;
 import reprise.postgres.gateway.statement.ParsedStatement;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.gateway.statement.TableSequences;
+import reprise.postgres.gateway.wire.LargeRequests;
 import reprise.postgres.gateway.wire.OutgoingMessage;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.result.ResultDigest;
@@ -723,6 +724,21 @@ public final class ProbedExecution {
     }
     end();
     sessionLog.finished(exchange);
+    dropArguments();
+  }
+
+  /** Its portal lasts until its transaction ends, and its message's room does not. */
+  private void dropArguments() {
+    Exchange recorded = exchange;
+    exchange = new Exchange(recorded.type, recorded.session);
+    exchange.number = recorded.number;
+    exchange.start = recorded.start;
+    pin = null;
+  }
+
+  /** Whether its portal may keep a large message in memory. */
+  boolean holdsAMessage() {
+    return !exchange.arguments.isEmpty() || prepared.sql.text().length() > LargeRequests.WHOLE_BYTES;
   }
 
   /** A batch's replies come together, so only the server's clock tells its statements apart. */

@@ -17,6 +17,7 @@ import reprise.model.Failure;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.probe.Loss;
 import reprise.postgres.gateway.probe.ServerClock;
+import reprise.postgres.gateway.wire.MemoryBudget;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Drift;
 import reprise.postgres.raw.Exchange;
@@ -46,6 +47,9 @@ public final class RawWriter {
   /** The memory of the COPY pieces that are not durable yet. Every worker adds to it. */
   private final AtomicLong pieceBytes = new AtomicLong();
 
+  /** For the pieces that are not full yet. */
+  private final MemoryBudget roomForCopies;
+
   /** A bit for the low 32 bits of each recorded transaction's ID. */
   private final Int2LongOpenHashMap xids = new Int2LongOpenHashMap();
 
@@ -63,6 +67,7 @@ public final class RawWriter {
     folder = start.folder();
     began = start.clock();
     beatAt = began;
+    roomForCopies = new MemoryBudget(env.heapBytes() / 16);
     clock = new ServerClock(began, env.nanoTime());
     stream = new StreamWriter(env, vault, GatewayControl.rawFolder(folder), name);
   }
@@ -105,6 +110,12 @@ public final class RawWriter {
         Instant.EPOCH.plus(wall - age - Drift.bothWays(age), ChronoUnit.MICROS),
         loss.code(),
         loss.cause());
+  }
+
+  /** The gateway's clock dates the gap of a kill, and the server's dates the horizon. */
+  private int leadMillis() {
+    long micros = clock.at(env.nanoTime()) - env.wallMicros();
+    return Math.clamp(Math.ceilDiv(micros, 1000), 0, Integer.MAX_VALUE);
   }
 
   /** Every transaction that began before this has been appended. */
@@ -152,10 +163,12 @@ public final class RawWriter {
       whileOpen(
           () -> {
             long common = horizon();
+            int lead = leadMillis();
             boolean kept = true;
             boolean idle = batch.isEmpty() && common - beatAt > HEARTBEAT_MICROS;
             for (Exchange exchange : idle ? List.of(Exchange.heartbeat(common)) : batch) {
               exchange.horizon = common;
+              exchange.leadMillis = lead;
               beatAt = common;
               xids.mergeLong((int) exchange.xid >>> 6, 1L << exchange.xid, (a, b) -> a | b);
               kept &= stream.append(exchange.toRequest(++records));
@@ -172,7 +185,7 @@ public final class RawWriter {
     /** Never waits: returns false if the recorders are too far behind. */
     boolean store(String key, ByteWriter piece) {
       long raw = piece.array().length;
-      if (pieceBytes.get() >= PIECE_BUFFER_BYTES) {
+      if (pieceBytes.get() >= Math.min(PIECE_BUFFER_BYTES, env.heapBytes() / 4)) {
         return false;
       }
       pieceBytes.addAndGet(raw);
@@ -191,6 +204,10 @@ public final class RawWriter {
 
     CompletableFuture<Done> encoded() {
       return new OffLoop(env).start(stream::encoded);
+    }
+
+    MemoryBudget roomForCopies() {
+      return roomForCopies;
     }
 
     int drops() {

@@ -24,6 +24,7 @@ import reprise.postgres.gateway.probe.ServerClock;
 import reprise.postgres.gateway.redact.PasswordExposures;
 import reprise.postgres.gateway.statement.ResultDescription;
 import reprise.postgres.gateway.statement.StatementShapes;
+import reprise.postgres.gateway.wire.MemoryBudget;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.raw.Hazards;
@@ -173,6 +174,10 @@ public final class Recording implements Probes.Observer {
       handOver();
       feed.dropped("a COPY's data was dropped because two recorders did not confirm it in time");
     }
+  }
+
+  MemoryBudget roomForCopies() {
+    return feed.roomForCopies();
   }
 
   public void gap(Loss loss) {

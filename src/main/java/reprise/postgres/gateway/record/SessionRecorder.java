@@ -239,6 +239,12 @@ public final class SessionRecorder {
     return !isRestating() && pipe.isSettled() && !copySyncs.isSkipping();
   }
 
+  /** Whether it may still have one of the client's large messages that have been answered. */
+  public boolean holdsMessages() {
+    return isRestating()
+        || sessionLog.transaction.portals.values().stream().anyMatch(ProbedExecution::holdsAMessage);
+  }
+
   /** Whether its open transaction has written, or runs a statement that may. */
   public boolean isWriting() {
     return sessionLog.transaction.hasWritten() || (running != null && running.verb() != Verb.QUERY);

@@ -168,10 +168,13 @@ public final class Transcript {
     if (shape.verb() == Verb.DATA) {
       exchange.origins = result.origins();
     }
-    if (copied != null && !exchange.is(Exchange.Flag.ABANDONED)) {
-      exchange.copyData = copied.finish();
+    if (copied != null) {
+      if (!exchange.is(Exchange.Flag.ABANDONED)) {
+        exchange.copyData = copied.finish();
+      }
+      copied.close();
+      copied = null;
     }
-    copied = null;
   }
 
   /**

@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.wire;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
@@ -9,8 +10,9 @@ import reprise.postgres.connection.Pipe;
 
 /**
  * Keeps a server's large messages from filling the heap. A client's row passes in parts, as it
- * arrives. Any other message is gathered, since the gateway must read it. A very large error or
- * notice does both, and the gateway reads a copy that is cut.
+ * arrives. Any other message is gathered, since the gateway must read it. A large error or
+ * notice does both, and the gateway reads a copy that is cut, unless it is recorded and the {@link
+ * MemoryBudget} has room for it.
  */
 public final class LargeReplies {
   /** A larger message comes in parts. */
@@ -19,8 +21,16 @@ public final class LargeReplies {
   /** An error or a notice may quote a value of any size. Each field of the copy is cut here. */
   private static final int MAX_FIELD_BYTES = 16 << 20;
 
+  /** The same, for one that has no room. */
+  private static final int SHORT_FIELD_BYTES = 16 << 10;
+
+  /** The message, its text, that of its digest, and what waits for the client. */
+  private static final int COPIES = 4;
+
   private final Pipe pipe;
   private final Wire client;
+  private final MemoryBudget budget;
+  private final BooleanSupplier recorded;
   private final Consumer<Frame> next;
   private final Runnable cut;
   private @Nullable ByteWriter gathered;
@@ -28,10 +38,14 @@ public final class LargeReplies {
   private boolean report;
   private boolean passing;
   private int fieldBytes;
+  private int fieldLimit;
+  private long charged;
   private boolean cutting;
 
   /** {@code next} gets each whole message, and the first part of a row. */
-  public LargeReplies(Pipe pipe, Wire client, Consumer<Frame> next, Runnable cut) {
+  public LargeReplies(Pipe pipe, Wire client, MemoryBudget budget, BooleanSupplier recorded, Consumer<Frame> next, Runnable cut) {
+    this.budget = budget;
+    this.recorded = recorded;
     this.pipe = pipe;
     this.client = client;
     this.next = next;
@@ -54,6 +68,27 @@ public final class LargeReplies {
     }
   }
 
+  /** The client has caught up. */
+  public void release() {
+    if (gathered == null) {
+      budget.giveBack(charged);
+      charged = 0;
+    }
+  }
+
+  /** The server sends no more. */
+  public void end() {
+    gathered = null;
+    release();
+  }
+
+  private boolean findsRoom(int size) {
+    long cost = (long) COPIES * Math.min(size, 2 * MAX_FIELD_BYTES);
+    boolean found = recorded.getAsBoolean() && budget.take(cost);
+    charged += found ? cost : 0;
+    return found;
+  }
+
   private void begin(Frame first) {
     missing = first.missingBytes();
     if (missing == 0 || ("DdV".indexOf(first.type()) >= 0 && !pipe.awaitsOwnReply())) {
@@ -61,12 +96,15 @@ public final class LargeReplies {
       return;
     }
     report = first.type() == 'E' || first.type() == 'N';
+    int size = first.length() + missing;
+    boolean hasRoom = report && findsRoom(size);
+    fieldLimit = hasRoom ? MAX_FIELD_BYTES : SHORT_FIELD_BYTES;
     passing =
         report
-            && first.length() + missing > MAX_FIELD_BYTES
+            && size > fieldLimit
             && !(first.type() == 'N' ? pipe.mutesNotices() : pipe.awaitsOwnReply());
     pass(first);
-    gathered = new ByteWriter().int8(first.type()).int32(0);
+    gathered = new ByteWriter(report ? Math.min(size, fieldLimit) : size).int8(first.type()).int32(0);
     gather(gathered, first.bytes(), first.bodyOffset(), first.bodyLength());
   }
 
@@ -85,6 +123,9 @@ public final class LargeReplies {
       } else {
         next.accept(copy);
       }
+      if (client.writable()) {
+        release();
+      }
     }
   }
 
@@ -99,8 +140,8 @@ public final class LargeReplies {
     if (value == 0) {
       fieldBytes = 0;
       cutting = false;
-    } else if (!cutting && ++fieldBytes > MAX_FIELD_BYTES) {
-      cutting = (value & 0xC0) != 0x80 || fieldBytes > MAX_FIELD_BYTES + 3;
+    } else if (!cutting && ++fieldBytes > fieldLimit) {
+      cutting = (value & 0xC0) != 0x80 || fieldBytes > fieldLimit + 3;
       cut.run();
     }
     return !cutting;

@@ -1,0 +1,13 @@
+# Many slow readers killed a gateway
+
+**Found by** an independent model-run test of the gateway. 800 clients that did not read their results ran a gateway with 512 MiB out of direct memory, with no capture.
+
+**Cause.** Each link could have 1 MiB unsent, a limit that was meant for the few links between nodes.
+
+**Fix.** A session's two links stop at 64 KiB, as the store's do. The kernel's buffers come on top, as they do directly.
+
+**Cost.** A large result or upload pauses more often. That was not timed.
+
+**Left.** Memory still grows with the number of stalled sessions, by about a fifth as much.
+
+**Test.** `proxy/many-slow-readers-kill-the-gateway`.
