@@ -8,6 +8,6 @@
 
 **Fix.** A recovery resets the server's statistics, and that time outlasts clean restarts. The salvage ends before it. If production was restarted, an earlier reset of the archiver's statistics by hand ends it too, which its `missing` says.
 
-**Left.** The first of two crashes: `capture/salvage-spans-the-first-of-two-crashes`, expected to fail. Gateways would have to record the server's identity with each session, which was not tried.
+[A later fix](bug-salvage-spans-the-first-of-two-crashes.md) covers two crashes.
 
 **Test.** `capture/salvage-spans-the-first-of-two-restarts`.

@@ -1,5 +1,4 @@
 # Right: without row changes a salvage "ends at the first gap", and exits 3 only if nothing can be used (guides/capture.md, "Salvaging").
-# Cause: BypassCheck.find sets the gap of a committing CALL with no gapXid, though the call's own record has its time and snapshot. Salvage.run refuses any finding whose xid is 0: "nothing of capture g can be used: it is not known when a procedure committed".
 # Takes: plain use with the default wal_level: one CALL that commits, as the capture's very last request. The control's gap is a direct write in that place.
 . "$CASES_LIB"
 servers

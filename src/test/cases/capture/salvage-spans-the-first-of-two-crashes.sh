@@ -1,5 +1,4 @@
 # Right: a salvage ends where production restarted (guides/capture.md, "Salvaging"), and an unchanged server gives no regression.
-# Cause: the server shows only its last recovery, and the streams show an outage only if a gateway had two sessions.
 # Takes: production crashes twice in one capture, the first time while each gateway has at most one session.
 . "$CASES_LIB"
 options='-c wal_level=logical -c max_slot_wal_keep_size=1GB'

@@ -51,9 +51,10 @@ final class BypassCheck {
   /**
    * @param gap set if there was such a write
    * @param xid that of its transaction, or 0 if that is not known
+   * @param since if it is a call's, when that began, or else {@code Long.MAX_VALUE}
    * @param doubts why there may have been one
    */
-  record Finding(@Nullable String gap, long xid, List<Uncertainty> doubts) {}
+  record Finding(@Nullable String gap, long xid, long since, List<Uncertainty> doubts) {}
 
   private record Suspicion(Cause cause, String why) {}
 
@@ -107,7 +108,8 @@ final class BypassCheck {
     Map<Object, String> gone = fileless(beginning.moment().catalog());
     gone.keySet().removeAll(fileless(ending.moment().catalog()).keySet());
     boolean dropped = !recordedXids.fileless().accountsFor(List.copyOf(gone.values()));
-    if (recordedXids.sharesCommits() || (recordedXids.committingCalls() > 0 && decoded.isEmpty())) {
+    long call = decoded.isEmpty() ? recordedXids.firstCall() : recordedXids.firstSharing();
+    if (call != Long.MAX_VALUE) {
       gap = "a procedure committed inside its call, or hid whether it did";
     }
     recordedXids.unapplied().forEach(this::judgeUnapplied);
@@ -131,7 +133,7 @@ final class BypassCheck {
         Cause.POSSIBLE_BYPASS,
         "a transaction of another client was open at the start");
     judgeUnlogged(log.madeUnlogged());
-    return new Finding(gap, gapXid, gap == null ? doubts() : List.of());
+    return new Finding(gap, gapXid, call, gap == null ? doubts() : List.of());
   }
 
   private List<Uncertainty> doubts() {

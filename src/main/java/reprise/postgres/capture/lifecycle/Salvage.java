@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowPrefix;
+import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.GatewayControl;
@@ -131,7 +133,8 @@ final class Salvage {
     report("repairing the streams");
     BitSet nearGaps = secondsNearGaps(surveyed);
     long until = limit == null ? Long.MAX_VALUE : end.after();
-    List<RawBlocks> streams = eachStream(stream -> rewrite(stream, until, nearGaps));
+    LongPredicate lacksRows = xid -> onPrefix && !end.moment().snapshot().sees(xid);
+    List<RawBlocks> streams = eachStream(stream -> rewrite(stream, until, nearGaps, lacksRows));
     if (Remains.read(loop, vault, capture.folder()).isEmpty()) {
       throw Salvaged.nothing(capture, "it was deleted meanwhile");
     }
@@ -142,13 +145,14 @@ final class Salvage {
             streams,
             write -> {
               String cause = Objects.requireNonNull(write.gap());
-              if (write.xid() == 0 || !end.moment().snapshot().sees(write.xid())) {
+              boolean dated = write.since() < Math.min(until, end.after());
+              if (!dated && (write.xid() == 0 || !end.moment().snapshot().sees(write.xid()))) {
                 throw Salvaged.nothing(capture, "it is not known when " + cause);
               }
               found.add(
                   new Limit(
-                      end.after(),
-                      write.xid(),
+                      dated ? write.since() : end.after(),
+                      dated ? 0 : write.xid(),
                       Gap.since(capture.opening(), end.after(), Cause.UNRECORDED_COMMIT, cause),
                       onPrefix));
               throw new CaptureSource.TryAgain();
@@ -212,7 +216,7 @@ final class Salvage {
 
   /** A time at which the first server no longer served, and the next did not yet. */
   private long lossOfProduction(List<StreamRepair> surveyed) {
-    return Stream.concat(
+    long shown = Stream.concat(
             surveyed.stream()
                 .filter(it -> it.outage != Long.MAX_VALUE)
                 .map(it -> it.outage + EarlyEnd.MARGIN_MICROS),
@@ -221,6 +225,12 @@ final class Salvage {
                 .map(since -> since - EarlyEnd.MARGIN_MICROS))
         .min(Long::compare)
         .orElseThrow(() -> Salvaged.nothing(capture, "it is not known when production was lost"));
+    // Those may show only a later loss. The WAL shows each, but only to the second.
+    List<Long> restarts =
+        new WalCommits(loop, vault, raw).restarts().filter(it -> it + SECOND > began).boxed().toList();
+    return restarts.size() > 1 && restarts.getFirst() + SECOND < shown
+        ? restarts.getFirst()
+        : shown;
   }
 
   /** Nobody has read production's rows there. */
@@ -263,7 +273,8 @@ final class Salvage {
     return (int) (Math.max(0, time - began) / SECOND);
   }
 
-  private RawBlocks rewrite(String stream, long until, BitSet nearGaps) {
+  /** A commit that {@code lacksRows} is after the end, and must not pass for one of no rows. */
+  private RawBlocks rewrite(String stream, long until, BitSet nearGaps, LongPredicate lacksRows) {
     String target = GatewayControl.rawFolder(folder);
     var writer = new RawRewriter(loop, vault, target, stream);
     repair(
@@ -273,6 +284,10 @@ final class Salvage {
           record.set(
               Exchange.Flag.NEAR_GAP,
               record.type == Exchange.Type.STATEMENT && nearGaps.get(second(record.start)));
+          if (record.is(Exchange.Flag.COMMITS) && record.xid != 0 && lacksRows.test(record.xid)) {
+            record.set(Exchange.Flag.COMMITS, false);
+            record.set(Exchange.Flag.ROLLS_BACK, true);
+          }
           writer.append(record);
         });
     return writer.seal();

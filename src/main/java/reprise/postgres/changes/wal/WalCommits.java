@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -35,6 +36,7 @@ public final class WalCommits {
   private static final String PARTS = "trail/";
   private static final String SEQUENCES = "trail-sequences/";
   private static final String SERVING = "trail-serving/";
+  private static final String RESTARTS = "trail-restarts/";
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MAX_COMMITS = 500_000;
   private static final String WRITING =
@@ -164,6 +166,12 @@ public final class WalCommits {
         .toList();
   }
 
+  /** No later than when each shutdown or recovery ended, by under a second, in their order. */
+  public LongStream restarts() {
+    return loop.call(() -> vault.keys(folder, RESTARTS)).stream()
+        .mapToLong(key -> Long.parseLong(key.substring(key.lastIndexOf('/') + 1)));
+  }
+
   /** Brings the trail up to the present, or fails with the reason why it cannot. */
   public void catchUp(Database database) {
     long goal = database.currentLsn();
@@ -248,6 +256,9 @@ public final class WalCommits {
         wal.look();
       }
     }
+    decoder.restarts.forEach(
+        (at, micros) ->
+            loop.put(vault, folder, RESTARTS + "%016x/%d".formatted(at, micros), new byte[0]));
     decoder.serving.forEach(life -> loop.put(vault, folder, SERVING + life, new byte[0]));
     return new Part(
         from.position,

@@ -5,8 +5,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
@@ -20,12 +22,15 @@ import reprise.postgres.connection.Database;
 /**
  * Sums up the WAL's records by transaction. It reads only which file a record changes, and never
  * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h, xact.h,
- * sinval.h and message.h.
+ * sinval.h, message.h and pg_control.h.
  */
 final class WalDecoder {
   private static final int NEWEST_VERSION = 19;
   private static final int XID_AT = 4;
   private static final int OPERATION = 0x70;
+
+  private static final int LOG_MANAGER = 0;
+  private static final int SHUTDOWN_CHECKPOINT = 0x00;
 
   private static final int TRANSACTION_MANAGER = 1;
   private static final int COMMIT = 0x00;
@@ -93,6 +98,7 @@ final class WalDecoder {
   private final int ours;
   private final int imageIsCompressed;
   private final int statisticsBytes;
+  private final int checkpointTimeAt;
   private final Consumer<WalTransaction> commits;
   private final Int2ObjectMap<WalTransaction> open = new Int2ObjectOpenHashMap<>();
 
@@ -103,6 +109,9 @@ final class WalDecoder {
 
   /** The lives that have left a {@link ServingNotice}. */
   final Set<String> serving = new LinkedHashSet<>();
+
+  /** By position, the time of each checkpoint that ended a shutdown or a recovery. */
+  final Map<Long, Long> restarts = new HashMap<>();
 
   /** The server's clock at the end of the latest transaction. */
   long endedMicros;
@@ -121,6 +130,7 @@ final class WalDecoder {
     }
     imageIsCompressed = version < 15 ? 0x02 : 0x1C;
     statisticsBytes = version < 18 ? 12 : 16;
+    checkpointTimeAt = version < 19 ? 64 : 72;
     findCatalogs();
   }
 
@@ -149,6 +159,11 @@ final class WalDecoder {
     int operation = info & OPERATION;
     record.position(WalFiles.RECORD_HEADER);
     switch (record.get(WalFiles.MANAGER_AT)) {
+      case LOG_MANAGER -> {
+        if ((info & 0xF0) == SHUTDOWN_CHECKPOINT) {
+          restarts.put(position, skip(atData(record), checkpointTimeAt).getLong() * 1_000_000);
+        }
+      }
       case TRANSACTION_MANAGER -> {
         if (operation == COMMIT || operation == COMMIT_PREPARED) {
           commits.accept(end(xid, info, record));

@@ -63,7 +63,8 @@ public final class RecordedXids {
   private Snapshot latest;
   private boolean drops;
   private long committingCalls;
-  private boolean sharesCommits;
+  private long firstCall = Long.MAX_VALUE;
+  private long firstSharing = Long.MAX_VALUE;
 
   public RecordedXids(Schema schema, Snapshot first) {
     balance = new RowBalance(schema);
@@ -91,7 +92,8 @@ public final class RecordedXids {
         balance.totals(),
         drops,
         committingCalls,
-        sharesCommits);
+        firstCall,
+        firstSharing);
   }
 
   public void noteUpkeep(long xid, Set<String> relations) {
@@ -118,7 +120,11 @@ public final class RecordedXids {
   public void account(CapturedTransaction transaction) {
     if (transaction.committingCall != null) {
       committingCalls++;
-      sharesCommits |= !transaction.actions.isEmpty();
+      Action begins =
+          transaction.actions.isEmpty() ? transaction.committingCall : transaction.actions.getFirst();
+      long start = Math.min(begins.call.start, transaction.committingCall.call.start);
+      firstCall = Math.min(firstCall, start);
+      firstSharing = transaction.actions.isEmpty() ? firstSharing : Math.min(firstSharing, start);
       balance.lose();
     }
     if (transaction.committed) {

@@ -18,8 +18,9 @@ import reprise.postgres.raw.Snapshot;
  *     for
  * @param drops whether a recorded transaction may have dropped something from the schema
  * @param committingCalls how many CALLs and DOs may have committed inside
- * @param sharesCommits whether one of those had a transaction in common with other statements of a
- *     pipeline
+ * @param firstCall when the first of those began, or {@code Long.MAX_VALUE}
+ * @param firstSharing the same for those that had a transaction in common with other statements of
+ *     a pipeline
  */
 public record XidSummary(
     Snapshot first,
@@ -34,7 +35,8 @@ public record XidSummary(
     RowBalance.Totals balance,
     boolean drops,
     long committingCalls,
-    boolean sharesCommits) {
+    long firstCall,
+    long firstSharing) {
   /** No ID of the window is lower. */
   public long base() {
     return first.lowestUnseen();
