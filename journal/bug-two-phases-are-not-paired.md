@@ -8,6 +8,4 @@
 
 **Fix.** A second phase is sorted by when it was sent. If no first phase is open, it waits for one that was sent before its own answer. That one is then dated no later than the second phase.
 
-**Left.** The independent tests found three more, none of which was attempted. Each is a case in `events`, expected to fail: `unpaired-prepare-loses-its-set`, `reused-gid-commits-a-rolled-back-write` and `transaction-prepared-at-the-start-is-a-gap`.
-
 **Test.** `events/phases-on-two-gateways-are-not-paired`. Its first form failed in two runs of three, and it now waits until all the gateway's threads have stopped.

@@ -1,5 +1,4 @@
 # Right: a write that production rolled back never takes effect in a replay.
-# Cause: TwoPhaseCommits pairs a recorded PREPARE with the next recorded second phase of that ID, and never checks that the transaction was still open by then.
 # Takes: a reused ID: one transaction is rolled back directly, and a later one is prepared directly and committed through a gateway.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
 before_start() { echo 'max_prepared_transactions = 4' | tee -a "$W/production/postgresql.conf" >>"$W/test/postgresql.conf"; }

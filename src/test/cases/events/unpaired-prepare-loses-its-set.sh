@@ -1,6 +1,5 @@
 # A session sets its time zone in a transaction and prepares it. The transaction manager's recovery commits it over a direct connection.
 # Right: no mismatch on an unchanged server.
-# Cause: a PREPARE TRANSACTION with no recorded second phase is replayed as ROLLBACK (Assembler.assemble), which undoes the SET that PREPARE kept in production.
 # Takes: a SET in a prepared transaction whose second phase the capture lacks. With LATE=1 it simply comes after the stop. The control commits through the gateway.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
 before_start() { echo "max_prepared_transactions = 20" | tee -a "$W/production/postgresql.conf" >>"$W/test/postgresql.conf"; }
@@ -11,3 +10,4 @@ q "$GW" -v ON_ERROR_STOP=1 -c BEGIN -c "SET timezone = 'Asia/Tokyo'" -c 'UPDATE 
 [ -n "${LATE:-}" ] || q "$(when "$DIRECT" "$GW")" -c "COMMIT PREPARED 'g'"
 stop
 unchanged
+[ -z "$(q "$SERVER" -c "TABLE pg_prepared_xacts")" ] || fail "the replay left a prepared transaction"

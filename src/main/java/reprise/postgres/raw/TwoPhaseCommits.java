@@ -1,15 +1,21 @@
 package reprise.postgres.raw;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
 import reprise.postgres.sql.text.Tokens;
+import reprise.sqltext.Token;
 
 /**
  * Pairs each PREPARE TRANSACTION with the command that ended its transaction, which any session of
@@ -22,7 +28,16 @@ public final class TwoPhaseCommits {
    * @param xid 0 if the transaction had not written
    * @param adjacent whether its own session ended it with its next statement
    */
-  public record Pair(long number, long xid, long preparedAt, boolean commits, boolean adjacent) {}
+  public record Pair(long number, long xid, long preparedAt, boolean commits, boolean adjacent) {
+    /** For a first phase whose second the capture lacks. A replay rolls it back at once. */
+    public static Pair orphan(Exchange first) {
+      return new Pair(-1 - first.session, first.xid, first.end, false, true);
+    }
+
+    public boolean isOrphan() {
+      return number < 0;
+    }
+  }
 
   private record Command(long session, long number) {}
 
@@ -36,9 +51,13 @@ public final class TwoPhaseCommits {
       boolean commits) {}
 
   private final Supplier<Stream<Exchange>> records;
+  private final Function<Set<Long>, Map<Long, Boolean>> outcomes;
   private @Nullable Map<Command, Pair> pairs;
 
-  public TwoPhaseCommits(Supplier<Stream<Exchange>> records) {
+  /** {@code outcomes} tells which of some transactions have committed, as far as that is known. */
+  public TwoPhaseCommits(
+      Supplier<Stream<Exchange>> records, Function<Set<Long>, Map<Long, Boolean>> outcomes) {
+    this.outcomes = outcomes;
     this.records = records;
   }
 
@@ -70,6 +89,12 @@ public final class TwoPhaseCommits {
                 pair(next.prepares ? next : other, next.prepares ? other : next, found);
               }
             });
+    if (!found.isEmpty()) {
+      // Its own second phase may have bypassed the gateways, and another have taken its ID since.
+      Map<Long, Boolean> committed =
+          outcomes.apply(found.values().stream().map(Pair::xid).collect(toSet()));
+      found.values().removeIf(it -> committed.getOrDefault(it.xid, it.commits) != it.commits);
+    }
     return found;
   }
 
@@ -88,7 +113,7 @@ public final class TwoPhaseCommits {
     if (!prepares && !sql.is(1, "prepared")) {
       return Stream.empty();
     }
-    byte[] id = sql.string(2).getBytes(UTF_8);
+    byte[] id = idIn(sql).getBytes(UTF_8);
     return Stream.of(
         new Phase(
             new Command(record.session, record.number),
@@ -98,5 +123,21 @@ public final class TwoPhaseCommits {
             record.xid,
             prepares,
             sql.is(0, "commit")));
+  }
+
+  private static String idIn(Tokens sql) {
+    if (!sql.is(2, Token.Kind.PREFIXED)) {
+      return sql.string(2);
+    }
+    String escape = sql.is(3, "uescape") ? sql.string(4) : "\\";
+    return Pattern.compile(
+            "%1$s(?:%1$s|\\+(\\p{XDigit}{6})|(\\p{XDigit}{4}))".formatted(Pattern.quote(escape)))
+        .matcher(Tokens.of(sql.get(2).text().substring("U&".length())).string(0))
+        .replaceAll(
+            it -> {
+              String digits = it.group(1) == null ? it.group(2) : it.group(1);
+              return Matcher.quoteReplacement(
+                  digits == null ? escape : Character.toString(Integer.parseInt(digits, 16)));
+            });
   }
 }

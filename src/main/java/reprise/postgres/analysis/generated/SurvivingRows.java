@@ -76,8 +76,9 @@ public final class SurvivingRows {
       Supplier<Stream<String>> statements,
       Supplier<Stream<Exchange>> records,
       Supplier<LongStream> movers,
+      TwoPhaseCommits twoPhase,
       @Nullable RowIndex changes) {
-    twoPhase = new TwoPhaseCommits(records);
+    this.twoPhase = twoPhase;
     falseRuns = new FalseRuns(schema.catalog(), records, movers);
     this.rowChanges = changes;
     this.schema = schema;
@@ -88,7 +89,7 @@ public final class SurvivingRows {
   /** One that knows no row. */
   public static SurvivingRows none(Schema schema) {
     return new SurvivingRows(
-        schema, _ -> List.of(), Stream::empty, Stream::empty, LongStream::empty, null);
+        schema, _ -> List.of(), Stream::empty, Stream::empty, LongStream::empty, new TwoPhaseCommits(Stream::empty, _ -> Map.of()), null);
   }
 
   /** By qualified name, each table whose rows may be asked for. */

@@ -1,6 +1,8 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,6 +36,7 @@ import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.raw.Snapshot;
+import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.base.BaseRows;
 import reprise.postgres.state.base.TimeWords;
@@ -97,6 +100,7 @@ final class OrderingPass {
             this::statements,
             this::records,
             this::sequenceMovers,
+            new TwoPhaseCommits(this::records, this::outcomes),
             rows == null ? null : rows.index());
     var ordering =
         new Ordering(
@@ -192,6 +196,25 @@ final class OrderingPass {
         new WalCommits(loop, vault, GatewayControl.rawFolder(folder))
             .setBacks()
             .mapToLong(xid -> xid == 0 ? -1 : first.widen(xid)));
+  }
+
+  /** Whether each has committed, as far as the WAL shows. */
+  private Map<Long, Boolean> outcomes(Set<Long> xids) {
+    var committed = new HashMap<Long, Boolean>();
+    WalCommits.Summary log =
+        new WalCommits(loop, vault, GatewayControl.rawFolder(folder))
+            .forEach(
+                writer -> {
+                  if (xids.contains(first.widen(writer.xid()))) {
+                    committed.put(first.widen(writer.xid()), true);
+                  }
+                });
+    if (log.whole() && ending.unread().isEmpty()) {
+      xids.stream()
+          .filter(xid -> !first.sees(xid) && ending.moment().snapshot().sees(xid))
+          .forEach(xid -> committed.putIfAbsent(xid, false));
+    }
+    return committed;
   }
 
   /** The IDs of such transactions in the WAL. */

@@ -35,7 +35,8 @@ public final class TwoPhaseSteps {
       PendingStep ending, CapturedTransaction transaction, TwoPhaseCommits.Pair pair) {
     int slot = free.isEmpty() ? prepared.size() : free.removeFirst();
     prepared.put(pair, new Held(transaction, slot));
-    ending.kind = Request.Kind.WRITE;
+    // The capture has one request for both steps of an orphan.
+    ending.kind = pair.isOrphan() ? Request.Kind.AUXILIARY : Request.Kind.WRITE;
     ending.closes = !pair.adjacent();
     return phase(ending, PREPARE, slot).touch(transaction.checked);
   }
