@@ -1,5 +1,4 @@
 # Right: two-phase commit through the gateways makes no gap, and needs no row changes (postgres-events.md). A writer that is open at the start is waited for or captured.
-# Cause: from its behaviour: a transaction counts as ended at its PREPARE, so the start takes its snapshot between the phases, and its pause probably even holds COMMIT PREPARED back. The commit then counts as one "without passing a gateway". With row changes it is applied as a bypassing write, which caps changed runs at `inconclusive`.
 # Takes: plain use: XA clients, all through the gateway, and the default wal_level.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
 before_start() { echo 'max_prepared_transactions = 4' | tee -a "$W/production/postgresql.conf" >>"$W/test/postgresql.conf"; }

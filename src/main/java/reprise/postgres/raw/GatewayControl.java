@@ -127,7 +127,12 @@ public final class GatewayControl {
       Method.of("postgres.news", Codec.STRING, Codec.json(News.class));
 
   /** {@code clock} is no later than the server's. */
-  public record News(long clock, boolean deallocates, @Nullable String veto, Exposed exposed, Hazards.Quoting.Pieces quoting) {}
+  public record News(
+      long clock,
+      boolean deallocates,
+      @Nullable String veto,
+      Exposed exposed,
+      Hazards.Quoting.Pieces quoting) {}
 
   /** From another gateway: what its clients have drawn lately. */
   public static final Method<Drawn, Done> DRAWN =

@@ -89,7 +89,13 @@ public final class SurvivingRows {
   /** One that knows no row. */
   public static SurvivingRows none(Schema schema) {
     return new SurvivingRows(
-        schema, _ -> List.of(), Stream::empty, Stream::empty, LongStream::empty, new TwoPhaseCommits(Stream::empty, _ -> Map.of()), null);
+        schema,
+        _ -> List.of(),
+        Stream::empty,
+        Stream::empty,
+        LongStream::empty,
+        new TwoPhaseCommits(Stream::empty, _ -> Map.of()),
+        null);
   }
 
   /** By qualified name, each table whose rows may be asked for. */

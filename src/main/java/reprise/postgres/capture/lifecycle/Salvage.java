@@ -216,18 +216,24 @@ final class Salvage {
 
   /** A time at which the first server no longer served, and the next did not yet. */
   private long lossOfProduction(List<StreamRepair> surveyed) {
-    long shown = Stream.concat(
-            surveyed.stream()
-                .filter(it -> it.outage != Long.MAX_VALUE)
-                .map(it -> it.outage + EarlyEnd.MARGIN_MICROS),
-            Stream.ofNullable(remains.servingSince())
-                .filter(since -> since > began)
-                .map(since -> since - EarlyEnd.MARGIN_MICROS))
-        .min(Long::compare)
-        .orElseThrow(() -> Salvaged.nothing(capture, "it is not known when production was lost"));
+    long shown =
+        Stream.concat(
+                surveyed.stream()
+                    .filter(it -> it.outage != Long.MAX_VALUE)
+                    .map(it -> it.outage + EarlyEnd.MARGIN_MICROS),
+                Stream.ofNullable(remains.servingSince())
+                    .filter(since -> since > began)
+                    .map(since -> since - EarlyEnd.MARGIN_MICROS))
+            .min(Long::compare)
+            .orElseThrow(
+                () -> Salvaged.nothing(capture, "it is not known when production was lost"));
     // Those may show only a later loss. The WAL shows each, but only to the second.
     List<Long> restarts =
-        new WalCommits(loop, vault, raw).restarts().filter(it -> it + SECOND > began).boxed().toList();
+        new WalCommits(loop, vault, raw)
+            .restarts()
+            .filter(it -> it + SECOND > began)
+            .boxed()
+            .toList();
     return restarts.size() > 1 && restarts.getFirst() + SECOND < shown
         ? restarts.getFirst()
         : shown;

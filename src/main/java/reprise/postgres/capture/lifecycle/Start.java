@@ -220,10 +220,12 @@ final class Start {
   private Begun beginRecording(GatewayControl.Survey survey, Duration patience) {
     gateways.survey(survey);
     var lull = new LullFinder(loop, gateways, patience);
+    var prepared = new PreparedTransactions(loop, gateways, reader.present(), patience);
     for (int failed = 0; ; ) {
       try {
+        prepared.await(this::recordEarly);
         lull.await(this::recordEarly);
-        return pause();
+        return pause(prepared);
       } catch (Failure failure) {
         if (++failed == PAUSES || failure.code != Failure.Code.HOLD_FAILED) {
           gateways.abandon(folder);
@@ -253,11 +255,12 @@ final class Start {
   }
 
   /** Production pauses here: from the hold until the gateways are told to record. */
-  private Begun pause() {
+  private Begun pause(PreparedTransactions prepared) {
     // This rehearsal fails after an abort, so that nobody pauses in vain.
     HazardFinder.advisoryLockers(reader.present());
     long began = System.nanoTime();
     List<String> held = gateways.hold(folder);
+    prepared.requireNoneUnrecorded();
     Snapshot snapshot = reader.freeze();
     var start =
         new GatewayControl.Start(

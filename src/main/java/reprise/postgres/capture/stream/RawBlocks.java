@@ -53,7 +53,10 @@ public record RawBlocks(
             .orElse(0);
   }
 
-  /** The last horizon before a time, by the earlier of the gateway's clock and the server's. A block that was never confirmed may be absent. */
+  /**
+   * The last horizon before a time, by the earlier of the gateway's clock and the server's. A block
+   * that was never confirmed may be absent.
+   */
   public OptionalLong horizonBefore(long time) {
     return keys.reversed().stream()
         .flatMap(key -> loop.call(() -> vault.get(folder, key)).stream())

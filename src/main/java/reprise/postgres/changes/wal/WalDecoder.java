@@ -21,8 +21,8 @@ import reprise.postgres.connection.Database;
 
 /**
  * Sums up the WAL's records by transaction. It reads only which file a record changes, and never
- * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h, xact.h,
- * sinval.h, message.h and pg_control.h.
+ * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h, xact.h, sinval.h,
+ * message.h and pg_control.h.
  */
 final class WalDecoder {
   private static final int NEWEST_VERSION = 19;

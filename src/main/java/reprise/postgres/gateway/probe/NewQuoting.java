@@ -74,7 +74,8 @@ public final class NewQuoting {
       if (!sql.isAny(0, MAY_DEFINE)) {
         continue;
       }
-      if (CONSTRAINT_TRIGGER.matcher(ProbeVeto.withoutComments(sql)).find() && DEFERRABLE.matcher(statement).find()) {
+      if (CONSTRAINT_TRIGGER.matcher(ProbeVeto.withoutComments(sql)).find()
+          && DEFERRABLE.matcher(statement).find()) {
         found.add(Piece.DEFERRED_TRIGGER);
       }
       if (Hazards.Quoting.isIn(statement)

@@ -125,7 +125,8 @@ public final class Proxy implements FrontDoor.Service {
     captured = new CapturedDatabase(env, url);
     var budget = new MemoryBudget(env.heapBytes() / 2);
     var statements = new StatementPool(env.heapBytes() / 3, budget::charge);
-    var commons = new Worker.Commons(deallocation, veto, quoting, exposures, budget, statements, captured);
+    var commons =
+        new Worker.Commons(deallocation, veto, quoting, exposures, budget, statements, captured);
     loops.forEach(loop -> loads.put(new Worker(loop, url, commons), 0));
   }
 

@@ -887,7 +887,12 @@ final class ProxySession {
   private final class FromServer implements Wire.Handler {
     final LargeReplies replies =
         new LargeReplies(
-            pipe, client.wire(), worker.commons.budget(), () -> recorder != null, this::reply, this::cut);
+            pipe,
+            client.wire(),
+            worker.commons.budget(),
+            () -> recorder != null,
+            this::reply,
+            this::cut);
 
     @Override
     public void message(Frame frame) {
@@ -903,7 +908,9 @@ final class ProxySession {
 
     private void cut() {
       if (recorder != null) {
-        recorder.sessionLog.gap("an error or notice was cut: it had over 16 MiB, or found no room in the gateway's heap");
+        recorder.sessionLog.gap(
+            "an error or notice was cut: it had over 16 MiB, or found no room in the gateway's"
+                + " heap");
       }
     }
 

@@ -738,7 +738,8 @@ public final class ProbedExecution {
 
   /** Whether its portal may keep a large message in memory. */
   boolean holdsAMessage() {
-    return !exchange.arguments.isEmpty() || prepared.sql.text().length() > LargeRequests.WHOLE_BYTES;
+    return !exchange.arguments.isEmpty()
+        || prepared.sql.text().length() > LargeRequests.WHOLE_BYTES;
   }
 
   /** A batch's replies come together, so only the server's clock tells its statements apart. */

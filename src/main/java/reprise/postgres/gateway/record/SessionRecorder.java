@@ -242,7 +242,8 @@ public final class SessionRecorder {
   /** Whether it may still have one of the client's large messages that have been answered. */
   public boolean holdsMessages() {
     return isRestating()
-        || sessionLog.transaction.portals.values().stream().anyMatch(ProbedExecution::holdsAMessage);
+        || sessionLog.transaction.portals.values().stream()
+            .anyMatch(ProbedExecution::holdsAMessage);
   }
 
   /** Whether its open transaction has written, or runs a statement that may. */

@@ -10,8 +10,8 @@ import reprise.postgres.connection.Pipe;
 
 /**
  * Keeps a server's large messages from filling the heap. A client's row passes in parts, as it
- * arrives. Any other message is gathered, since the gateway must read it. A large error or
- * notice does both, and the gateway reads a copy that is cut, unless it is recorded and the {@link
+ * arrives. Any other message is gathered, since the gateway must read it. A large error or notice
+ * does both, and the gateway reads a copy that is cut, unless it is recorded and the {@link
  * MemoryBudget} has room for it.
  */
 public final class LargeReplies {
@@ -43,7 +43,13 @@ public final class LargeReplies {
   private boolean cutting;
 
   /** {@code next} gets each whole message, and the first part of a row. */
-  public LargeReplies(Pipe pipe, Wire client, MemoryBudget budget, BooleanSupplier recorded, Consumer<Frame> next, Runnable cut) {
+  public LargeReplies(
+      Pipe pipe,
+      Wire client,
+      MemoryBudget budget,
+      BooleanSupplier recorded,
+      Consumer<Frame> next,
+      Runnable cut) {
     this.budget = budget;
     this.recorded = recorded;
     this.pipe = pipe;
@@ -104,7 +110,8 @@ public final class LargeReplies {
             && size > fieldLimit
             && !(first.type() == 'N' ? pipe.mutesNotices() : pipe.awaitsOwnReply());
     pass(first);
-    gathered = new ByteWriter(report ? Math.min(size, fieldLimit) : size).int8(first.type()).int32(0);
+    gathered =
+        new ByteWriter(report ? Math.min(size, fieldLimit) : size).int8(first.type()).int32(0);
     gather(gathered, first.bytes(), first.bodyOffset(), first.bodyLength());
   }
 

@@ -121,7 +121,9 @@ public final class RecordedXids {
     if (transaction.committingCall != null) {
       committingCalls++;
       Action begins =
-          transaction.actions.isEmpty() ? transaction.committingCall : transaction.actions.getFirst();
+          transaction.actions.isEmpty()
+              ? transaction.committingCall
+              : transaction.actions.getFirst();
       long start = Math.min(begins.call.start, transaction.committingCall.call.start);
       firstCall = Math.min(firstCall, start);
       firstSharing = transaction.actions.isEmpty() ? firstSharing : Math.min(firstSharing, start);
