@@ -345,7 +345,9 @@ class FootprintIT {
                 plain.settings(),
                 plain.volatileBuiltins(),
                 plain.majorVersion(),
-                List.of()));
+                List.of(),
+                plain.signatures(),
+                plain.stableBuiltins()));
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     call.statement = Statement.plain("SELECT FROM part WHERE sku = 'a'");
     var writer = new WritingTransaction(SurvivingRows.none(own), 0, false, List.of());

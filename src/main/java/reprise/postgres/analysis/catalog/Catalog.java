@@ -22,6 +22,7 @@ import reprise.postgres.sql.text.Tokens;
  * @param user who read it
  * @param majorVersion the server's, or null in a capture before format 4
  * @param indexes none in a capture before format 5
+ * @param signatures none in a capture before format 10, which has no {@code stableBuiltins} either
  */
 public record Catalog(
     String user,
@@ -33,12 +34,16 @@ public record Catalog(
     List<Setting> settings,
     List<String> volatileBuiltins,
     @Nullable Integer majorVersion,
-    List<Index> indexes) {
+    List<Index> indexes,
+    List<Signatures.Signature> signatures,
+    List<String> stableBuiltins) {
   /** Lower OIDs are the same on every server. */
   public static final int FIRST_USER_OID = 16_384;
 
   public Catalog {
     indexes = Objects.requireNonNullElse(indexes, List.of());
+    signatures = Objects.requireNonNullElse(signatures, List.of());
+    stableBuiltins = Objects.requireNonNullElse(stableBuiltins, List.of());
   }
 
   /**
@@ -354,7 +359,9 @@ public record Catalog(
         settings,
         volatileBuiltins,
         majorVersion,
-        union(indexes, later.indexes));
+        union(indexes, later.indexes),
+        union(signatures, later.signatures),
+        stableBuiltins);
   }
 
   /** Its routines, and its relations that have no parent. */
@@ -377,6 +384,8 @@ public record Catalog(
             settings,
             volatileBuiltins,
             majorVersion,
+            List.of(),
+            List.of(),
             List.of()));
   }
 

@@ -37,6 +37,7 @@ public final class Schema {
   private static final Set<Long> RECORDS = Set.of(2249L, 2287L);
 
   public final Set<String> volatileBuiltins;
+  public final Signatures signatures;
   private final Catalog catalog;
   public final Map<String, Table> tables;
   final Map<String, List<Catalog.Routine>> routines;
@@ -74,6 +75,7 @@ public final class Schema {
     learned = shared.learned;
     parser = shared.parser;
     volatileBuiltins = shared.volatileBuiltins;
+    signatures = shared.signatures;
     tables = shared.tables;
     routines = shared.routines;
     temporaryRoutines = shared.temporaryRoutines;
@@ -92,6 +94,7 @@ public final class Schema {
     this.learned = learned;
     parser = catalog.parser();
     volatileBuiltins = Set.copyOf(catalog.volatileBuiltins());
+    signatures = new Signatures(catalog);
     routines = catalog.routines().stream().collect(Collectors.groupingBy(Catalog.Routine::name));
     approximateIndexes =
         catalog.indexes().stream().filter(it -> !it.approximateOperators().isEmpty()).toList();

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.nondeterminism.Commutativity;
 
 /** What one piece of the database's code does, with all that it calls. */
 public final class CodeEffects {
@@ -16,8 +17,16 @@ public final class CodeEffects {
   /** Whether it is being followed, so that code which calls it again learns only a part of it. */
   public boolean open;
 
-  /** Whether it has an update that leaves other values if its runs come in another order. */
+  public final Set<RepeatedWrite> writes = new LinkedHashSet<>();
+
+  /** Whether it has another effect than those, of which the last run's stays. */
   public boolean overwrites;
+
+  /** Whether it asks how many rows a statement has come to. */
+  public boolean countsRows;
+
+  /** Whether it catches errors. */
+  public boolean catches;
 
   /** Whether it draws from a sequence, or has a default make up a value. */
   public boolean draws;
@@ -44,7 +53,10 @@ public final class CodeEffects {
     if (inner != this) {
       accesses.addAll(inner.accesses);
       doubts.addAll(inner.doubts);
+      writes.addAll(inner.writes);
       overwrites |= inner.overwrites;
+      countsRows |= inner.countsRows;
+      catches |= inner.catches;
       draws |= inner.draws;
       raisesNotices |= inner.raisesNotices;
       mayMeetBadRows |= inner.mayMeetBadRows;
@@ -60,7 +72,12 @@ public final class CodeEffects {
 
   /** Whether one run of it may overwrite, or read, what another wrote. */
   public boolean dependsOnOrder() {
-    return overwrites || changesAnyOf(reads());
+    return !Commutativity.holds(this, null);
+  }
+
+  /** Whether it matters how often it runs, even where nothing uses its result. */
+  public boolean hasEffects() {
+    return overwrites || accesses.stream().anyMatch(it -> it.changes() != 0);
   }
 
   public boolean changesAnyOf(List<Effects.Access> reads) {

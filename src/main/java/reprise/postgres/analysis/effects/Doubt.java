@@ -45,6 +45,10 @@ public enum Doubt {
       "is a command such as VACUUM or reads the catalog, and ran while another session changed the"
           + " schema",
       Reach.SCHEMA),
+  REDEFINED(
+      "ran beside a change of its routines, its rights or the schema, and may have met either"
+          + " version",
+      Reach.SCHEMA),
   SKIPS_LOCKED("skips or tests locks that other sessions hold", Reach.VALUE),
   GENERATED("stores a generated value that could not be recorded"),
   CURRENT_VALUE("asks for a sequence's current value, whose draw was not recorded"),
@@ -82,7 +86,10 @@ public enum Doubt {
       Reach.SCHEMA),
   INHERITED("depends on rows that an undecidable write may have changed"),
   AFTER_UNREPLAYED("may need a role or an index that is not replayed", Reach.SERVER),
-  LOST_OBJECT("may need an object that an undecidable request made or dropped", Reach.SCHEMA);
+  LOST_OBJECT("may need an object that an undecidable request made or dropped", Reach.SCHEMA),
+  UNSURE_SETTING(
+      "runs under a role, a time zone or another setting that an undecidable request may have set",
+      Reach.SCHEMA);
 
   /** What a cause can alter. */
   private enum Reach {

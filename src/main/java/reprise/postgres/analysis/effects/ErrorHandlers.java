@@ -11,4 +11,7 @@ public final class ErrorHandlers {
 
   /** It may raise the text of a caught error, which may be that of any of several bad rows. */
   public boolean raisesCaughtError;
+
+  /** It may use the detail of a caught error, for a row that had got generated values. */
+  public boolean showsRefusedRow;
 }

@@ -1,6 +1,8 @@
 package reprise.postgres.analysis.effects;
 
 import org.jspecify.annotations.Nullable;
+import reprise.model.Statement;
+import reprise.postgres.analysis.catalog.Table;
 
 /** What a statement's text decides about the rows that it returns. */
 public final class ResultShape {
@@ -26,6 +28,15 @@ public final class ResultShape {
   /** It adds values up, which for floating-point ones depends on their order. */
   public boolean sums;
 
+  /** Some of those have unknown types. Otherwise only a parameter can make them floats. */
+  public boolean sumsUntyped;
+
   /** It may call a routine of the database's own that has the name of sum, round or the like. */
   public boolean overloadsSums;
+
+  /** Whether an execution's types show that the values which it adds up may be floats. */
+  public boolean maySumFloats(Statement statement) {
+    return Table.hasFloat(statement.columnTypes())
+        && (sumsUntyped || Table.hasFloat(statement.parameterTypes()));
+  }
 }

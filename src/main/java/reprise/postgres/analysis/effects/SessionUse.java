@@ -14,6 +14,9 @@ public final class SessionUse {
 
   public boolean readsUser;
 
+  /** It exports its snapshot, which the server refuses under a savepoint. */
+  public boolean exportsSnapshot;
+
   /** It puts a setting's name together, from parts that its text does not show. */
   public boolean joinsSettingName;
 }

@@ -1,6 +1,8 @@
 package reprise.postgres.analysis.effects;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import reprise.postgres.analysis.catalog.Table;
 
@@ -20,6 +22,9 @@ public final class Writing {
 
   /** Its own write may break a unique key, or fire triggers, differently in another row order. */
   public boolean orderMatters;
+
+  /** The lists that its writes join, and take values from. */
+  public final List<Batch> batches = new ArrayList<>(0);
 
   /** Its own INSERT skips the rows that are there already. */
   public boolean skipsConflicts;

@@ -17,6 +17,7 @@ import reprise.postgres.analysis.catalog.SameNamedTables;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.AdvisoryKeys;
+import reprise.postgres.analysis.effects.Batch;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Difference;
 import reprise.postgres.analysis.effects.Doubt;
@@ -97,7 +98,7 @@ public final class Footprint {
 
   public final ActualFootprint actual;
   public final Exchange call;
-  final boolean argumentsInDoubt;
+  public final boolean argumentsInDoubt;
 
   /** Whether it has a doubt that its text alone does not give. */
   private final boolean executionInDoubt;
@@ -136,6 +137,11 @@ public final class Footprint {
         ? effects.writing.manyRows && mayFailOtherwise()
         : effects.writing.orderMatters && call.outcome.rowCount() > 1) {
       doubts.add(Doubt.ARBITRARY);
+    }
+    for (Batch batch : effects.writing.batches) {
+      if (!batch.namesEachRowOnce(call)) {
+        doubts.add(Doubt.ARBITRARY);
+      }
     }
     List<Integer> types = call.statement.columnTypes();
     if (IntStream.range(0, types.size())
@@ -201,7 +207,7 @@ public final class Footprint {
     }
     executionInDoubt = !doubts.isEmpty();
     doubts.addAll(effects.doubts);
-    if (effects.result.sums && Table.hasFloat(types)) {
+    if (effects.result.sums && effects.result.maySumFloats(call.statement)) {
       doubts.add(Doubt.ARBITRARY);
     }
   }
@@ -372,7 +378,7 @@ public final class Footprint {
   private boolean isInDoubt(
       CodeEffects part, Predicate<List<Cells>> isTainted, Set<Doubt> ignored) {
     return !ignored.containsAll(part.doubts)
-        || (part.sums && Table.hasFloat(call.statement.columnTypes()))
+        || (part.sums && effects.result.maySumFloats(call.statement))
         || isTainted.test(
             part.accesses.stream()
                 .flatMap(

@@ -31,13 +31,20 @@ public final class CurrentValues {
         (sequence, recorded) -> {
           if (recorded && repeated) {
             known.add(sequence);
-          } else if (sequence.isEmpty()) {
-            known.clear();
           } else {
-            known.remove(sequence);
-            known.remove(LAST);
+            forget(sequence);
           }
         });
     return had && known.containsAll(effects.generation.asksAfterDrawing);
+  }
+
+  /** Takes a sequence that a replay may have left with another value. An empty name may be any. */
+  public void forget(String sequence) {
+    if (sequence.isEmpty()) {
+      known.clear();
+    } else {
+      known.remove(sequence);
+      known.remove(LAST);
+    }
   }
 }

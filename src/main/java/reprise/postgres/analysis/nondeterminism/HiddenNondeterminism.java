@@ -10,9 +10,11 @@ import reprise.postgres.analysis.effects.Effects;
 /** Looks for sources of nondeterminism behind stored results. */
 public final class HiddenNondeterminism {
   private final Schema schema;
+  private final StoredTimes storedTimes;
 
-  public HiddenNondeterminism(Schema schema) {
+  public HiddenNondeterminism(Schema schema, StoredTimes storedTimes) {
     this.schema = schema;
+    this.storedTimes = storedTimes;
   }
 
   /** Whether a materialized view that it reads may have other rows each time it is filled. */
@@ -28,6 +30,7 @@ public final class HiddenNondeterminism {
         .anyMatch(
             query ->
                 query.times.readsClock
+                    || storedTimes.mayBeCastBy(query)
                     || query.result.anyRows
                     || !query.generation.values.isEmpty()
                     || !Set.of(Doubt.MATERIALIZED).containsAll(query.doubts)

@@ -50,6 +50,15 @@ public final class Nondeterminism {
   /** The open columns of subqueries. */
   final Map<Source, Set<String>> openNames = new HashMap<>();
 
+  /** Whether nondeterminism decides that code raises an error. */
+  boolean mayRaise;
+
+  /** Whether it decides that code calls {@code nextval}. */
+  boolean decidesDraws;
+
+  /** Whether it decides what code makes of its session. */
+  boolean changesSession;
+
   private final Map<Table, Long> open;
   private final Set<Doubt> doubts;
   private final Set<List<Object>> followed = new HashSet<>();
@@ -71,6 +80,13 @@ public final class Nondeterminism {
   public static Map<Table, Long> of(
       Schema schema, Effects effects, Set<Doubt> doubts, Map<Table, Long> unknown) {
     return DeepStack.call(new Nondeterminism(schema, effects, doubts, unknown)::find);
+  }
+
+  /** Follows the clocks, the random values and the server's state, for {@link Consequences}. */
+  static Nondeterminism ofMadeUpValues(Schema schema, Effects effects) {
+    var found = new Nondeterminism(schema, effects, Set.of(Doubt.VOLATILE), Map.of());
+    found.find();
+    return found;
   }
 
   /** Whether only the statement's own command writes to a table, and so each row at most once. */
@@ -159,6 +175,9 @@ public final class Nondeterminism {
     boolean depends = isNondeterministic(found, scope);
     if (depends || runVaries) {
       openAllWrittenBy(found);
+      mayRaise |= Consequences.mayRaise(found);
+      decidesDraws |= found.generation.values.stream().anyMatch(it -> it.table() == null);
+      changesSession |= found.session.changes;
     }
     return depends;
   }

@@ -24,7 +24,7 @@ import reprise.sqltext.Token;
  * variables.
  */
 record NondeterminismInCode(Nondeterminism nondeterminism) {
-  private static final Set<String> TANGLES = Tokens.words("loop alias <<");
+  private static final Set<String> TANGLES = Tokens.words("loop alias << cursor");
 
   private static final Expr NEW = new Expr.Name(List.of("new"), false);
 
@@ -146,6 +146,8 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
      */
     private boolean steered;
 
+    private boolean foundIsOpen;
+
     Run(@Nullable Table table, long old, long row, boolean runVaries, boolean steered) {
       this.table = table;
       this.old = old;
@@ -159,14 +161,24 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
     }
 
     void follow(String text, Code code, boolean isCondition) {
-      boolean depends = false;
-      for (Code.Step step : code.steps()) {
-        depends |= follow(step);
-      }
-      if (depends && (isCondition || isTangled(text, code, !openVariables.isEmpty()))) {
+      nondeterminism.mayRaise |= (runVaries || steered) && Consequences.raises(text);
+      if (followSteps(text, code)
+          && (isCondition || isTangled(text, code, !openVariables.isEmpty()))) {
         steered = true;
-        code.steps().forEach(this::follow);
+        followSteps(text, code);
       }
+    }
+
+    /** Returns whether any is nondeterministic. */
+    private boolean followSteps(String text, Code code) {
+      boolean any = false;
+      for (int i = 0; i < code.steps().size(); i++) {
+        boolean depends = follow(code.steps().get(i));
+        any |= depends;
+        nondeterminism.mayRaise |=
+            code.guards().contains(i) && (depends || (foundIsOpen && Tokens.of(text).has("found")));
+      }
+      return any;
     }
 
     /** Returns whether the step is nondeterministic. */
@@ -186,6 +198,7 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
           step.targets().isEmpty()
               && (step.use() == Code.Use.EACH_ROW
                   || (step.use() == Code.Use.NONE && command instanceof Command.Query));
+      foundIsOpen |= picks;
       steered |= picks || (depends && maySteer);
       return depends;
     }

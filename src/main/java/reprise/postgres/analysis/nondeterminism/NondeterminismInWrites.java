@@ -7,11 +7,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.catalog.Triggers;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.walk.Analysis;
+import reprise.postgres.analysis.walk.ColumnNames;
 import reprise.postgres.analysis.walk.Insertion;
 import reprise.postgres.analysis.walk.Names;
 import reprise.postgres.analysis.walk.Scope;
@@ -143,12 +145,39 @@ record NondeterminismInWrites(Nondeterminism nondeterminism) {
     picks |=
         new NondeterminismInFrom(nondeterminism, scope, runVaries || picks)
             .follow(select.from(), select.where());
-    for (List<Expr> clause : List.of(query.order(), query.limits(), select.distinctOn())) {
+    List<Expr> sorted =
+        Stream.concat(query.order().stream(), select.distinctOn().stream())
+            .flatMap(it -> meantBy(it, select.targets()))
+            .toList();
+    for (List<Expr> clause : List.of(sorted, query.limits())) {
       picks |= nondeterminism.isIn(scope, runVaries || picks, it -> it.terms.all(clause, scope));
     }
     long open = values(values, insertion, scope, runVaries || picks);
     boolean decides = scope.sets != null || !query.limits().isEmpty();
     return picks || (open != 0 && decides) ? Table.ALL : open;
+  }
+
+  /** An item of ORDER BY or DISTINCT ON, and those of the select list that it may stand for. */
+  private static Stream<Expr> meantBy(Expr item, List<Command.Target> targets) {
+    List<Expr> values = targets.stream().map(Command.Target::value).toList();
+    if (item instanceof Expr.Constant(String source) && source.matches("[0-9]{1,4}")) {
+      int index = Integer.parseInt(source) - 1;
+      return index >= 0 && index < values.size() ? Stream.of(values.get(index)) : values.stream();
+    }
+    if (!(item instanceof Expr.Name(List<String> name, _)) || name.size() != 1) {
+      return Stream.of(item);
+    }
+    var names = new ColumnNames();
+    Stream<Expr> shown =
+        targets.stream()
+            .filter(
+                it ->
+                    it.label().isEmpty()
+                        ? it.value() instanceof Expr.Subquery
+                            || names.of(it.value()).equals(name.getFirst())
+                        : it.label().equals(name.getFirst()))
+            .map(Command.Target::value);
+    return Stream.concat(Stream.of(item), shown);
   }
 
   private long values(List<Expr> row, Insertion insertion, Scope scope, boolean runVaries) {

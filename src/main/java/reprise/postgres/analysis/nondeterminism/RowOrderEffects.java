@@ -1,7 +1,9 @@
 package reprise.postgres.analysis.nondeterminism;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Table;
@@ -14,7 +16,11 @@ import reprise.postgres.analysis.effects.Effects;
  * something else in another order.
  */
 public final class RowOrderEffects {
+  /** The triggers that run one after the other for a row, before any does for the next. */
+  private record Moment(Table table, boolean before, boolean deferred) {}
+
   private final Effects effects;
+  private final Map<Moment, CodeEffects> fired = new HashMap<>(0);
   private final Set<Table> orderDependent = new HashSet<>();
   private final Set<Table> firedByOwnRows = new HashSet<>();
   private final Set<Table> firedByOtherRows = new HashSet<>();
@@ -42,11 +48,16 @@ public final class RowOrderEffects {
 
   /** Notes a trigger. One that runs before its row also sees the rows that came earlier. */
   public void fire(Table table, Catalog.Trigger trigger, CodeEffects trace) {
-    boolean depends =
-        trace.dependsOnOrder()
-            || (trigger.is(Catalog.Trigger.BEFORE)
-                && trace.reads().stream().anyMatch(it -> it.table() == table));
-    if (depends && trigger.is(Catalog.Trigger.ROW)) {
+    if (!trigger.is(Catalog.Trigger.ROW)) {
+      return;
+    }
+    boolean before = trigger.is(Catalog.Trigger.BEFORE);
+    CodeEffects all =
+        fired.computeIfAbsent(
+            new Moment(table, before, trigger.isDeferrable()), _ -> new CodeEffects());
+    all.include(trace);
+    if (!Commutativity.holds(all, table)
+        || (before && trace.reads().stream().anyMatch(it -> it.table() == table))) {
       orderDependent.add(table);
     }
   }

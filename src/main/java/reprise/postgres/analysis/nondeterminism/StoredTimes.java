@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ import reprise.postgres.analysis.nondeterminism.Concatenations.Part;
 import reprise.postgres.analysis.nondeterminism.Concatenations.Stored;
 import reprise.postgres.analysis.nondeterminism.Concatenations.Text;
 import reprise.postgres.analysis.walk.ValueType;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.CopiedTimes;
 import reprise.postgres.sql.text.TimeWordParts;
 import reprise.postgres.sql.text.Verb;
@@ -92,14 +94,31 @@ public final class StoredTimes {
     if (!footprint.changes.isEmpty() && copiers.add(effects)) {
       noteCopies(effects);
     }
+    return casts(
+        effects,
+        footprint.call,
+        () ->
+            footprint.uses.stream()
+                .anyMatch(it -> holds(schema.table(it.rows().table()), it.columns())));
+  }
+
+  /** Whether a query with no parameters, such as a view's, may cast such a word. */
+  boolean mayBeCastBy(Effects query) {
+    return casts(
+        query,
+        new Exchange(Exchange.Type.STATEMENT, 0),
+        () -> query.accesses.stream().anyMatch(it -> holds(it.table(), it.uses())));
+  }
+
+  private boolean casts(Effects effects, Exchange call, BooleanSupplier readsWord) {
     if (effects.concatenations.castsRewritten
         || (effects.times.castsAnyText && effects.concatenations.rewritesLetters)) {
       return true;
     }
     for (List<Part> parts :
         effects.times.castsAnyText
-            ? effects.concatenations.in(footprint.call)
-            : effects.concatenations.castIn(footprint.call)) {
+            ? effects.concatenations.in(call)
+            : effects.concatenations.castIn(call)) {
       if (isWord(parts)
           || (mayBeInWord(parts)
               && TimeWordParts.WORDS.stream().anyMatch(word -> spell(parts, word, this::holds)))) {
@@ -107,8 +126,7 @@ public final class StoredTimes {
       }
     }
     return effects.times.castsAnyText
-        ? footprint.uses.stream()
-            .anyMatch(it -> holds(schema.table(it.rows().table()), it.columns()))
+        ? readsWord.getAsBoolean()
         : !effects.times.castColumns.isEmpty()
             && effects.times.castColumns.entrySet().stream()
                 .anyMatch(it -> holds(it.getKey(), it.getValue()));

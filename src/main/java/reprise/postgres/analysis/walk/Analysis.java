@@ -15,6 +15,7 @@ import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.OwnWrite;
+import reprise.postgres.analysis.effects.RepeatedWrite;
 import reprise.postgres.analysis.effects.ResultFacts;
 import reprise.postgres.analysis.generated.StoredCalls;
 import reprise.postgres.analysis.nondeterminism.ApproximateSearches;
@@ -256,9 +257,19 @@ public final class Analysis {
     trace.accesses.add(access);
   }
 
-  /** Notes an update, and whether several like it leave the same in any order. */
-  void noteUpdate(boolean commutes) {
-    trace.overwrites |= !commutes;
+  void noteWrites(List<RepeatedWrite> writes) {
+    trace.writes.addAll(writes);
+  }
+
+  /** Notes an effect of which only the last run's stays, or that cannot be told apart from one. */
+  void noteOverwrite() {
+    trace.overwrites = true;
+  }
+
+  /** Notes what code can learn of how its writes went. */
+  void noteWatching(boolean countsRows, boolean catches) {
+    trace.countsRows |= countsRows;
+    trace.catches |= catches;
   }
 
   /** Notes what runs for a row of a source before that row is locked. */

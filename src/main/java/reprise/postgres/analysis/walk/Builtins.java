@@ -61,13 +61,12 @@ public final class Builtins {
               + " localtime");
   private static final Set<String> PICK_ONE =
       Tokens.words("coalesce nullif greatest least min max");
-  private static final Set<String> MAKE_FLOATS =
-      Tokens.words("float4 float8 sqrt cbrt exp ln log power pow date_part random pi");
+  private static final Set<String> MAKE_LOOSE = Tokens.words("to_number make_interval");
   private static final Pattern MAKE_TEXT =
       Pattern.compile("lower|upper|concat.*|to_char|format|md5|[blr]?trim|substr.*|left|right");
   private static final Set<String> MAKE_INTEGERS =
       Tokens.words("count length rank dense_rank row_number");
-  private static final Set<String> FIX_SCALE = Tokens.words("round trunc floor ceil ceiling");
+  private static final Set<String> FIX_SCALE = Tokens.words("round trunc floor ceil ceiling sign");
   private static final Set<String> SESSION_SETTINGS =
       Tokens.words("application_name search_path timezone");
   private static final Pattern RUNS_QUERIES =
@@ -116,18 +115,22 @@ public final class Builtins {
   }
 
   /** The type that a function gives, as far as that matters. */
-  static ValueType resultType(String name, List<Term> arguments) {
+  ValueType resultType(String name, List<Term> arguments) {
     ValueType type = ValueType.from(arguments);
     if (PICK_ONE.contains(name)) {
       return arguments.stream().map(Term::type).reduce(ValueType.PLAIN, ValueType::or);
-    } else if (MAKE_FLOATS.contains(name)) {
-      return type.as(701);
+    } else if (MAKE_LOOSE.contains(name) && type.is(ValueType.Trait.VARIES)) {
+      return type.with(ValueType.Trait.LOOSE);
     } else if (CLOCKS.contains(name)) {
       return type.as(name.equals("current_date") ? 1082 : name.startsWith("local") ? 1114 : 1184);
-    } else if (MAKE_INTEGERS.contains(name)) {
-      return type.as(ValueType.BIGINT);
-    } else if (name.startsWith("to_reg") || name.equals("pg_typeof")) {
+    } else if (name.startsWith("to_reg") || name.equals("pg_typeof") || name.equals("regclass")) {
       return type.as(0).with(ValueType.Trait.OBJECT_ID);
+    }
+    var overloads = Overloads.of(schema, name, arguments);
+    if (MAKE_INTEGERS.contains(name)) {
+      return overloads.result(type.as(ValueType.BIGINT));
+    } else if (overloads.giveOnlyFloats()) {
+      return type.as(701);
     }
     boolean exact =
         MAKE_TEXT.matcher(name).matches()
@@ -135,7 +138,11 @@ public final class Builtins {
             : FIX_SCALE.contains(name)
                 && !type.is(ValueType.Trait.FLOAT)
                 && !type.is(ValueType.Trait.UNTYPED);
-    return exact ? type.as(FIX_SCALE.contains(name) ? ValueType.NUMERIC : 25) : type;
+    if (FIX_SCALE.contains(name)) {
+      // Of an integer it makes a float, but a whole one.
+      return exact ? type.as(ValueType.NUMERIC) : type;
+    }
+    return exact ? type.as(25) : overloads.result(type);
   }
 
   /** Takes the arguments of a {@code current_setting} whose name comes from rows. */
@@ -155,6 +162,7 @@ public final class Builtins {
     effects.generation.peeksAtSequences |= Hints.PEEKS.contains(name);
     effects.session.changes |= name.equals("set_config") || name.equals("setval");
     effects.session.readsSettings |= name.equals("current_setting");
+    effects.session.exportsSnapshot |= name.equals("pg_export_snapshot");
     effects.session.joinsSettingName |= name.equals("current_setting") && isJoined(arguments);
     effects.session.readsUser |= USER.contains(name) || ASKS_ABOUT_USER.matcher(name).matches();
     if (!schema.routines(name).isEmpty() && Repeatable.REPLACED.contains(name)) {
@@ -162,7 +170,7 @@ public final class Builtins {
       effects.doubts.add(Doubt.VOLATILE);
     }
     // The database's own routine may only overload a built-in one.
-    if (!schema.routines(name).isEmpty() && !schema.volatileBuiltins.contains(name)) {
+    if (!schema.routines(name).isEmpty() && !mayMeanBuiltin(name, arguments.size())) {
       return;
     }
     if (name.equals("nextval")) {
@@ -195,6 +203,12 @@ public final class Builtins {
     }
   }
 
+  private boolean mayMeanBuiltin(String name, int arguments) {
+    return schema.volatileBuiltins.contains(name)
+        || name.equals("current_catalog")
+        || schema.signatures.of(name, arguments).stream().anyMatch(it -> !it.own());
+  }
+
   private void unrepeatable(String name, List<Expr> arguments) {
     if (SERVER_STATE.contains(name)
         || SYSTEM_COLUMNS.contains(name)
@@ -206,6 +220,8 @@ public final class Builtins {
         || name.equals("statement_timestamp")
         || (name.equals("age") && arguments.size() == 1)) {
       effects.doubts.add(Doubt.VOLATILE);
+    } else if (schema.signatures.isStableBuiltin(name) && !StableBuiltins.isExact(name)) {
+      effects.doubts.add(Doubt.SERVER_STATE);
     } else {
       return;
     }

@@ -2,6 +2,7 @@ package reprise.postgres.analysis.walk;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.CodeEffects;
@@ -12,12 +13,14 @@ import reprise.postgres.sql.parse.Expr;
 
 /** Follows an expression's calls: of functions, aggregates and the database's own operators. */
 record Calls(Analysis analysis) {
+  private static final Set<String> OVERWRITE = Set.of("set_config", "setval");
   private static final List<String> COMPARISONS = List.of("=", "<>", "<", "<=", ">", ">=");
 
   Term of(Expr.Call call, Scope scope) {
     String name = call.name();
     if (analysis.knows(call, scope)) {
-      return Term.fixed(call, name + analysis.nextNumber(), Builtins.resultType(name, List.of()));
+      return Term.fixed(
+          call, name + analysis.nextNumber(), analysis.builtins.resultType(name, List.of()));
     }
     List<Expr> followed = new HarmlessNondeterminism(analysis.schema).arguments(call);
     if (name.equals("pg_notify") && !followed.isEmpty()) {
@@ -27,10 +30,14 @@ record Calls(Analysis analysis) {
       analysis.effects.advisory.keys.add(
           call, scope, analysis.effects, !followed.equals(call.arguments()));
     }
+    int checks = scope.checks.size();
     List<Term> arguments = analysis.terms.all(followed, scope);
+    if (OVERWRITE.contains(name) && arguments.size() > 1) {
+      overwrite(arguments.getFirst(), arguments.get(1), scope.checks.size() > checks, scope);
+    }
     List<Term> order = analysis.terms.all(call.order(), scope);
     List<Term> filter = analysis.terms.all(call.filter(), scope);
-    run(name, scope);
+    CodeEffects code = run(name, scope);
     analysis.routines.call("::" + name);
     if (name.equals("nullif")) {
       operator("=", scope);
@@ -47,8 +54,12 @@ record Calls(Analysis analysis) {
 
     var operands = new ArrayList<>(arguments);
     operands.addAll(order);
-    ValueType type = Builtins.resultType(name, operands);
+    ValueType type = analysis.builtins.resultType(name, operands);
     type = analysis.schema.routines(name).isEmpty() ? type : type.with(Trait.UNTYPED);
+    if (Overloads.of(analysis.schema, name, operands).mayGiveLooseValues()
+        && mayPassOnLooseValues(name, code)) {
+      type = type.with(Trait.LOOSE);
+    }
     if (type.is(Trait.TIME)) {
       ValueType common = type;
       arguments.forEach(argument -> analysis.terms.convert(argument, common, scope));
@@ -101,26 +112,69 @@ record Calls(Analysis analysis) {
     return !own.isEmpty();
   }
 
+  /**
+   * Notes a call that gives a setting or a sequence a value, of which only the last stays.
+   *
+   * @param aggregated whether its arguments have an aggregate or a window
+   */
+  private void overwrite(Term name, Term value, boolean aggregated, Scope scope) {
+    if (!(value.expr() instanceof Expr.Constant)) {
+      analysis.noteOverwrite();
+    }
+    for (Scope level : scope.levels()) {
+      if ((value.sources() & level.bits()) == 0) {
+        continue;
+      }
+      if (level != scope || level.parts == null) {
+        level.callsInOrder = true;
+      } else {
+        level.checks.add(
+            () -> {
+              var named = new Proofs(level, List.of(name));
+              level.callsInOrder |=
+                  !(named.isOneRow() || (aggregated && level.aggregates && named.isOneGroup()));
+            });
+      }
+    }
+  }
+
+  /** What a routine computes from exact values looks the same whenever it is equal, or nearly. */
+  private boolean mayPassOnLooseValues(String name, CodeEffects code) {
+    return analysis.schema.routines(name).stream().noneMatch(Catalog.Routine::isAggregate)
+        && code.reads().stream()
+            .anyMatch(
+                read ->
+                    read.table().rows().columns().entrySet().stream()
+                        .anyMatch(
+                            it ->
+                                it.getValue().is(Trait.LOOSE)
+                                    && (read.uses() & read.table().mask(List.of(it.getKey())))
+                                        != 0));
+  }
+
   /** Follows a routine that may run for each row of this level and of the outer ones. */
-  private void run(String name, Scope scope) {
+  private CodeEffects run(String name, Scope scope) {
     List<Catalog.Routine> routines = analysis.schema.routines(name);
-    if (Builtins.returnsRows(name)) {
+    CodeEffects trace = analysis.routines.call(name);
+    if (routines.stream().anyMatch(Catalog.Routine::mayReturnRows)) {
+      scope.returnsSet(trace.rows.order());
+    } else if (Builtins.returnsRows(name)) {
       scope.returnsSet(ResultFacts.Order.FIXED);
     }
     if (routines.isEmpty()) {
-      return;
+      return trace;
     }
-    CodeEffects trace = analysis.routines.call(name);
+    boolean hasEffects = trace.hasEffects();
     boolean inOrder = trace.dependsOnOrder();
     boolean isVolatile = routines.stream().anyMatch(it -> it.volatility().equals("v"));
     for (Scope level : scope.levels()) {
       level.callsInOrder |= inOrder;
+      level.callsWithEffects |=
+          hasEffects && (level == scope || (scope.correlated & level.bits()) != 0);
       level.draws |= trace.draws;
       level.readByCalls.addAll(isVolatile ? trace.reads() : List.of());
     }
-    if (routines.stream().anyMatch(Catalog.Routine::mayReturnRows)) {
-      scope.returnsSet(trace.rows.order());
-    }
+    return trace;
   }
 
   private void window(Expr.Call call, Expr.Window window, Scope scope) {

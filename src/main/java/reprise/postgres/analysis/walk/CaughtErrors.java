@@ -38,6 +38,11 @@ final class CaughtErrors {
             i -> code.isAny(i - 1, HANDLERS) && conditions.contains(code.name(i) + code.string(i)));
   }
 
+  /** Whether it asks for an error's detail, which lists a refused row's values. */
+  static boolean showRows(Tokens code) {
+    return code.has("pg_exception_detail");
+  }
+
   static Use useIn(Tokens code) {
     Use use = Use.NONE;
     boolean raising = false;

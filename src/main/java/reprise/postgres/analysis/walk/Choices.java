@@ -24,8 +24,9 @@ public record Choices(Effects effects, Schema schema) {
   private static final Pattern ORDERLESS =
       Pattern.compile("(regr_)?count|every|(bool|bit)_(and|x?or)|range_(intersect_)?agg");
   private static final Set<String> PICK_ONE = Tokens.words("min max mode percentile_disc");
-  private static final Set<String> BY_POSITION =
-      Tokens.words("row_number ntile lag lead first_value last_value nth_value");
+
+  /** Any other window function may tell rows that tie apart. */
+  private static final Set<String> RANKS = Tokens.words("rank dense_rank percent_rank cume_dist");
 
   /** Whether it is one of the server's own. */
   public static boolean isAggregate(String name) {
@@ -61,29 +62,35 @@ public record Choices(Effects effects, Schema schema) {
     BooleanSupplier settled =
         () -> ties.looksAlike(values) || (call.window() == null && inOrder.getAsBoolean());
     ValueType type = ValueType.from(values);
-    if (PICK_ONE.contains(name) || (call.distinct() && !name.equals("count"))) {
+    if (PICK_ONE.contains(name)
+        || name.startsWith("range_")
+        || (call.distinct() && !name.equals("count"))) {
       openUnless(!isLoose(type) || inOrder.getAsBoolean());
     }
     if (SUMS.matcher(name).matches()) {
       // The sum of floating-point numbers depends on their order.
-      effects.result.sums |= type.is(Trait.UNTYPED);
-      openUnless(
-          !(type.is(Trait.FLOAT) || SUM_AS_FLOATS.matcher(name).matches())
-              || settled.getAsBoolean());
+      effects.result.sums |= type.is(Trait.UNTYPED) || type.is(Trait.ARGUMENT);
+      effects.result.sumsUntyped |= type.is(Trait.UNTYPED);
+      boolean rounds =
+          type.is(Trait.FLOAT)
+              || SUM_AS_FLOATS.matcher(name).matches()
+              || Overloads.of(schema, name, values).mayMeanOwn();
+      openUnless(!rounds || settled.getAsBoolean());
     } else if (name.startsWith("jsonb_object_agg") && call.window() == null) {
       // It sorts its keys, and keeps the last value of each.
       Proofs keyed =
           Proofs.inGroup(
               scope, Stream.concat(order.stream(), arguments.stream().limit(1)).toList());
       openUnless(keyed.looksAlike(arguments) || hasOneOrder(keyed, scope, false));
-    } else if (gathers(name)) {
+    } else if (gathers(name, values)) {
       openUnless(settled.getAsBoolean());
     }
   }
 
   /** {@code keys} are the expressions of its PARTITION BY and ORDER BY. */
   void window(String name, boolean countsRows, List<Term> keys, Scope scope) {
-    if (countsRows || BY_POSITION.contains(name)) {
+    boolean ranks = RANKS.contains(name) && schema.routines(name).isEmpty();
+    if (countsRows || !(ranks || schema.isAggregate(name))) {
       var ties = Proofs.afterGrouping(scope, keys);
       openUnless((isGrouped(scope) && ties.isOneGroup()) || hasOneOrder(ties, scope, true));
     }
@@ -121,11 +128,12 @@ public record Choices(Effects effects, Schema schema) {
     return scope.aggregates || !scope.groups.isEmpty();
   }
 
-  /** An extension may add types to the aggregates whose results are known. */
-  private boolean gathers(String name) {
+  /** An extension may add types to those that pick one value. Any other may do anything. */
+  private boolean gathers(String name, List<Term> values) {
     return GATHERS.matcher(name).matches()
-        || (!PICK_ONE.contains(name)
-            && !ORDERLESS.matcher(name).matches()
-            && schema.routines(name).stream().anyMatch(Catalog.Routine::isAggregate));
+        || (ORDERLESS.matcher(name).matches()
+            ? Overloads.of(schema, name, values).mayMeanOwn()
+            : !PICK_ONE.contains(name)
+                && schema.routines(name).stream().anyMatch(Catalog.Routine::isAggregate));
   }
 }

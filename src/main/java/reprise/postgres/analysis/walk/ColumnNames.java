@@ -10,7 +10,7 @@ import reprise.postgres.sql.parse.Expr;
 /**
  * The names that the server gives to columns with no label, by which other clauses may use them.
  */
-final class ColumnNames {
+public final class ColumnNames {
   private static final String NONE = "?column?";
   private static final Pattern SHORT_FLOAT = Pattern.compile("float \\( (1?\\d|2[0-4]) \\).*");
 
@@ -22,7 +22,7 @@ final class ColumnNames {
   }
 
   /** For an expression that has been followed. */
-  String of(Expr value) {
+  public String of(Expr value) {
     return firm(value).orElseGet(() -> weak(value));
   }
 

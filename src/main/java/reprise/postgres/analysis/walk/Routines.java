@@ -26,6 +26,7 @@ import reprise.postgres.sql.text.Tokens;
 /** Follows the database's own code: routines, views, policies and checks. Each is read once. */
 public final class Routines {
   private static final CodeEffects NOTHING = new CodeEffects();
+  private static final Set<String> ROW_COUNTS = Tokens.words("found row_count");
 
   private final Analysis analysis;
   private final Effects effects;
@@ -128,7 +129,14 @@ public final class Routines {
       if (first == 1) {
         queries.add(analysis.run(steps.getFirst().command(), new Scope(scope.context), locking));
       }
-      steps.stream().skip(first).forEach(it -> analysis.run(it.command(), scope, Locking.NONE));
+      CodeEffects conditions =
+          analysis.trace(
+              () ->
+                  steps.stream()
+                      .skip(first)
+                      .forEach(it -> analysis.run(it.command(), scope, Locking.NONE)));
+      // The plan decides on which rows a policy is tested.
+      analysis.choices.openUnless(!conditions.hasEffects());
     }
     effects.badRows.conclude(scope);
     usedByPolicies.put(table, rows.used & ~Table.EXISTENCE);
@@ -187,8 +195,10 @@ public final class Routines {
       effects.largeObjects.call("lo_unlink");
     } else if (Builtins.makesValues(name)) {
       effects.doubts.add(Doubt.VOLATILE);
+    } else if (Builtins.setsSetting(name) && routine.language().equals("c")) {
+      effects.session.changes = true;
     } else if (!immutable && !Builtins.isPure(name)) {
-      if (isVolatile && routine.language().equals("c") && !Builtins.setsSetting(name)) {
+      if (isVolatile && routine.language().equals("c")) {
         analysis.mayWriteRows();
       } else {
         effects.code.opaque |= isVolatile;
@@ -214,12 +224,17 @@ public final class Routines {
         code.catches() && CaughtErrors.includeDeadlocks(Tokens.of(text));
     var order = new Order[1];
     CodeEffects trace = analysis.trace(() -> order[0] = steps(code, triggeredBy, firstRow));
+    if (!trace.writes.isEmpty()) {
+      analysis.noteWatching(Tokens.of(text).hasAny(ROW_COUNTS), code.catches());
+    }
     if (code.catches() && trace.mayMeetBadRows) {
       CaughtErrors.Use use = CaughtErrors.useIn(Tokens.of(text));
       analysis.choices.openUnless(use != CaughtErrors.Use.VALUE);
       effects.handlers.raisesCaughtError |= use == CaughtErrors.Use.MESSAGE;
     }
     effects.generation.mayUndoDraws |= code.catches() && trace.draws;
+    effects.handlers.showsRefusedRow |=
+        code.catches() && trace.draws && CaughtErrors.showRows(Tokens.of(text));
     return order[0];
   }
 

@@ -32,6 +32,9 @@ public final class Scope {
    */
   record Sort(List<Term> keys, int check) {}
 
+  /** A name or a parameter, and what it means. */
+  record Mention(Expr written, Term meant) {}
+
   final @Nullable Scope outer;
   public final Context context;
   public final List<Source> sources = new ArrayList<>();
@@ -76,6 +79,18 @@ public final class Scope {
 
   /** Whether it calls code whose runs depend on each other. */
   boolean callsInOrder;
+
+  /** Whether it calls code that writes for its rows, in the clauses that have been read. */
+  boolean callsWithEffects;
+
+  /** How many of its sources are functions that write, and run for the rows of others. */
+  int callingSources;
+
+  /** Whether it pairs the rows of several functions, of which one has no fixed order. */
+  boolean zipsOpenSets;
+
+  /** Those in it and its subqueries so far, if it is a write in the database's own code. */
+  @Nullable List<Mention> mentions;
 
   /** Whether it calls code that draws values, which go to its rows in their order. */
   boolean draws;
@@ -124,7 +139,17 @@ public final class Scope {
   }
 
   void returnsSet(ResultFacts.Order order) {
+    zipsOpenSets |= sets != null && sets.then(order) != ResultFacts.Order.FIXED;
     sets = sets == null ? order : sets.then(order);
+  }
+
+  Term mention(Expr written, Term meant) {
+    for (Scope level = context.nested() ? this : null; level != null; level = level.outer) {
+      if (level.mentions != null) {
+        level.mentions.add(new Mention(written, meant));
+      }
+    }
+    return meant;
   }
 
   boolean picksRows() {

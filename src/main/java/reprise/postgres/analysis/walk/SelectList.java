@@ -42,6 +42,7 @@ final class SelectList {
             term);
       }
     }
+    analysis.choices.openUnless(!scope.zipsOpenSets);
   }
 
   SequencedMap<String, ValueType> columns() {

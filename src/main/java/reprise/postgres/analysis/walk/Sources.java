@@ -27,6 +27,7 @@ public record Sources(Analysis analysis) {
     if (where != null) {
       Conditions.constrain(analysis.terms.test(where, scope), scope.sources);
     }
+    checkCalls(scope);
   }
 
   /** Joins more items to the target of a write. */
@@ -38,6 +39,25 @@ public record Sources(Analysis analysis) {
           analysis.terms.test(change.where(), scope),
           confined(change.join(), List.of(target), joined));
     }
+    checkCalls(scope);
+  }
+
+  /**
+   * The plan decides how often a condition or a lateral function runs, unless one whole scan gives
+   * it its rows.
+   */
+  private void checkCalls(Scope scope) {
+    if ((!scope.callsWithEffects && scope.callingSources == 0) || scope.sources.isEmpty()) {
+      return;
+    }
+    Source scanned = scope.sources.getFirst();
+    boolean mayBeJoin = scanned.table == null ? scanned.query != null : scanned.table.hasKind("v");
+    analysis.choices.openUnless(
+        scope.sources.stream().allMatch(it -> it.rows.listed() && it.rows.isOneRow())
+            || (scope.sources.size() - scope.callingSources == 1
+                && (!(mayBeJoin || scope.joinsSubquery || scope.mayStop)
+                    || new Proofs(scope, List.of(), List.of(scanned)).isOneRow()
+                    || (scanned.rows.listed() && !scope.joinsSubquery))));
   }
 
   /** A table or a view, with the code that any access to it runs. */
@@ -131,18 +151,25 @@ public record Sources(Analysis analysis) {
   /** They run once, unless their arguments come from other sources. */
   private Source functions(From.Functions item, Scope scope) {
     boolean calledInOrder = scope.callsInOrder;
+    boolean calledWithEffects = scope.callsWithEffects;
+    scope.callsWithEffects = false;
     List<Term> calls = analysis.terms.all(item.calls(), scope);
     long correlated = Term.sourcesOf(calls);
+    scope.callingSources += scope.callsWithEffects && (correlated & scope.bits()) != 0 ? 1 : 0;
+    scope.callsWithEffects = calledWithEffects;
     scope.callsInOrder &= calledInOrder || (correlated & scope.bits()) != 0;
     String name = item.calls().getFirst() instanceof Expr.Call call ? call.name() : "";
     ResultFacts.Order order = scope.sets;
     scope.sets = null;
+    scope.zipsOpenSets = false;
     if (order == null
         && !analysis.schema.routines(name).stream().allMatch(Catalog.Routine::isReadable)) {
       order = ResultFacts.Order.UNKNOWN;
     }
     analysis.choices.openUnless(
-        !item.numbered() || order == null || order == ResultFacts.Order.FIXED);
+        (!item.numbered() && calls.size() == 1)
+            || order == null
+            || order == ResultFacts.Order.FIXED);
     var rows =
         new ResultFacts(
             ResultFacts.columns(List.of(""), List.of(ValueType.from(calls))),

@@ -59,8 +59,8 @@ public final class Terms {
   public Term of(Expr expr, Scope scope) {
     return switch (expr) {
       case Expr.Constant constant -> constant(constant);
-      case Expr.Parameter parameter -> parameter(parameter, scope);
-      case Expr.Name name -> column(names.resolve(name, scope), scope);
+      case Expr.Parameter parameter -> scope.mention(expr, parameter(parameter, scope));
+      case Expr.Name name -> scope.mention(expr, column(names.resolve(name, scope), scope));
       case Expr.Cast cast -> cast(cast, scope);
       case Expr.Operator operator -> operator(operator, scope);
       case Expr.Call call -> analysis.calls.of(call, scope);
@@ -85,7 +85,7 @@ public final class Terms {
       return Term.fixed(parameter, spelling, ValueType.PLAIN.with(Trait.VARIES));
     }
     effects.parameter(parameter.number()).uses().note();
-    return Term.fixed(parameter, spelling, ValueType.PLAIN);
+    return Term.fixed(parameter, spelling, ValueType.PLAIN.with(Trait.ARGUMENT));
   }
 
   private void noteType(Term value, ValueType type, Scope scope) {
@@ -159,7 +159,7 @@ public final class Terms {
 
   private Term cast(Expr.Cast cast, Scope scope) {
     Term operand = of(cast.operand(), scope);
-    ValueType type = operand.type().as(cast);
+    ValueType type = Overloads.ofCast(analysis.schema, cast, operand.type());
     analysis.routines.call("::" + cast.type());
     analysis.routines.call("::" + cast.spelling());
     convert(operand, type, scope);
@@ -227,6 +227,9 @@ public final class Terms {
       type = type.with(Trait.LOOSE);
     } else if (symbol.equals("/") && !operands.stream().allMatch(Terms::mayBeInteger)) {
       type = type.with(Trait.LOOSE);
+    }
+    if (!isTest) {
+      type = Overloads.of(analysis.schema, symbol, operands).result(type);
     }
     Term term = Term.of(operator, symbol, operands, type);
     effects.badRows.operator(term, own, scope);

@@ -38,8 +38,10 @@ public record ValueType(long oid, int traits) {
     UNTYPED,
     /** An OID that prints as a name, such as a regclass. */
     OBJECT_ID,
-    /** It depends on a column or a variable. This and the next always pass on. */
+    /** It depends on a column or a variable. This and QUERY always pass on. */
     VARIES,
+    /** It depends on one of the client's parameters, whose types only an execution shows. */
+    ARGUMENT,
     /** It holds a subquery. */
     QUERY
   }
@@ -48,7 +50,7 @@ public record ValueType(long oid, int traits) {
 
   /** Jsonb and numeric ranges, and arrays of those, of floats, of numeric and of interval. */
   private static final Set<Long> LOOSE_TYPES =
-      Set.of(1021L, 1022L, 1187L, 1231L, 3802L, 3807L, 3906L, 3907L, 4532L);
+      Set.of(1021L, 1022L, 1187L, 1231L, 3802L, 3807L, 3906L, 3907L, 4532L, 6151L);
 
   private static final Set<Long> TIME_TYPES =
       Set.of(
@@ -114,7 +116,6 @@ public record ValueType(long oid, int traits) {
     } else if (named == 0) {
       // One of the database's own types, or a rare one.
       type = type.or(this).with(Trait.UNTYPED).with(Trait.TIME);
-      type = cast.type().equals("citext") ? type.with(Trait.LOOSE) : type;
     } else if ((named == NUMERIC || named == 1186) && !cast.spelling().contains("(")) {
       boolean exact = !is(Trait.VARIES) || (oid == named && !is(Trait.LOOSE)) || isInteger();
       type = exact ? type : type.with(Trait.LOOSE);

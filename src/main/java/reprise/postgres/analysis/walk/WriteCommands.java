@@ -3,8 +3,10 @@ package reprise.postgres.analysis.walk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.Batch;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
@@ -29,6 +31,7 @@ final class WriteCommands {
   private final Effects effects;
   private final Writes writes;
   private final Scope scope;
+  private final RepeatedWrites repeated;
 
   /** Whether the client's row count is that of this write. */
   private final boolean own;
@@ -46,6 +49,7 @@ final class WriteCommands {
     effects = analysis.effects;
     writes = analysis.writes;
     scope = outer.inner();
+    repeated = new RepeatedWrites(analysis.schema, scope);
     own =
         analysis.isOwn(command)
             && with.queries().stream().allMatch(it -> it.query() instanceof Command.Query);
@@ -83,12 +87,13 @@ final class WriteCommands {
     target.aliases.add("excluded");
     insert.assignments().forEach(it -> assign(it, target));
     analysis.terms.all(insert.conditions(), scope);
+    repeated.conditions();
+    analysis.noteWrites(repeated.of(insertion, target));
     ResultFacts returned = returning(insert.returning(), target, order);
 
     var keys = new KeyFinder(target, scope, analysis);
     RowReach rows = writes.insert(insertion, keys, target.used, own);
     if (insert.onConflict() == OnConflict.UPDATE) {
-      analysis.noteUpdate(commutes(target, insert.returning()));
       writes.updateOnConflict(table, keys, rows, changed(table), columns(WriteCommands::isDefault));
     }
     if (scope.readByCalls.stream().anyMatch(it -> it.table() == table)) {
@@ -127,7 +132,7 @@ final class WriteCommands {
       analysis.repeats.orderedValue();
     }
     if (change.kind() != Change.Kind.MERGE) {
-      analysis.choices.openUnless(takesNothingFrom(joined) || matchesOnce(joined));
+      analysis.choices.openUnless(takesNothingFrom(joined) || matchesOnce(change, joined));
     }
     return returned.ordered(returned.order(), oneRow && joined.isEmpty() ? List.of() : null);
   }
@@ -150,6 +155,7 @@ final class WriteCommands {
     Source target = analysis.sources.table(change.target(), scope, Locking.NONE);
     analysis.sources.joinTo(target, change, scope);
     change.others().forEach(it -> analysis.terms.of(it, scope));
+    repeated.conditions();
     change.assignments().forEach(it -> assign(it, target));
     if (change.kind() != Change.Kind.DELETE) {
       Objects.requireNonNull(target.table)
@@ -160,9 +166,13 @@ final class WriteCommands {
 
   private void write(Change change, Source target, RowReach rows, long exposed) {
     Table table = Objects.requireNonNull(target.table);
+    if (change.kind() == Change.Kind.MERGE) {
+      analysis.noteOverwrite();
+    } else {
+      analysis.noteWrites(repeated.of(change, target, table));
+    }
     switch (change.kind()) {
       case UPDATE -> {
-        analysis.noteUpdate(commutes(target, change.returning()));
         writes.update(table, rows, target.used, exposed, changed(table), own);
         analysis.trace(computed, () -> writes.fill(table, columns(WriteCommands::isDefault)));
       }
@@ -181,6 +191,7 @@ final class WriteCommands {
     }
     if (insertion.isFromQuery()) {
       ResultFacts rows = analysis.run(query, scope, Locking.NONE);
+      repeated.inserted(Expr.DEFAULT);
       List<ValueType> given = List.copyOf(rows.columns().values());
       for (int i = 0; i < Math.min(given.size(), types.size()); i++) {
         if (given.get(i).is(Trait.OBJECT_ID) && types.get(i).isNumericId()) {
@@ -192,6 +203,7 @@ final class WriteCommands {
     for (List<Expr> row : insertion.rows) {
       for (int i = 0; i < row.size(); i++) {
         Term value = analysis.terms.of(row.get(i), scope);
+        repeated.inserted(row.get(i));
         analysis.terms.convert(value, i < types.size() ? types.get(i) : ValueType.PLAIN, scope);
       }
     }
@@ -208,6 +220,7 @@ final class WriteCommands {
       }
     }
     assigned.add(new Assigned(assignment.columns(), value));
+    repeated.assigned(assignment, value);
   }
 
   private ResultFacts returning(Command.Returning returning, Source target, Order order) {
@@ -225,39 +238,20 @@ final class WriteCommands {
     return joined.stream().noneMatch(it -> (taken & it.bit) != 0);
   }
 
-  /** A write takes any one of the joined rows that match its own. A list has a first one. */
-  private boolean matchesOnce(List<Source> joined) {
-    return new Proofs(scope, List.of(), joined).isOneRow()
-        || (joined.size() == 1 && joined.getFirst().rows.order() == Order.FIXED);
+  /** A write takes any one of the joined rows that match its own. A list's keys show if two can. */
+  private boolean matchesOnce(Change change, List<Source> joined) {
+    if (new Proofs(scope, List.of(), joined).isOneRow()) {
+      return true;
+    }
+    Optional<Batch> batch = new BatchFinder(change, scope, analysis).find(own);
+    batch.ifPresent(effects.writing.batches::add);
+    return batch.isPresent();
   }
 
   /** The row count of the statement's own write may yet show that there was no such order. */
   private void collides(boolean mayCollide) {
     effects.writing.orderMatters |= mayCollide && own;
     analysis.choices.openUnless(!mayCollide || own);
-  }
-
-  /** Whether several runs leave the same values in any order. */
-  private boolean commutes(Source target, Command.Returning returning) {
-    return returning.targets().isEmpty()
-        && assigned.stream()
-            .allMatch(
-                it ->
-                    !it.value.is(Trait.VARIES)
-                        || it.value.is(Trait.QUERY)
-                        || addsTo(new Term.Field(target, it.columns.getFirst()), it.value));
-  }
-
-  private static boolean addsTo(Term.Field column, Term value) {
-    if (!value.symbol().matches("[+-]") || value.operands().size() != 2) {
-      return false;
-    }
-    Term left = value.operands().getFirst();
-    boolean proposed =
-        value.expr() instanceof Expr.Operator(_, List<Expr> operands)
-            && operands.getFirst() instanceof Expr.Name(List<String> parts, _)
-            && parts.getFirst().equals("excluded");
-    return (column.equals(left.field()) && !proposed) || addsTo(column, left);
   }
 
   private static boolean isDefault(Term value) {

@@ -1,5 +1,7 @@
 package reprise.postgres.order.doubt;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -21,9 +23,11 @@ import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.SessionResidue;
+import reprise.postgres.analysis.nondeterminism.Consequences;
 import reprise.postgres.analysis.nondeterminism.StoredTimes;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.PendingStep;
 import reprise.postgres.order.model.TouchSet;
@@ -42,6 +46,12 @@ public final class Doubts {
   /** After these a write may lock other rows or fail, which upsets its whole transaction. */
   private static final Set<Doubt> UPSETTING =
       EnumSet.complementOf(EnumSet.of(Doubt.VOLATILE, Doubt.GENERATED, Doubt.SERVER_STATE));
+
+  private static final Set<Doubt> MADE_UP = EnumSet.of(Doubt.VOLATILE, Doubt.SERVER_STATE);
+
+  /** These say that it is not known what code does, and not that a replay does anything else. */
+  private static final Set<Doubt> OF_UNFOLLOWED_CODE =
+      EnumSet.of(Doubt.UNREADABLE, Doubt.SCHEMA_CHANGE, Doubt.HIDDEN_STATE);
 
   /** The doubts that may be about some of a result's columns only. */
   private static final Set<Doubt> OF_COLUMNS =
@@ -73,6 +83,9 @@ public final class Doubts {
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
 
   private final LostObjects lostObjects = new LostObjects();
+  private final Schema schema;
+  private final Cache<Effects, Consequences> consequences =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   /** {@code place} gives that of the next step. */
   public Doubts(
@@ -82,12 +95,13 @@ public final class Doubts {
       UnseenLockers unseen,
       LockTimeouts lockTimeouts,
       StoredTimes storedTimes) {
+    this.schema = schema;
     this.storedTimes = storedTimes;
     this.lockTimeouts = lockTimeouts;
     lockers = new Lockers(unseen);
     earlierSettings = new EarlierSettings(schema.catalog());
     taints = new TaintHistory(schema, place);
-    nondeterminism = new NondeterminismTracker(schema);
+    nondeterminism = new NondeterminismTracker(schema, storedTimes);
     unreplayed = new UnreplayedCommands(schema);
     this.causeTaints = causeTaints;
   }
@@ -113,7 +127,7 @@ public final class Doubts {
     if (unreplayed.mayMeetTheirObjects(action)) {
       doubts.add(Doubt.AFTER_UNREPLAYED);
     }
-    if (footprint.values.isUnknownInCode()) {
+    if (footprint.values.isUnknownInCode() || showsUnknownValue(footprint)) {
       doubts.add(Doubt.GENERATED);
     }
     if (footprint.isCutShort()
@@ -146,11 +160,59 @@ public final class Doubts {
     if (inheritsFromSession(action) || taints.reach(footprint.uses)) {
       doubts.add(Doubt.INHERITED);
     }
-    boolean repeated = doubts.isEmpty() || Collections.disjoint(doubts, UPSETTING);
-    if (!action.transaction.client.currentValues.follow(footprint, repeated)) {
+    if (action.transaction.client.unsureSettings.reach(action)) {
+      doubts.add(Doubt.UNSURE_SETTING);
+    }
+    followSession(action, doubts);
+    return doubts;
+  }
+
+  /** Notes what a statement with these doubts may leave otherwise in its session. */
+  private void followSession(Action action, Set<Doubt> doubts) {
+    Footprint footprint = action.footprint;
+    Effects effects = footprint.effects;
+    CapturedSession client = action.transaction.client;
+    boolean repeated = Collections.disjoint(doubts, UPSETTING);
+    if (repeated && !Collections.disjoint(doubts, MADE_UP)) {
+      action.consequences = consequencesOf(footprint);
+    }
+    boolean setsOtherwise =
+        action.consequences.changesSession() || !OF_UNFOLLOWED_CODE.containsAll(upsetting(doubts));
+    client.unsureSettings.follow(action, setsOtherwise);
+    if (!client.currentValues.follow(footprint, repeated && !action.consequences.mayFail())) {
       doubts.add(Doubt.CURRENT_VALUE);
     }
-    return doubts;
+    action.consequences.sequences().forEach(client.currentValues::forget);
+    if (setsOtherwise && effects.changesSession() && effects.generation.peeksAtSequences) {
+      client.currentValues.forget("");
+    }
+  }
+
+  private static List<Doubt> upsetting(Set<Doubt> doubts) {
+    return doubts.isEmpty() ? List.of() : doubts.stream().filter(UPSETTING::contains).toList();
+  }
+
+  private Consequences consequencesOf(Footprint footprint) {
+    Effects effects = footprint.effects;
+    if (!EnumSet.of(Verb.QUERY, Verb.DATA, Verb.COPY).contains(effects.verb())
+        || (footprint.releases.isEmpty() && footprint.changesNothing())) {
+      return Consequences.NONE;
+    }
+    Consequences found = consequences.get(effects, _ -> Consequences.of(schema, effects));
+    return footprint.argumentsInDoubt
+        ? new Consequences(
+            found.mayFail() || Consequences.mayRaise(effects),
+            found.sequences(),
+            effects.changesSession())
+        : found;
+  }
+
+  /** No row shows the values that a refused one had got, but its error does. */
+  private static boolean showsUnknownValue(Footprint footprint) {
+    Effects effects = footprint.effects;
+    return effects.handlers.showsRefusedRow
+        && (footprint.values.drewKnown.containsValue(false)
+            || effects.generation.values.stream().anyMatch(it -> it.sequence().isEmpty()));
   }
 
   private boolean inheritsFromSession(Action action) {
@@ -316,11 +378,13 @@ public final class Doubts {
       transaction.client.settingsInDoubt |= call.footprint.effects.changesSession();
       transaction.client.locksInDoubt |= new SessionResidue(call.footprint).keepsLock();
       transaction.client.currentValues.follow(call.footprint, false);
+      transaction.client.unsureSettings.follow(call, true);
       channels.note(call, true);
       if (causeTaints.bounds.mayMakeTemporaryTable(call)) {
         transaction.client.lacksTemporaryTables = true;
       }
     }
+    transaction.client.unsureSettings.endTransaction();
     taints.closed(transaction, later);
     advisoryLocks.closed(transaction, later);
   }
@@ -341,7 +405,9 @@ public final class Doubts {
 
   /** Whether a statement with these doubts may lock other rows, or fail. */
   public static boolean upsets(Action action, Set<Doubt> doubts) {
-    return action.footprint.mayBeRejected() || !Collections.disjoint(doubts, UPSETTING);
+    return action.footprint.mayBeRejected()
+        || action.consequences.mayFail()
+        || !Collections.disjoint(doubts, UPSETTING);
   }
 
   boolean isTainted(List<Footprint.Cells> cells) {

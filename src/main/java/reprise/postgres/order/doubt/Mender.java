@@ -31,7 +31,9 @@ public final class Mender {
                   Doubt.RACED,
                   Doubt.RACED_WRITE,
                   Doubt.RECOMPUTED,
+                  Doubt.REDEFINED,
                   Doubt.EARLIER_ZONE,
+                  Doubt.UNSURE_SETTING,
                   Doubt.STORED_TIME,
                   Doubt.BEFORE_BASE,
                   Doubt.INHERITED))

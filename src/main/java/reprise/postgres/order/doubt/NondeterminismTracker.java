@@ -9,6 +9,7 @@ import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.nondeterminism.HiddenNondeterminism;
+import reprise.postgres.analysis.nondeterminism.StoredTimes;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.directions.Directions.NondeterminismReach;
 import reprise.postgres.order.model.Action;
@@ -33,8 +34,8 @@ public final class NondeterminismTracker {
   private final Set<String> tables = new TreeSet<>();
   private boolean sparesRequests;
 
-  NondeterminismTracker(Schema schema) {
-    hidden = new HiddenNondeterminism(schema);
+  NondeterminismTracker(Schema schema, StoredTimes storedTimes) {
+    hidden = new HiddenNondeterminism(schema, storedTimes);
     taints = new Taints(schema);
   }
 

@@ -17,6 +17,7 @@ import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.LockedRows;
 import reprise.postgres.analysis.footprint.Mends;
 import reprise.postgres.analysis.footprint.NewestRowChecks;
+import reprise.postgres.analysis.nondeterminism.Consequences;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.directions.UnnamedPortals;
 import reprise.postgres.order.session.Cursors;
@@ -48,7 +49,7 @@ public final class Action {
 
   private static final Set<String> SETS = Tokens.words("set reset");
   private static final Pattern NO_SAVEPOINT =
-      Pattern.compile("(?i)transaction_(isolation|read_only|deferrable)|pg_export_snapshot");
+      Pattern.compile("(?i)transaction_(isolation|read_only|deferrable)");
   private static final Set<String> KEEPS_CATALOG =
       Tokens.words("vacuum analyze analyse checkpoint");
   private static final Set<String> KEEPS_ROWS =
@@ -126,6 +127,9 @@ public final class Action {
 
   /** As {@link reprise.postgres.order.doubt.CachedTimes} finds. */
   public boolean mayHaveStaleTime;
+
+  /** Those of the values that it makes up, once its doubts are known. */
+  public Consequences consequences = Consequences.NONE;
 
   /** How many transactions had ended when it began. */
   public long begunAt;
@@ -376,7 +380,7 @@ public final class Action {
 
   /** Whether it can be run in each state that it may have seen, and undone. */
   public boolean mayBeTried() {
-    return hadNoEffect && !isForced() && !tooLate && !isSkipped();
+    return hadNoEffect && !isForced() && !tooLate && !isSkipped() && !exportsSnapshot();
   }
 
   /** Whether later statements find the same rows, whatever comes of it in a replay. */
@@ -392,9 +396,13 @@ public final class Action {
   public boolean onlyUsesItsSession() {
     Tokens sql = footprint.effects.command();
     return (verb == Verb.QUERY || verb == Verb.SESSION)
-        && !(failed || tooLate || sql.isAny(0, SETS))
+        && !(failed || tooLate || sql.isAny(0, SETS) || exportsSnapshot())
         && footprint.releases.isEmpty()
         && !NO_SAVEPOINT.matcher(call.statement.text()).find();
+  }
+
+  private boolean exportsSnapshot() {
+    return footprint.effects.session.exportsSnapshot && !failed;
   }
 
   /** Whether it is a failure that a replay repeats, which needs the right state. */

@@ -12,6 +12,7 @@ import reprise.postgres.analysis.catalog.SessionRoutines;
 import reprise.postgres.analysis.footprint.SearchPath;
 import reprise.postgres.analysis.generated.CurrentValues;
 import reprise.postgres.order.doubt.LockTimeouts;
+import reprise.postgres.order.doubt.UnsureSettings;
 import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.order.session.ClockLag;
 import reprise.postgres.order.session.EarlierCursors;
@@ -79,6 +80,8 @@ public final class CapturedSession {
 
   /** Whether a replay may have given one of its settings another value. */
   public boolean settingsInDoubt;
+
+  public final UnsureSettings unsureSettings = new UnsureSettings();
 
   /**
    * The custom settings that it has set in the capture, if it has {@link

@@ -11,8 +11,18 @@ import java.util.Set;
  * @param variables the names that may mean a variable even where a column has them, as a setting
  *     can decide. Each is also there behind each label and a dot.
  * @param leaves all its names and constants
+ * @param guards the indexes of the steps whose results decide whether it raises an error
  */
-public record Code(List<Step> steps, boolean catches, Set<String> variables, List<Expr> leaves) {
+public record Code(
+    List<Step> steps,
+    boolean catches,
+    Set<String> variables,
+    List<Expr> leaves,
+    Set<Integer> guards) {
+  Code(List<Step> steps, List<Expr> leaves) {
+    this(steps, false, Set.of(), leaves, Set.of());
+  }
+
   /**
    * A bare expression counts as a query.
    *

@@ -24,13 +24,13 @@ public final class Parser {
         Lexer.statements(text).stream()
             .map(it -> new Code.Step(statements.statement(Tokens.of(it)), Code.Use.RESULT))
             .toList();
-    return new Code(steps, false, Set.of(), statements.leaves());
+    return new Code(steps, statements.leaves());
   }
 
   /** SQL from the catalog: statements, expressions and CHECKs, with semicolons between them. */
   public Code sql(String text) {
     var statements = new Statements(vocabulary);
-    return new Code(pieces(text, statements), false, Set.of(), statements.leaves());
+    return new Code(pieces(text, statements), statements.leaves());
   }
 
   /** The block of a DO. */
@@ -46,7 +46,11 @@ public final class Parser {
     pieces(rest, statements)
         .forEach(it -> block.steps.add(new Code.Step(it.command(), Code.Use.NONE)));
     return new Code(
-        block.steps, block.catches, block.variables(routine, parameters), statements.leaves());
+        block.steps,
+        block.catches,
+        block.variables(routine, parameters),
+        statements.leaves(),
+        block.guards.ofErrors);
   }
 
   private static List<Code.Step> pieces(String text, Statements statements) {

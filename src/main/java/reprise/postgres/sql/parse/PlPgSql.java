@@ -24,6 +24,7 @@ final class PlPgSql {
   private static final Set<String> LEVELS = Tokens.words("debug log info notice warning exception");
 
   final List<Step> steps = new ArrayList<>();
+  final Guards guards = new Guards();
   boolean catches;
 
   private final Set<String> declared = new HashSet<>(Tokens.words("found new old"));
@@ -149,6 +150,8 @@ final class PlPgSql {
   /** IF or CASE. Each of the words starts a further branch. */
   private void branches(String... words) {
     boolean isCase = code.is(at++, "case");
+    Guards.Fork fork = guards.fork();
+    int first = steps.size();
     List<Expr> subject = isCase ? test(upTo(Set.of("when"))) : List.of();
     var leaving = new HashSet<String>();
     var until = new ArrayList<>(List.of(words));
@@ -162,14 +165,18 @@ final class PlPgSql {
               : new Expr.Operator(subject.isEmpty() ? "" : "in", operands);
       Set<String> otherwise = TriggerEvents.where(condition, false, events);
       events = TriggerEvents.where(condition, true, events);
+      fork.branch(first, steps.size());
       body(until.toArray(String[]::new));
+      first = steps.size();
       leaving.addAll(events);
       events = otherwise;
     } while (code.isAny(at++, Set.of(words)));
     if (code.is(--at, "else")) {
       at++;
+      fork.branch(first, first);
       body();
     }
+    fork.join();
     leaving.addAll(events);
     events = Set.copyOf(leaving);
     end();
@@ -187,6 +194,7 @@ final class PlPgSql {
 
   private void loop() {
     Tokens head = upTo(LOOP);
+    int first = steps.size();
     int in = head.find(0, Set.of("in"));
     Tokens over = head.from(head.is(in + 1, "reverse") ? in + 2 : in + 1);
     List<Expr.Name> targets = variables(head.slice(1, in));
@@ -207,9 +215,12 @@ final class PlPgSql {
       cursorArguments(over);
     }
     Set<String> entering = events;
+    Guards.Fork fork = guards.fork();
+    fork.branch(first, steps.size());
     loops++;
     body();
     loops--;
+    fork.join();
     events = entering;
     end();
   }
@@ -233,6 +244,20 @@ final class PlPgSql {
   }
 
   private void simple(Tokens sql) {
+    int first = steps.size();
+    readSimple(sql);
+    if (sql.is(0, "raise") && (!sql.isAny(1, LEVELS) || sql.is(1, "exception"))) {
+      guards.raise(first, first);
+    } else if (sql.is(0, "assert") || sql.has("into", "strict")) {
+      guards.raise(first, steps.size());
+    } else if (sql.is(0, "exit") || sql.is(0, "continue")) {
+      guards.leave(first, steps.size());
+    } else if (sql.is(0, "return") && !sql.is(1, "next") && !sql.is(1, "query")) {
+      guards.leave(first, first);
+    }
+  }
+
+  private void readSimple(Tokens sql) {
     switch (sql.name(0)) {
       case "null", "close" -> {}
       case "exit", "continue" -> evaluate(sql.from(sql.find(0, Set.of("when")) + 1));

@@ -19,12 +19,13 @@ public final class NewLargeObject {
 
   /** The index of the function's name in a query that is only one call, and otherwise -1. */
   public static int loneCallIn(Tokens sql) {
-    int name = sql.is(1, "pg_catalog", ".") ? 3 : 1;
+    int first = sql.is(1, "*", "from") ? 3 : 1;
+    int name = sql.is(first, "pg_catalog", ".") ? first + 2 : first;
     if (!sql.is(0, "select") || !sql.is(name + 1, "(")) {
       return -1;
     }
     int end = name + 3 + sql.inside(name + 1).size();
-    end += sql.is(end, "as") ? 2 : 0;
+    end += sql.is(end, "as") ? 2 : sql.name(end).isEmpty() ? 0 : 1;
     return (end == sql.size() || sql.is(end, ";")) ? name : -1;
   }
 }

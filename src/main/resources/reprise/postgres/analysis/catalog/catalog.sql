@@ -31,17 +31,52 @@ WITH RECURSIVE spaces AS (
     WHERE contypid <> 0 AND contype = 'c'
   ) AS own (part, is_cast, code) USING (part)
   GROUP BY type
+), domains AS (
+  SELECT oid AS type, typbasetype AS base, typtypmod AS modifier FROM pg_type WHERE typtype = 'd'
+  UNION ALL
+  SELECT type, typbasetype, greatest(modifier, typtypmod) FROM domains JOIN pg_type ON oid = base AND typtype = 'd'
+), bases AS (
+  -- Whether a type's equal values look the same, and whether they do under a scale or a length. Java judges
+  -- floats, jsonb, and the types that hold others.
+  SELECT t.oid AS based, b.oid AS base, coalesce(modifier, -1) AS modifier,
+    b.oid IN ('numeric'::regtype, 'bpchar'::regtype) AS needs_modifier,
+    CASE WHEN b.oid < 16384 THEN b.typname NOT IN ('numeric', 'bpchar', 'interval')
+      ELSE b.typtype IN ('e', 'c') OR b.typelem <> 0
+        OR b.typname IN ('hstore', 'ltree', 'geometry', 'geography', 'vector', 'halfvec', 'sparsevec') END AS alike
+  FROM pg_type t LEFT JOIN domains ON type = t.oid JOIN pg_type b ON b.oid = coalesce(base, t.oid)
+  WHERE b.typtype <> 'd'
+), callables AS (
+  SELECT proname::text AS name, proargtypes::oid[] AS types, pronargdefaults AS optional,
+    provariadic <> 0 AS "variadic", prorettype AS result, oid >= 16384 AS own
+  FROM pg_proc
+  WHERE (oid < 16384 OR pronamespace IN (SELECT oid FROM spaces))
+    AND 'internal'::regtype <> ALL (proargtypes::oid[])
+  UNION
+  SELECT oprname, array_remove(ARRAY[oprleft, oprright], 0), 0, false, oprresult, oid >= 16384
+  FROM pg_operator WHERE oprresult <> 'bool'::regtype
+  UNION
+  SELECT '::' || typname, '{}', 0, false, oid, true FROM pg_type
+  WHERE typnamespace IN (SELECT oid FROM spaces) AND typtype IN ('b', 'd', 'r', 'm') AND typelem = 0
+), signatures AS (
+  SELECT DISTINCT name, types::bigint[] AS parameters, optional, "variadic", result, own, deterministic FROM (
+    SELECT *, bool_or(result IN (700, 701) OR own AND (NOT deterministic OR result = 3802)) OVER same
+      OR bool_or(own) OVER same AND NOT bool_and(own) OVER same AS matters
+    FROM (SELECT name, types, optional, "variadic", coalesce(base, result)::bigint AS result, own,
+        coalesce(alike OR needs_modifier AND modifier >= 0, true) AS deterministic
+      FROM callables LEFT JOIN bases ON based = result) typed
+    WINDOW same AS (PARTITION BY name)) judged
+  WHERE matters
 ), columns AS (
   SELECT attrelid, attnum, attname, attgenerated, casts, checks,
-    coalesce(nullif(t.typbasetype, 0), t.oid) AS type,
-    coalesce(o.collisdeterministic, true) AND t.typname NOT IN ('citext', 'interval')
-      AND NOT (t.typname = 'numeric' AND atttypmod < 0) AS deterministic,
+    base AS type,
+    coalesce(o.collisdeterministic, true)
+      AND (alike OR needs_modifier AND greatest(atttypmod, modifier) >= 0) AS deterministic,
     CASE WHEN attidentity <> ''
       THEN format('nextval(%L)', pg_get_serial_sequence(attrelid::regclass::text, attname))
       ELSE coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(t.typdefaultbin, 0), '') END AS fill
   FROM pg_attribute a
     JOIN pg_class c ON c.oid = attrelid AND c.relnamespace IN (SELECT oid FROM spaces)
-    JOIN pg_type t ON t.oid = atttypid
+    JOIN pg_type t ON t.oid = atttypid JOIN bases ON based = atttypid
     LEFT JOIN type_code ON type_code.type = atttypid
     LEFT JOIN pg_collation o ON o.oid = attcollation
     LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
@@ -178,5 +213,8 @@ SELECT json_build_object(
   'event_triggers', ARRAY(SELECT proname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
     WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$'),
   'settings', (SELECT coalesce(json_agg(settings), '[]') FROM settings),
+  'signatures', (SELECT coalesce(json_agg(signatures ORDER BY signatures), '[]') FROM signatures),
+  'stable_builtins', ARRAY(SELECT DISTINCT proname FROM pg_proc WHERE oid < 16384 AND provolatile = 's'
+    AND proname !~ '^pg_' AND NOT '{internal, cstring}'::regtype[]::oid[] && (proargtypes::oid[] || prorettype) ORDER BY 1),
   'volatile_builtins', ARRAY(SELECT DISTINCT proname FROM pg_proc
     WHERE pronamespace = 'pg_catalog'::regnamespace AND provolatile = 'v'))
