@@ -16,12 +16,12 @@ A doubt would also hide a real change beside such an object, so `Supplement` and
 |---|---|
 | An invalid index is made by a concurrent build that another session obstructs | It needs no superuser, and one that was never ready reads no row. |
 | An extension keeps production's version only if that lags its own server's default | Otherwise a newer package on the test server, which is the change under test, would not be tested. |
-| Only immutable functions are made in `pg_catalog` | A replay gives no stand-ins to that schema. Others are named. |
+| Only functions that are immutable, or only compute, are made in `pg_catalog` | A replay gives no stand-ins to that schema. Others are named. |
 | Owners, rights and expressions are not hashed | A restore names an owner or right that it may not give. Printing an expression takes a lock on production. |
 
 **Wrong guess.** `pg_dump --schema=pg_catalog` has a site's operators and types there, but never its functions.
 
-**Left.** `CatalogVersions` and `SchemaOutline` stay, since stored captures and adopted clones hold their hashes. A named difference puts the whole run in doubt until one replay is clean.
+**Left.** `CatalogVersions` and `SchemaOutline` stay, since stored captures and adopted clones hold their hashes. `OmissionReach` confines the doubt of a table, a missing routine or a setting by one pass over the capture. Any other difference puts the whole run in doubt until one replay is clean.
 
 **Cost.** One more query of the catalogs at each end of a capture and in each restore, and a few small ones in the start's pause.
 

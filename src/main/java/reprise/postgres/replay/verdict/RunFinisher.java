@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.capture.Uncertainty.Cause;
@@ -26,6 +27,7 @@ import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.PreparedTransactions;
 import reprise.postgres.replay.change.DefiningCode;
 import reprise.postgres.replay.change.Deviation;
+import reprise.postgres.replay.change.OmissionReach;
 import reprise.postgres.replay.compare.Races;
 import reprise.postgres.replay.compare.RowErrors;
 import reprise.postgres.replay.database.Contents;
@@ -267,7 +269,7 @@ public record RunFinisher(
             disturbances.doubt(),
             firstMismatch().filter(_ -> byBadRow).flatMap(RowErrors::doubt),
             rows.doubt(),
-            doubtAboutRestore(),
+            doubtAboutRestore(database),
             unverifiedClone(database).flatMap(UnverifiedClone::doubt))
         .flatMap(Optional::stream)
         .toList();
@@ -283,7 +285,7 @@ public record RunFinisher(
     return Beginning.read(loop, vault, capture.folder()).format();
   }
 
-  private Optional<Uncertainty> doubtAboutRestore() {
+  private Optional<Uncertainty> doubtAboutRestore(Database database) {
     if (format().needsMigration()
         && !loop.call(new Baselines(new Runs(loop.env(), vault), capture.folder())::anyClean)) {
       return Optional.of(
@@ -292,13 +294,18 @@ public record RunFinisher(
               "an earlier release's order of requests may be why the replay differs. "
                   + Baselines.ADVICE));
     }
-    return ticket.unlike().isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            Uncertainty.whole(
-                Cause.INEXACT_RESTORE,
-                "a restore cannot copy %s, which may be why the replay differs. %s"
-                    .formatted(String.join(", or ", ticket.unlike()), Baselines.ADVICE)));
+    if (ticket.unlike().isEmpty()) {
+      return Optional.empty();
+    }
+    String detail =
+        "a restore cannot copy %s, which may be why the replay differs. %s"
+            .formatted(String.join(", or ", ticket.unlike()), Baselines.ADVICE);
+    Catalog production = Beginning.read(loop, vault, capture.folder()).moment().catalog();
+    Optional<OmissionReach> reach = OmissionReach.of(ticket.unlike(), database, production);
+    reach.ifPresent(it -> loop.call(() -> new Captures(loop.env(), vault).read(capture, it)));
+    return reach
+        .map(it -> it.doubt(detail))
+        .or(() -> Optional.of(Uncertainty.whole(Cause.INEXACT_RESTORE, detail)));
   }
 
   private String untested(

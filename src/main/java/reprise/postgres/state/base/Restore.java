@@ -165,7 +165,7 @@ public final class Restore {
       restore(only(entries, EVENT_TRIGGER), List.of(), _ -> false);
       leftOut.addAll(differences(database));
       leftOut.addAll(repairs.wrongOwners());
-      leftOut.addAll(LoginTriggers.disableWriters(database));
+      leftOut.addAll(EventTriggers.mute(database));
       isRepeatable &= !repairs.metFault();
       return leftOut;
     } catch (RuntimeException failure) {

@@ -3,6 +3,9 @@
 WITH members AS (
   SELECT classid, objid, d.xmin, extname || ' ' || extversion AS extension
   FROM pg_depend d JOIN pg_extension e ON e.oid = refobjid WHERE deptype = 'e'
+), site AS MATERIALIZED (
+  SELECT * FROM pg_proc p WHERE oid >= 16384 AND pronamespace = 'pg_catalog'::regnamespace
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype IN ('e', 'i'))
 ), edited AS (
   SELECT catalog, id, coalesce(extension, '') AS extension FROM (
     SELECT tableoid, oid, xmin FROM pg_proc UNION ALL SELECT tableoid, oid, xmin FROM pg_ts_dict
@@ -17,11 +20,20 @@ SELECT format('ALTER FUNCTION %s %s %s', oid::regprocedure, CASE provolatile WHE
   CASE WHEN proleakproof THEN 'LEAKPROOF' END), extension
 FROM pg_proc JOIN edited ON (catalog, id) = (tableoid, oid) WHERE prokind = 'f' AND (provolatile <> 'v' OR proleakproof)
 UNION ALL
--- A replay gives no stand-ins to pg_catalog, so a site's function there must need none.
-SELECT pg_get_functiondef(p.oid), '' FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-WHERE p.oid >= 16384 AND pronamespace = 'pg_catalog'::regnamespace AND prokind = 'f' AND provolatile = 'i' AND NOT prosecdef
-  AND lanname IN ('sql', 'plpgsql', 'c', 'internal')
-  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype IN ('e', 'i'))
+-- A replay gives no stand-ins to pg_catalog, so a site's function there must be immutable, or only compute.
+SELECT pg_get_functiondef(p.oid), '' FROM site p JOIN pg_language l ON l.oid = prolang,
+  regexp_split_to_array(lower(pg_get_function_arguments(p.oid) || ' ' || prosrc), '\W+') AS words
+WHERE prokind = 'f' AND NOT prosecdef AND lanname IN ('sql', 'plpgsql', 'c', 'internal')
+  AND (provolatile = 'i' OR lanname IN ('sql', 'plpgsql') AND prosrc <> ''
+    AND prosrc !~* '\m(from|table|insert|update|delete|merge|truncate|execute|call|do|copy|set|reset|lock|notify|listen|create|alter|drop'
+      '|grant|revoke|refresh|comment|now|today|tomorrow|yesterday|age|local(time|timestamp)|(current|session|pg|txid)_\w+|\w+_timestamp(?<!to_timestamp))\M'
+    AND NOT EXISTS (SELECT FROM pg_proc called WHERE called.proname = ANY (words::name[]) AND called.oid <> p.oid
+      AND (called.provolatile = 'v' OR called.provolatile = 's' AND called.oid >= 16384)))
+UNION ALL
+SELECT format('CREATE AGGREGATE pg_catalog.%I(%s) (%s)', proname, coalesce(nullif(pg_get_function_identity_arguments(p.oid), ''), '*'),
+  concat_ws(', ', 'SFUNC = ' || aggtransfn::regproc, 'STYPE = ' || aggtranstype::regtype, 'FINALFUNC = ' || nullif(aggfinalfn::oid, 0)::regproc,
+    'INITCOND = ' || quote_literal(agginitval))), ''
+FROM site p JOIN pg_aggregate ON aggfnoid = p.oid WHERE aggkind = 'n'
 UNION ALL
 SELECT format('UPDATE pg_cast SET castcontext = %L WHERE castsource = %L::regtype AND casttarget = %L::regtype',
   castcontext, castsource::regtype, casttarget::regtype), extension

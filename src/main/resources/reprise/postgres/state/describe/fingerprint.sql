@@ -1,8 +1,8 @@
 -- For Fingerprint.java, which fills in the rows of all catalogs. Names come from joins, so they are as of the snapshot.
 WITH spaces AS (
-  SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^(pg_temp_|pg_toast|(reprise|information_schema)$)'
+  SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^(pg_temp_|pg_toast|reprise$)'
 ), relations AS (
-  SELECT c.oid, relkind, nspname || '.' || relname AS name, coalesce(indrelid, c.oid) AS whole
+  SELECT c.oid, relkind, nspname, nspname || '.' || relname AS name, coalesce(indrelid, c.oid) AS whole
   FROM pg_class c JOIN spaces n ON n.oid = relnamespace LEFT JOIN pg_index ON indexrelid = c.oid WHERE c.oid >= 16384
 ), types AS (
   SELECT t.oid, nspname || '.' || typname AS name FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
@@ -12,8 +12,9 @@ WITH spaces AS (
 ), -- Each object in words, and the one by which it may belong to an extension.
 objects (catalog, id, name, whole_catalog, whole) AS (
   SELECT 'pg_class'::regclass::oid, oid, format('the %s %s', CASE WHEN relkind IN ('i', 'I') THEN 'index'
-    WHEN relkind = 'S' THEN 'sequence' WHEN relkind = 'c' THEN 'type' ELSE 'table' END, name), 'pg_class'::regclass::oid, whole
-  FROM relations
+    WHEN relkind = 'S' THEN 'sequence' WHEN relkind = 'c' THEN 'type' ELSE 'table' END, name)
+      || coalesce(' of ' || nspname || '.' || (SELECT relname FROM pg_class WHERE oid = nullif(whole, r.oid)), ''), 'pg_class'::regclass::oid, whole
+  FROM relations r
   UNION ALL
   SELECT catalog, part.oid, format('the %s %s of %s', kind, part.name, r.name), 'pg_class'::regclass, r.oid
   FROM (
@@ -59,5 +60,5 @@ SELECT name,
 FROM entries JOIN objects USING (catalog, id) LEFT JOIN members ON (classid, objid) = (whole_catalog, whole)
 GROUP BY name
 -- A built-in object counts if it was edited.
-HAVING {all built-in} OR max(id) >= 16384 OR max(version::text::bigint) > {initdb} AND min(extension) IS NULL
+HAVING {all built-in} OR max(id) >= 16384 OR max(version::text::bigint) > {initdb} AND min(extension) IS NULL AND name !~ ' information_schema'
   OR min(id) IN ({edited configurations}) AND bool_or(catalog = 'pg_ts_config'::regclass)

@@ -146,7 +146,7 @@ class FingerprintIT {
         assertThat(differences(Fingerprint.of(database), production, test, folder.resolve("edits")))
             .contains(
                 "the table public.heir",
-                "the index public.half",
+                "the index public.half of public.parent",
                 "the constraint own_name of public.high",
                 "the routine pg_catalog.site()",
                 "the routine pg_catalog.textlike(text, text)",
