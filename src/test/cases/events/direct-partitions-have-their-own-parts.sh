@@ -29,6 +29,9 @@ attach(4); use(33)
 a.execute('CREATE TABLE scan_5 (LIKE scan INCLUDING ALL, CHECK (id >= 40))')
 attach(5); use(41)
 attach(6); use(51)
+
+job.execute('ALTER TABLE scan DETACH PARTITION scan_1'); use(52)
+attach(1); use(3)
 PY
 stop; expect consistent
 caught -c 'CREATE OR REPLACE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.n := 8; RETURN NEW; END $$'

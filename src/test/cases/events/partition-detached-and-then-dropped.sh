@@ -1,5 +1,4 @@
 # Right: a bypassing job's detach is repeated where it committed, or is a doubt.
-# Cause: UpkeepFinder finds a detach only from the catalog at the capture's end, where this table is gone. Of the commits that touched a dropped partition it keeps only the last, as the drop. UnrepeatedChanges then takes the table for repeated, so there is no doubt.
 # Takes: plain use: the usual retention job, which detaches a partition, archives it and drops it, while a client reads the parent.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
 servers "$ROWS"

@@ -304,16 +304,20 @@ final class BypassCheck {
     traceless.set(bit(xid));
     if (writer.has(Mark.CODE) || writer.has(Mark.ACCESS)) {
       doubt(xid, "a transaction changed the catalog beyond its tables" + PAST);
+    } else if (writer.has(Mark.UNREPEATABLE)) {
+      doubt(xid, "a transaction froze its rows, or detached a partition concurrently," + PAST);
     } else if (writer.has(Mark.DROPS_FILE)
         && writer.has(Mark.DROPS_OBJECT)
         && !recordedXids.upkeep().containsKey(xid)) {
-      doubt(xid, "a transaction may have dropped a table" + PAST);
+      // Any earlier one may have made it.
+      doubt(definers, "a transaction may have dropped a table" + PAST);
     }
   }
 
   private void judgeDefinitions(CaptureBoundary start) {
     if (!definers.isEmpty()) {
-      new UnrepeatedChanges(start, ending.moment())
+      new UnrepeatedChanges(
+              start, ending.moment(), Objects.requireNonNullElse(ending.altered(), List.of()))
           .first(
               recordedXids.upkeep().values().stream()
                   .flatMap(Set::stream)

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,6 +31,7 @@ final class UpkeepFinder {
   private final Map<Long, Catalog.Relation> before;
   private final Map<Long, Catalog.Relation> after;
   private final Map<Long, Set<Upkeep>> byXid = new HashMap<>();
+  private final Map<Long, Long> attachments = new HashMap<>();
   private final Set<Long> topLevel = new HashSet<>();
   private final Map<Long, Long> times = new HashMap<>();
 
@@ -68,6 +70,7 @@ final class UpkeepFinder {
    * a subtransaction's may not be known.
    */
   private void takePartition(String table, AlteredRelation altered, long attached) {
+    attachments.put(altered.oid(), attached);
     var parts = new TreeMap<Long, List<String>>();
     if (!before.containsKey(altered.oid())) {
       parts.put(first.widen(altered.made().intValue()), new ArrayList<>());
@@ -87,6 +90,7 @@ final class UpkeepFinder {
 
   private void follow(WalCommits trail) {
     var drops = new TreeMap<String, Long>();
+    var detaches = new HashMap<Long, Long>();
     trail.forEach(
         commit -> {
           long xid = first.widen(commit.xid());
@@ -97,6 +101,9 @@ final class UpkeepFinder {
               commit.has(WalTransaction.Mark.OF_SUBTRANSACTION)
                   ? byXid.remove(first.widen(commit.file()))
                   : null;
+          if (relation != null && commit.has(WalTransaction.Mark.DETACHES) && hasLeftBy(oid, xid)) {
+            detaches.put(oid, xid);
+          }
           if (ofChild != null) {
             of(xid).addAll(ofChild);
           } else if (relation != null && isLastingView(oid)) {
@@ -108,12 +115,26 @@ final class UpkeepFinder {
             topLevel.add(xid);
           }
         });
+    detaches.forEach(
+        (oid, xid) -> {
+          String table = Objects.requireNonNull(before.get(oid)).qualified();
+          if (!xid.equals(drops.get(table))
+              && of(xid).stream().noneMatch(it -> it.table().equals(table))) {
+            parentAtStart(oid).ifPresent(it -> of(xid).add(Upkeep.detach(table, it)));
+            topLevel.add(xid);
+          }
+        });
     drops.forEach((table, xid) -> of(xid).add(Upkeep.drop(table)));
     topLevel.addAll(drops.values());
     trail
         .times()
         .filter(it -> byXid.containsKey(first.widen(it.xid())))
         .forEach(it -> times.put(first.widen(it.xid()), it.micros()));
+  }
+
+  /** Whether a commit may have detached it, which the catalog at the end no longer shows. */
+  private boolean hasLeftBy(long oid, long xid) {
+    return isDroppedPartition(oid) || xid <= attachments.getOrDefault(oid, 0L);
   }
 
   private boolean isLastingView(long oid) {

@@ -56,6 +56,7 @@ final class WalDecoder {
 
   private static final int HEAP2_MANAGER = 9;
   private static final int MULTI_INSERT = 0x50;
+  private static final int ALL_FROZEN = 1 << 5;
   private static final int HEAP_MANAGER = 10;
   private static final int SEQUENCE_MANAGER = 15;
   private static final int SEQUENCE_ROW_BYTES = 17;
@@ -70,6 +71,8 @@ final class WalDecoder {
   private static final int SHORT_DATA = 255;
   private static final int ORIGIN = 253;
   private static final int TOP_XID = 252;
+  private static final int LAST_BLOCK = 32;
+  private static final int SAME_FILE = 0x80;
   private static final int HAS_IMAGE = 0x10;
   private static final int IMAGE_HAS_HOLE = 1;
 
@@ -190,6 +193,10 @@ final class WalDecoder {
       case HEAP2_MANAGER -> {
         if (operation == MULTI_INSERT) {
           write(xid, INSERT, record);
+          if (open.get(xid).has(Mark.ROWS) && (mainData(record).get() & ALL_FROZEN) != 0) {
+            open.merge(
+                xid, new WalTransaction(xid, Mark.UNREPEATABLE.bit(), 0), WalTransaction::and);
+          }
         }
       }
       case MESSAGE_MANAGER -> {
@@ -203,11 +210,17 @@ final class WalDecoder {
 
   /** For a record that changes no block. */
   private static ByteBuffer atData(ByteBuffer record) {
+    dataLength(record);
+    return record;
+  }
+
+  /** Reads the headers that follow those of the blocks. */
+  private static int dataLength(ByteBuffer record) {
     int header = Byte.toUnsignedInt(record.get());
     while (header == ORIGIN || header == TOP_XID) {
       header = Byte.toUnsignedInt(skip(record, header == ORIGIN ? 2 : 4).get());
     }
-    return skip(record, header == SHORT_DATA ? 1 : 4);
+    return header == SHORT_DATA ? Byte.toUnsignedInt(record.get()) : record.getInt();
   }
 
   /** All blocks of such a record are in one file, which the first of them names. */
@@ -219,6 +232,17 @@ final class WalDecoder {
       skip(record, (image & IMAGE_HAS_HOLE) != 0 && (image & imageIsCompressed) != 0 ? 2 : 0);
     }
     return skip(record, 4);
+  }
+
+  /** It comes last, behind the blocks' own. */
+  private ByteBuffer mainData(ByteBuffer record) {
+    record.position(WalFiles.RECORD_HEADER);
+    while (Byte.toUnsignedInt(record.get(record.position())) <= LAST_BLOCK) {
+      // A block in the same file as the last one does not name it.
+      boolean same = (record.get(record.position() + 1) & SAME_FILE) != 0;
+      skip(atDatabase(record), same ? 0 : 12);
+    }
+    return record.position(record.limit() - dataLength(record));
   }
 
   private void moveSequence(int xid, ByteBuffer record, long position) {
@@ -259,7 +283,17 @@ final class WalDecoder {
     return Mark.CATALOG.bit()
         | (cleansUp ? 0 : Mark.LASTING.bit())
         | (cleansUp || OF_TABLES.matcher(catalog).matches() ? 0 : Mark.CODE.bit())
+        | (catalog.equals("pg_inherits") ? inheritanceMarks(operation) : 0)
         | (operation == DELETE && OBJECTS.contains(catalog) ? Mark.DROPS_OBJECT.bit() : 0);
+  }
+
+  /** Only the first commit of a concurrent detach updates a row there. */
+  private static int inheritanceMarks(int operation) {
+    return switch (operation) {
+      case INSERT -> 0;
+      case DELETE -> Mark.DETACHES.bit();
+      default -> Mark.UNREPEATABLE.bit();
+    };
   }
 
   private static int sharedMarks(String catalog, int operation) {
@@ -298,13 +332,13 @@ final class WalDecoder {
     int invalidated = count(record, parts & HAS_INVALIDATIONS) * INVALIDATION_BYTES;
     ByteBuffer invalidations = record.slice(record.position(), invalidated).order(record.order());
     skip(record, invalidated);
-    if (files > 0) {
-      relationsIn(invalidations).forEach(oid -> details.add(new Detail(Mark.OF_RELATION, oid)));
-    }
     WalTransaction writer =
         close((parts & HAS_PREPARED_XID) == 0 ? xid : record.getInt())
             .and(children)
             .and(new WalTransaction(0, files > 0 ? Mark.DROPS_FILE.bit() : 0, 0));
+    if (files > 0 || writer.has(Mark.DETACHES)) {
+      relationsIn(invalidations).forEach(oid -> details.add(new Detail(Mark.OF_RELATION, oid)));
+    }
     // An ANALYZE takes an exclusive lock only to empty temporary tables as it commits.
     boolean mayLast =
         writer.mayBeAnalysis() ? (parts & HAS_EXCLUSIVE_LOCKS) != 0 : writer.dropsNoData();

@@ -63,11 +63,18 @@ public record WalTransaction(int xid, int marks, int file) {
     CODE,
     /**
      * With these two it is one more entry for a commit that changed the catalog. Its file is the
-     * OID of a relation whose own it may have dropped.
+     * OID of a relation whose own it may have dropped, or which it may have detached.
      */
     OF_RELATION,
     /** Its file is the ID of a subtransaction that changed the catalog. */
-    OF_SUBTRANSACTION;
+    OF_SUBTRANSACTION,
+    /** It took a table or an index from its parent, or dropped one that had a parent. */
+    DETACHES,
+    /**
+     * What it shows to other transactions depends on their age, as with {@code COPY FREEZE} and a
+     * concurrent detach.
+     */
+    UNREPEATABLE;
 
     int bit() {
       return 1 << ordinal();
@@ -101,7 +108,7 @@ public record WalTransaction(int xid, int marks, int file) {
 
   /** Whether it changed no more than a few rows of the catalog, under no exclusive lock. */
   public boolean mayBeAnalysis() {
-    return (marks & ~HARMLESS_MARKS) == Mark.CATALOG.bit();
+    return (marks & ~HARMLESS_MARKS & ~Mark.DETACHES.bit()) == Mark.CATALOG.bit();
   }
 
   /** Whether it did more to the catalog than the end of a session with temporary tables does. */
