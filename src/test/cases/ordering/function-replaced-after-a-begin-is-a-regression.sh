@@ -1,5 +1,4 @@
 # Right: CREATE OR REPLACE FUNCTION under load gives no mismatch on an unchanged server. It commits between a pooled session's BEGIN and its SELECT fee(100).
-# Cause: the server hears of new code at a BEGIN or a new lock, so that session still ran the old body. Sender.open sends the BEGIN with the first statement, and StalePlans dates the plan by the statement.
 # Takes: plain use: a deployment that replaces a function which clients call inside transactions.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'

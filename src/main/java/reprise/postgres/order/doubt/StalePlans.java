@@ -50,8 +50,7 @@ public final class StalePlans {
   public boolean mayHaveRun(Action action) {
     Exchange call = action.call;
     Set<String> known = action.transaction.client.stalePlans;
-    long planned =
-        (call.before == null ? action.begunAt : call.before.finished()) - call.endedWhileBinding;
+    long planned = OldDefinitions.planned(action);
     boolean overtaken =
         (action.verb == Verb.QUERY || action.verb == Verb.DATA)
             && (planned < heirLeft

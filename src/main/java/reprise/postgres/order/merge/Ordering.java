@@ -64,6 +64,8 @@ import reprise.postgres.state.describe.Usage;
  */
 public final class Ordering {
   private static final long CONNECT_AHEAD_MICROS = 100_000;
+  private static final List<Touch> ANY_LOCKS =
+      List.of(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE));
 
   /** What the pass found besides the order. {@code rows} is null without row changes. */
   public record Summary(
@@ -267,7 +269,12 @@ public final class Ordering {
             failures.then(client, false, () -> stamper.runAndCommit(write));
           };
       timeline.atCommit(
-          client.line, transaction.xid, transaction.closing, false, new FirstEvent(write, run));
+          client.line,
+          transaction.xid,
+          transaction.closing,
+          false,
+          transaction.heldAtEnd,
+          new FirstEvent(write, run));
       return;
     }
     Action previous = null;
@@ -286,13 +293,14 @@ public final class Ordering {
       // Its deferred checks may have waited for locks.
       timeline.at(client.line, transaction.answered(), close);
     } else if (resolved != null && resolved.commits() && !first.sees(resolved.xid())) {
-      timeline.atCommit(client.line, resolved.xid(), transaction.closing, false, close);
+      timeline.atCommit(client.line, resolved.xid(), transaction.closing, false, ANY_LOCKS, close);
     } else if (transaction.xid != 0 && (transaction.committed || transaction.givesClaimsBack())) {
       timeline.atCommit(
           client.line,
           transaction.xid,
           transaction.closing,
           !transaction.deferred.isEmpty(),
+          transaction.heldAtEnd,
           close);
     } else {
       timeline.at(client.line, transaction.closing, close);
@@ -313,7 +321,8 @@ public final class Ordering {
             }
             stamper.apply(bypass);
           };
-      timeline.atCommit(new Timeline.Line(), xid, time, false, apply);
+      timeline.atCommit(
+          new Timeline.Line(), xid, time, false, bypass.transaction().heldAtEnd, apply);
     }
   }
 
@@ -360,17 +369,29 @@ public final class Ordering {
             departures.before(action);
             failures.add(action);
           };
-      timeline.at(client.line, call.end, fail);
+      timeline.by(client.line, call.end, 0, awaited(action), fail);
       timeline.by(
-          new Timeline.Line(), action.latestEnd, Long.MAX_VALUE, () -> failures.expire(action));
+          new Timeline.Line(),
+          action.latestEnd,
+          Long.MAX_VALUE,
+          List.of(),
+          () -> failures.expire(action));
     } else if (!instant) {
       Runnable end =
           () -> {
             departures.before(action);
             failures.then(client, mayWait, () -> stamper.end(action));
           };
-      timeline.by(client.line, call.end, call.after == null ? 0 : call.after.finished(), end);
+      if (call.after == null) {
+        timeline.by(client.line, call.end, 0, awaited(action), end);
+      } else {
+        timeline.by(client.line, call.end, call.after.finished(), List.of(), end);
+      }
     }
+  }
+
+  private static List<Touch> awaited(Action action) {
+    return action.needs.isEmpty() ? PendingStep.SCHEMA : action.needs;
   }
 
   private void observeIfLater(@Nullable Snapshot probe, Exchange call) {

@@ -6,12 +6,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
+import reprise.model.Touch;
 import reprise.postgres.raw.Snapshot;
 
 /**
@@ -38,8 +42,10 @@ public final class Timeline {
 
   /**
    * @param finished if its time is an upper bound, the most transactions that had ended by then
+   * @param locks those that a commit frees, or that a statement which ends may have waited for
    */
-  private record Event(Line line, long time, long serial, Kind kind, long finished, Runnable fire)
+  private record Event(
+      Line line, long time, long serial, Kind kind, long finished, List<Touch> locks, Runnable fire)
       implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -66,6 +72,10 @@ public final class Timeline {
   private final PriorityQueue<Event> timed = new PriorityQueue<>();
   private final PriorityQueue<Sighting> snapshots = new PriorityQueue<>();
   private final Long2ObjectMap<Event> commits = new Long2ObjectOpenHashMap<>();
+
+  /** The same by their times. Null until a commit with deferred checks makes that matter. */
+  private @Nullable NavigableSet<Event> unseenCommits;
+
   private final Snapshot unbounded;
   private final long end;
   private Snapshot current;
@@ -95,21 +105,22 @@ public final class Timeline {
 
   /** For an event that came no earlier than {@code time}. */
   public void at(Line line, long time, Runnable fire) {
-    by(line, time, 0, fire);
+    by(line, time, 0, List.of(), fire);
   }
 
   /**
    * For one that had come by {@code time}, when at most {@code finished} transactions had ended.
+   * Where no probe tells that, {@code finished} is 0 and {@code needs} has the locks that it took.
    */
-  public void by(Line line, long time, long finished, Runnable fire) {
-    Event event = add(line, time, Kind.TIMED, finished, fire);
+  public void by(Line line, long time, long finished, List<Touch> needs, Runnable fire) {
+    Event event = add(line, time, Kind.TIMED, finished, needs, fire);
     if (line.events.size() == 1) {
       timed.add(event);
     }
   }
 
   public void atSnapshot(Line line, Snapshot snapshot, long time, Runnable fire) {
-    Event event = add(line, time, Kind.CHAINED, 0, fire);
+    Event event = add(line, time, Kind.CHAINED, 0, List.of(), fire);
     snapshots.add(new Sighting(snapshot.finished(), event.time, snapshot, event));
   }
 
@@ -118,11 +129,16 @@ public final class Timeline {
     atSnapshot(new Line(), snapshot, 0, fire);
   }
 
-  public void atCommit(Line line, long xid, long time, boolean mayWait, Runnable fire) {
+  public void atCommit(
+      Line line, long xid, long time, boolean mayWait, List<Touch> held, Runnable fire) {
     if (current.sees(xid)) {
       throw disorder();
     }
-    commits.put(xid, add(line, time, mayWait ? Kind.WAITING_COMMIT : Kind.CHAINED, 0, fire));
+    Event commit = add(line, time, mayWait ? Kind.WAITING_COMMIT : Kind.CHAINED, 0, held, fire);
+    commits.put(xid, commit);
+    if (unseenCommits != null) {
+      unseenCommits.add(commit);
+    }
   }
 
   /** The latest snapshot that has fired. */
@@ -187,13 +203,17 @@ public final class Timeline {
             seen.add(commits.remove(xid));
           }
         });
+    if (unseenCommits != null) {
+      seen.forEach(unseenCommits::remove);
+    }
     seen.sort(null);
     return seen;
   }
 
-  private Event add(Line line, long time, Kind kind, long finished, Runnable fire) {
+  private Event add(
+      Line line, long time, Kind kind, long finished, List<Touch> locks, Runnable fire) {
     line.latest = Math.max(line.latest, time);
-    var event = new Event(line, line.latest, ++serial, kind, finished, fire);
+    var event = new Event(line, line.latest, ++serial, kind, finished, locks, fire);
     line.events.addLast(event);
     return event;
   }
@@ -213,13 +233,25 @@ public final class Timeline {
     var later = new ArrayList<Event>();
     while (!timed.isEmpty() && timed.element().time < Math.min(snapshot.clock(), end)) {
       Event next = timed.remove();
-      if (next.finished < snapshot.finished()) {
+      if (next.finished < snapshot.finished() && !mayAwaitUnseenCommit(next)) {
         fire(next);
       } else {
         later.add(next);
       }
     }
     timed.addAll(later);
+  }
+
+  /** A probe reads the clock after it takes its snapshot, and any commit may come in between. */
+  private boolean mayAwaitUnseenCommit(Event end) {
+    if (end.locks.isEmpty()) {
+      return false;
+    }
+    if (unseenCommits == null) {
+      unseenCommits = new TreeSet<>(commits.values());
+    }
+    return unseenCommits.headSet(end, false).stream()
+        .anyMatch(it -> TouchSet.conflict(end.locks, it.locks));
   }
 
   private void fireChained(Event event) {

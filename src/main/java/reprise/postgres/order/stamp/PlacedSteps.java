@@ -20,6 +20,18 @@ import reprise.postgres.order.output.StepOutput;
  * those snapshots, and with the newest versions of the rows that it locks.
  */
 public record PlacedSteps(Placement placement) {
+  /** Has a query take its snapshot in an earlier step than the one that runs it, and gives that. */
+  static PendingStep bindAhead(Action query, PendingStep last) {
+    query.transaction.block = true;
+    last.directions.action = Directions.Action.LAST_TRY;
+    last.directions.flags.remove(Directions.Flag.BINDS_SECOND_QUERIES);
+    last.directions.flags.add(Directions.Flag.SEEKS_PLACE);
+    PendingStep bind = step(query, last, Directions.Action.NOTHING);
+    bind.directions.flags.add(Directions.Flag.BINDS);
+    last.directions.flags.add(Directions.Flag.RUNS_AS_BOUND);
+    return bind;
+  }
+
   /** Whether the statement has more steps than its last. */
   public boolean hasEarlierSteps() {
     return !placement.fitsAtStart() && earlier().stream().anyMatch(it -> tries(it) || binds(it));
@@ -117,17 +129,26 @@ public record PlacedSteps(Placement placement) {
   }
 
   private PendingStep step(Placement.Spot spot, PendingStep last) {
+    PendingStep step =
+        step(
+            placement.action,
+            last,
+            tries(spot) ? Directions.Action.LAST_TRY : Directions.Action.NOTHING);
+    if (binds(spot)) {
+      step.directions.flags.add(Directions.Flag.BINDS);
+    }
+    return step;
+  }
+
+  private static PendingStep step(Action action, PendingStep last, Directions.Action how) {
     Directions directions = Directions.decode(last.directions.encode());
-    directions.action = tries(spot) ? Directions.Action.LAST_TRY : Directions.Action.NOTHING;
+    directions.action = how;
     directions.flags.remove(Directions.Flag.UNDONE);
     directions.flags.add(Directions.Flag.PROVISIONAL);
     directions.flags.add(Directions.Flag.CHOOSES_ROWS);
-    if (binds(spot)) {
-      directions.flags.add(Directions.Flag.BINDS);
-    }
     var step = new PendingStep(last.client, last.transaction, last.time, directions);
-    step.action = placement.action;
-    return step.touch(placement.action.footprint.actual.reads);
+    step.action = action;
+    return step.touch(action.footprint.actual.reads);
   }
 
   /**

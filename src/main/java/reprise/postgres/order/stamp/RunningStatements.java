@@ -13,8 +13,10 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import reprise.model.Touch;
+import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.Footprint.Cells;
+import reprise.postgres.order.doubt.OldDefinitions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.PendingStep;
@@ -47,15 +49,33 @@ final class RunningStatements {
   private final List<Watchlist<Action>> watchlists =
       List.of(mayWait, mayRace, mayRaceUnseen, mayRecompute, withTries, withTriesForItsRows);
 
+  /** Those whose code may lock tables, until another session frees any lock, even a reader's. */
+  private final Set<Action> lockingTables = new HashSet<>();
+
+  /** The pinned reads whose code may have waited for a schema change, once they were bound. */
+  private final Set<Action> behindSchemaChange = new HashSet<>();
+
   void add(Action action, StepOutput.Place start) {
     all.put(action, start);
+    Effects effects = action.footprint.effects;
+    if (!action.tooLate && effects.mayLockTables() && !effects.isExclusive()) {
+      lockingTables.add(action);
+    }
     if (!action.tooLate && !onlyNeedsSchema(action)) {
       unwatched.add(action);
     }
   }
 
+  /** Whether it must run after a commit that its snapshot does not see. */
+  boolean waitedAfterBind(Action action) {
+    return !behindSchemaChange.isEmpty() && behindSchemaChange.remove(action);
+  }
+
   /** Returns the place where it began. */
   StepOutput.Place remove(Action action) {
+    if (!lockingTables.isEmpty()) {
+      lockingTables.remove(action);
+    }
     if (onlyNeedsSchema(action) ? watchedReads.remove(action) : !unwatched.remove(action)) {
       watchlists.forEach(list -> list.remove(action));
     }
@@ -82,20 +102,27 @@ final class RunningStatements {
    */
   List<Action> release(
       CapturedTransaction source, List<Touch> locks, List<Touch> inReplay, boolean commits) {
+    if (!lockingTables.isEmpty()) {
+      lockingTables.forEach(it -> it.waited |= it.transaction.client != source.client);
+      lockingTables.removeIf(it -> it.waited);
+    }
     if (locks.isEmpty() || all.isEmpty()) {
       return List.of();
     }
     while (!unwatched.isEmpty()) {
       watch(unwatched.removeFirst());
     }
+    var release = new Release(source, commits, OldDefinitions.passRunningStatements(source));
     if (TouchSet.conflict(PendingStep.SCHEMA, locks)) {
       for (Action other : all.keySet()) {
         if (onlyNeedsSchema(other) && watchedReads.add(other)) {
           watch(other);
         }
+        if (release.mayHaveHeldCodeUp(other)) {
+          behindSchemaChange.add(other);
+        }
       }
     }
-    var release = new Release(source, commits);
     List<Cells> changes = commits ? source.changes : List.of();
     for (Action other : release.reached(mayWait, allColumns(locks))) {
       if (!commits || other.mayHaveAwaited(source)) {
@@ -148,11 +175,30 @@ final class RunningStatements {
         && !action.floats();
   }
 
-  private record Release(CapturedTransaction source, boolean commits) {
+  /**
+   * {@code lockFree} is true if it only changes routines and rights, which takes no table's lock.
+   */
+  private record Release(CapturedTransaction source, boolean commits, boolean lockFree) {
     /** A pinned read's snapshot already puts it on its side of a commit. */
     boolean reaches(Action other) {
       return other.transaction.client != source.client
-          && !(commits && source.xid != 0 && other.isPinnedRead());
+          && !(commits && source.xid != 0 && other.isPinnedRead())
+          && (!lockFree || other.failed() || other.footprint.effects.mayLockTables());
+    }
+
+    /** A Bind locks the tables that its text names. A routine locks its own as it runs. */
+    boolean mayHaveHeldCodeUp(Action other) {
+      Effects effects = other.footprint.effects;
+      return commits
+          && !lockFree
+          && other.transaction.client != source.client
+          && other.isPinnedRead()
+          && !effects.routines().isEmpty()
+          && other.mayHaveAwaited(source)
+          && !other.isSkipped()
+          && (effects.code.readsAnything
+              || effects.isOpaque()
+              || effects.accesses.stream().anyMatch(it -> !effects.named.contains(it.table())));
     }
 
     Set<Action> reached(Watchlist<Action> list, List<Cells> cells) {

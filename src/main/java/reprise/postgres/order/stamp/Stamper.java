@@ -18,6 +18,7 @@ import reprise.postgres.order.doubt.DoubledKeys;
 import reprise.postgres.order.doubt.Doubts;
 import reprise.postgres.order.doubt.LockTimeouts;
 import reprise.postgres.order.doubt.Mender;
+import reprise.postgres.order.doubt.OldDefinitions;
 import reprise.postgres.order.doubt.RaceRules;
 import reprise.postgres.order.doubt.SerializationFailures;
 import reprise.postgres.order.doubt.StalePlans;
@@ -62,6 +63,7 @@ public final class Stamper {
   private final DeferredCode deferredCode = new DeferredCode();
   private final DoubledKeys doubledKeys = new DoubledKeys();
   private final StalePlans stalePlans = new StalePlans();
+  private final OldDefinitions oldDefinitions = new OldDefinitions();
   private final SerializationFailures serializationFailures = new SerializationFailures();
 
   public final TwoPhaseSteps phases = new TwoPhaseSteps();
@@ -91,6 +93,7 @@ public final class Stamper {
     places.observe(snapshot);
     lateCauses.observe(snapshot);
     stalePlans.observe(snapshot);
+    oldDefinitions.observe(snapshot);
     serializationFailures.observe(snapshot);
     recordedXids.observe(snapshot);
     horizons.observe(snapshot);
@@ -134,6 +137,7 @@ public final class Stamper {
 
   public void end(Action action) {
     deferrals.releaseBefore(action);
+    boolean waitedAfterBind = running.waitedAfterBind(action);
     StepOutput.Place start = running.remove(action);
     Footprint footprint = action.footprint;
     Placement placement = places.end(action);
@@ -145,6 +149,10 @@ public final class Stamper {
       place(placement);
     } else if (early || (action.mayBeTried() && action.wasDisturbed())) {
       endTries(action, start, early);
+    } else if (waitedAfterBind) {
+      PendingStep last = run(action, false, null);
+      start.fill(PlacedSteps.bindAhead(action, last));
+      output.add(last);
     } else if (!action.tooLate
         && (action.waited || action.makesWayForFailure() || footprint.effects.isExclusive())) {
       action.transaction.block |= action.takesSnapshot();
@@ -265,6 +273,7 @@ public final class Stamper {
       schemaChanges += transaction.mayDrop ? 1 : 0;
       lateCauses.committed(transaction);
       stalePlans.committed(transaction);
+      oldDefinitions.committed(transaction);
     }
     if (transaction.committed
         && transaction.xid != 0
@@ -517,6 +526,14 @@ public final class Stamper {
     }
     if (stalePlans.mayHaveRun(action) || serializationFailures.mayHaveMetOne(action)) {
       reasons.add(Doubt.RACED);
+    }
+    if (oldDefinitions.mayHaveMet(
+        action,
+        !(action.waited
+            || action.overtaken
+            || action.behindFailure
+            || action.transaction.runsAtItsCommit))) {
+      reasons.add(Doubt.REDEFINED);
     }
     if (deadlockTimeouts.follow(action)
         && action.footprint.effects.catchesDeadlocks()
