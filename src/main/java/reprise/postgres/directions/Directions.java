@@ -74,7 +74,8 @@ public final class Directions {
     /** The plan and the order of rows may decide whether a row's values make it fail. */
     MAY_MEET_BAD_ROW,
     /**
-     * It had no effect, and is undone if it fails, so that an error leaves its transaction whole.
+     * It had no effect or is in doubt, and is undone if it fails, so that an error leaves its
+     * transaction whole.
      */
     UNDONE,
     /** It had no effect, and is all of its transaction. */

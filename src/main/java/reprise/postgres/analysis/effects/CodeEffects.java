@@ -70,14 +70,14 @@ public final class CodeEffects {
         .toList();
   }
 
-  /** Whether one run of it may overwrite, or read, what another wrote. */
+  /** Whether one run of it may overwrite, or read, the rows that another wrote. */
   public boolean dependsOnOrder() {
     return !Commutativity.holds(this, null);
   }
 
   /** Whether it matters how often it runs, even where nothing uses its result. */
   public boolean hasEffects() {
-    return overwrites || accesses.stream().anyMatch(it -> it.changes() != 0);
+    return accesses.stream().anyMatch(it -> it.changes() != 0);
   }
 
   public boolean changesAnyOf(List<Effects.Access> reads) {

@@ -38,8 +38,7 @@ public final class Commutativity {
 
   /** {@code firing} is the table for each of whose rows it runs once, if it is a trigger's. */
   public static boolean holds(CodeEffects code, @Nullable Table firing) {
-    return !code.overwrites
-        && !code.changesAnyOf(code.reads())
+    return !code.changesAnyOf(code.reads())
         && code.writes.stream()
             .collect(Collectors.groupingBy(RepeatedWrite::table))
             .values()

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
@@ -17,12 +18,14 @@ import reprise.postgres.sql.text.Tokens;
 /**
  * What the values that a statement makes up can decide, beside the values that it stores.
  *
- * @param mayFail whether it fails
+ * @param mayFail whether code or a constraint refuses it
+ * @param mayBeUnfit whether they give an error as they are computed on, or meet any constraint
  * @param sequences those whose draws they decide. An empty name may be any.
  * @param changesSession whether it changes its session, or to what
  */
-public record Consequences(boolean mayFail, Set<String> sequences, boolean changesSession) {
-  public static final Consequences NONE = new Consequences(false, Set.of(), false);
+public record Consequences(
+    boolean mayFail, boolean mayBeUnfit, Set<String> sequences, boolean changesSession) {
+  public static final Consequences NONE = new Consequences(false, false, Set.of(), false);
 
   private static final Pattern RAISES =
       Pattern.compile(
@@ -36,6 +39,7 @@ public record Consequences(boolean mayFail, Set<String> sequences, boolean chang
     Effects effects = found.effects;
     return new Consequences(
         found.mayRaise || effects.accesses.stream().anyMatch(it -> mayBeRefused(it, found)),
+        found.computes || effects.accesses.stream().anyMatch(it -> meetsConstraint(it, found)),
         effects.generation.values.stream()
             .filter(it -> it.table() == null ? found.decidesDraws : picksRows(it.table(), found))
             .filter(it -> it.table() == null || !it.sequence().isEmpty())
@@ -67,6 +71,15 @@ public record Consequences(boolean mayFail, Set<String> sequences, boolean chang
             .anyMatch(it -> (open & table.mask(List.of(it))) != 0 && isChecked(table, it));
     return (write.mode() != Effects.Mode.DELETE && (isChecked || checksByChance(table, found)))
         || (picksRows(table, found) && mayMeetKey(write, found.effects));
+  }
+
+  private static boolean meetsConstraint(Effects.Access write, Nondeterminism found) {
+    Table table = write.table();
+    long constrained =
+        table.isPartitioned()
+            ? Table.ALL
+            : Table.EXISTENCE | table.constrainedMask() | table.maskWhere(Catalog.Column::checked);
+    return (found.openIn(table) & write.changes() & constrained) != 0;
   }
 
   private static boolean isChecked(Table table, String column) {

@@ -18,6 +18,7 @@ import reprise.postgres.analysis.walk.Source;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
+import reprise.postgres.sql.parse.Expr;
 
 /**
  * Finds which of the columns that a statement writes are nondeterministic. Those are <i>open</i>,
@@ -52,6 +53,9 @@ public final class Nondeterminism {
 
   /** Whether nondeterminism decides that code raises an error. */
   boolean mayRaise;
+
+  /** Whether an expression does more with a nondeterministic value than pass it on. */
+  boolean computes;
 
   /** Whether it decides that code calls {@code nextval}. */
   boolean decidesDraws;
@@ -185,6 +189,13 @@ public final class Nondeterminism {
   /** As {@link #isIn}, for a part whose writes are followed by themselves. */
   boolean decides(Scope scope, Consumer<Analysis> part) {
     return isNondeterministic(analyse(scope, part), scope);
+  }
+
+  /** Takes an expression that is nondeterministic. */
+  void noteComputed(Expr value) {
+    computes |=
+        !(value instanceof Expr.Name
+            || (value instanceof Expr.Call call && call.arguments().isEmpty()));
   }
 
   long openIn(Table table) {

@@ -188,6 +188,11 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
       Scope scope = scope();
       boolean depends =
           picks || nondeterminism.decides(scope, it -> it.run(command, scope, Locking.NONE));
+      if (depends
+          && command instanceof Command.Query query
+          && query.body() instanceof Command.Select select) {
+        select.targets().forEach(it -> nondeterminism.noteComputed(it.value()));
+      }
       if (depends || steered) {
         step.targets().forEach(this::assign);
         row |= step.use() == Code.Use.RETURN && !returnsNew(command) ? Table.ALL : 0;

@@ -242,7 +242,11 @@ record NondeterminismInWrites(Nondeterminism nondeterminism) {
             it.effects.doubts.add(Doubt.INHERITED);
           }
         };
-    return nondeterminism.isIn(scope, runVaries, part) ? table.maskOrAll(columns) : 0;
+    if (!nondeterminism.isIn(scope, runVaries, part)) {
+      return 0;
+    }
+    nondeterminism.noteComputed(value);
+    return table.maskOrAll(columns);
   }
 
   /** A default that a replay is given production's values for is open only if those are unknown. */

@@ -56,8 +56,15 @@ public final class RowOrderEffects {
         fired.computeIfAbsent(
             new Moment(table, before, trigger.isDeferrable()), _ -> new CodeEffects());
     all.include(trace);
-    if (!Commutativity.holds(all, table)
-        || (before && trace.reads().stream().anyMatch(it -> it.table() == table))) {
+    if (all.overwrites
+        || !Commutativity.holds(all, table)
+        || (before
+            && trace.accesses.stream()
+                .anyMatch(
+                    it ->
+                        it.table() == table
+                            && it.mode() != Effects.Mode.SHARE
+                            && it.mode() != Effects.Mode.INSERT))) {
       orderDependent.add(table);
     }
   }

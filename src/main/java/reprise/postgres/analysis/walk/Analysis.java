@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -264,6 +265,14 @@ public final class Analysis {
   /** Notes an effect of which only the last run's stays, or that cannot be told apart from one. */
   void noteOverwrite() {
     trace.overwrites = true;
+  }
+
+  /** Follows code that gets the same arguments for each row, and so overwrites with the same. */
+  CodeEffects withSameArguments(Supplier<CodeEffects> follow) {
+    boolean before = trace.overwrites;
+    CodeEffects code = follow.get();
+    trace.overwrites = before;
+    return code;
   }
 
   /** Notes what code can learn of how its writes went. */

@@ -37,7 +37,7 @@ record Calls(Analysis analysis) {
     }
     List<Term> order = analysis.terms.all(call.order(), scope);
     List<Term> filter = analysis.terms.all(call.filter(), scope);
-    CodeEffects code = run(name, scope);
+    CodeEffects code = run(name, arguments.stream().anyMatch(it -> it.is(Trait.VARIES)), scope);
     analysis.routines.call("::" + name);
     if (name.equals("nullif")) {
       operator("=", scope);
@@ -91,7 +91,7 @@ record Calls(Analysis analysis) {
 
   /** A field of a row, which may be a call of a function that takes the row. */
   Term field(Expr expr, String name, Term row, Scope scope) {
-    run(name, scope);
+    run(name, true, scope);
     ValueType type = ValueType.from(List.of(row)).with(Trait.UNTYPED);
     Term term = Term.of(expr, "." + name, List.of(row), type);
     if (!analysis.schema.routines(name).isEmpty()) {
@@ -108,7 +108,7 @@ record Calls(Analysis analysis) {
                 : Stream.of(symbol.split(" ", 2)[0]).filter(it -> !it.matches("[a-z]+")))
             .filter(it -> !analysis.schema.routines(it).isEmpty())
             .toList();
-    own.forEach(it -> run(it, scope));
+    own.forEach(it -> run(it, true, scope));
     return !own.isEmpty();
   }
 
@@ -153,9 +153,12 @@ record Calls(Analysis analysis) {
   }
 
   /** Follows a routine that may run for each row of this level and of the outer ones. */
-  private CodeEffects run(String name, Scope scope) {
+  private CodeEffects run(String name, boolean argumentsVary, Scope scope) {
     List<Catalog.Routine> routines = analysis.schema.routines(name);
-    CodeEffects trace = analysis.routines.call(name);
+    CodeEffects trace =
+        argumentsVary
+            ? analysis.routines.call(name)
+            : analysis.withSameArguments(() -> analysis.routines.call(name));
     if (routines.stream().anyMatch(Catalog.Routine::mayReturnRows)) {
       scope.returnsSet(trace.rows.order());
     } else if (Builtins.returnsRows(name)) {
@@ -165,7 +168,7 @@ record Calls(Analysis analysis) {
       return trace;
     }
     boolean hasEffects = trace.hasEffects();
-    boolean inOrder = trace.dependsOnOrder();
+    boolean inOrder = trace.dependsOnOrder() || (trace.overwrites && argumentsVary);
     boolean isVolatile = routines.stream().anyMatch(it -> it.volatility().equals("v"));
     for (Scope level : scope.levels()) {
       level.callsInOrder |= inOrder;

@@ -1,7 +1,9 @@
 package reprise.postgres.analysis.walk;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.sql.text.Tokens;
 import reprise.sqltext.Token;
 
@@ -13,6 +15,8 @@ final class CaughtErrors {
       Tokens.words("others serialization_failure transaction_rollback 40001 40000");
   private static final Set<String> DEADLOCKS =
       Tokens.words("others deadlock_detected transaction_rollback 40P01 40000");
+
+  private static final Pattern RAISES_ROW = Pattern.compile("(?i)\\braise\\s[^;]*,\\s*new\\b");
 
   enum Use {
     NONE,
@@ -38,9 +42,11 @@ final class CaughtErrors {
             i -> code.isAny(i - 1, HANDLERS) && conditions.contains(code.name(i) + code.string(i)));
   }
 
-  /** Whether it asks for an error's detail, which lists a refused row's values. */
-  static boolean showRows(Tokens code) {
-    return code.has("pg_exception_detail");
+  /** Whether it asks for an error's detail, or for a message in which a trigger names its row. */
+  static boolean showRows(Tokens code, Set<Catalog.Routine> reached) {
+    return code.has("pg_exception_detail")
+        || (useIn(code) != Use.NONE
+            && reached.stream().anyMatch(it -> RAISES_ROW.matcher(it.body()).find()));
   }
 
   static Use useIn(Tokens code) {

@@ -205,7 +205,9 @@ final class RepeatedWrites {
         Set.of());
   }
 
-  /** Null unless it only adds to its column, and no trigger sees the sums on the way. */
+  /**
+   * Null unless it only adds to its column, and no trigger or constraint sees the sums on the way.
+   */
   private @Nullable String added(Assigned it, Source target, Table table, boolean settled) {
     String column = it.item.columns().getFirst();
     Expr left = it.item.value();
@@ -224,7 +226,10 @@ final class RepeatedWrites {
             && new Term.Field(target, column).equals(it.names.getFirst().meant().field())
             && !it.value.is(ValueType.Trait.FLOAT)
             && !it.value.is(ValueType.Trait.TIME)
-            && (settled || (new Triggers(schema, table).used() & table.mask(List.of(column))) == 0);
+            && (settled
+                || ((new Triggers(schema, table).used() | table.constrainedMask())
+                        & table.mask(List.of(column)))
+                    == 0);
     return adds ? String.join(" ", amounts) : null;
   }
 

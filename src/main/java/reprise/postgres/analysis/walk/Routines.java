@@ -234,7 +234,9 @@ public final class Routines {
     }
     effects.generation.mayUndoDraws |= code.catches() && trace.draws;
     effects.handlers.showsRefusedRow |=
-        code.catches() && trace.draws && CaughtErrors.showRows(Tokens.of(text));
+        code.catches()
+            && trace.draws
+            && CaughtErrors.showRows(Tokens.of(text), effects.code.routines);
     return order[0];
   }
 

@@ -207,6 +207,7 @@ final class WriteCommands {
         analysis.terms.convert(value, i < types.size() ? types.get(i) : ValueType.PLAIN, scope);
       }
     }
+    analysis.choices.openUnless(!scope.zipsOpenSets);
     return Objects.requireNonNullElse(scope.sets, Order.FIXED);
   }
 

@@ -177,7 +177,8 @@ public final class Doubts {
       action.consequences = consequencesOf(footprint);
     }
     boolean setsOtherwise =
-        action.consequences.changesSession() || !OF_UNFOLLOWED_CODE.containsAll(upsetting(doubts));
+        action.consequences.changesSession()
+            || !(repeated || OF_UNFOLLOWED_CODE.containsAll(doubts));
     client.unsureSettings.follow(action, setsOtherwise);
     if (!client.currentValues.follow(footprint, repeated && !action.consequences.mayFail())) {
       doubts.add(Doubt.CURRENT_VALUE);
@@ -186,10 +187,6 @@ public final class Doubts {
     if (setsOtherwise && effects.changesSession() && effects.generation.peeksAtSequences) {
       client.currentValues.forget("");
     }
-  }
-
-  private static List<Doubt> upsetting(Set<Doubt> doubts) {
-    return doubts.isEmpty() ? List.of() : doubts.stream().filter(UPSETTING::contains).toList();
   }
 
   private Consequences consequencesOf(Footprint footprint) {
@@ -202,6 +199,7 @@ public final class Doubts {
     return footprint.argumentsInDoubt
         ? new Consequences(
             found.mayFail() || Consequences.mayRaise(effects),
+            true,
             found.sequences(),
             effects.changesSession())
         : found;

@@ -35,6 +35,11 @@ public final class UnsureSettings {
               + "|max_parallel|parallel|tcp)(_.*)?|application_name|synchronous_commit|plan_cache_mode"
               + "|constraints|restrict_nonsystem_relation_kind");
 
+  /** The start of a command, and not a piece of an UPDATE. */
+  private static final Pattern SETS =
+      Pattern.compile(
+          "(?i)^(re)?set\\s+((local|session)\\s+)?(role|authorization|time\\s*zone|search_path|\\w+style)\\b");
+
   private static final Set<String> CONDITIONS = Tokens.words("from where case coalesce");
 
   /** One command or call. {@code sure} is true if each run of its statement does just the same. */
@@ -105,7 +110,7 @@ public final class UnsureSettings {
                   && it.value(arguments).isPresent());
       changes.add(change(it, arguments, sure && it.name(arguments).isPresent()));
     }
-    if (effects.changesSession()) {
+    if (effects.changesSession() || effects.isOpaque()) {
       Stream.concat(
               effects.routines().stream().map(Catalog.Routine::body),
               IntStream.range(0, sql.is(0, "do") ? sql.size() : 0).mapToObj(sql::string))
@@ -121,7 +126,12 @@ public final class UnsureSettings {
             .filter(i -> i == 0 || code.isAny(i - 1, Tokens.BEFORE_COMMAND))
             .mapToObj(i -> SetCommand.of(code.from(i)))
             .flatMap(Optional::stream);
-    return Stream.concat(commands, SetConfigCall.in(code).stream());
+    Stream<SetCommand> dynamic =
+        IntStream.range(0, code.has("execute") ? code.size() : 0)
+            .mapToObj(code::string)
+            .filter(SETS.asPredicate())
+            .flatMap(it -> SetCommand.of(Tokens.of(it)).stream());
+    return Stream.concat(Stream.concat(commands, dynamic), SetConfigCall.in(code).stream());
   }
 
   /** A name that is put together is a custom one if one of its strings has a dot. */

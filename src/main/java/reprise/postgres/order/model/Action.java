@@ -401,6 +401,18 @@ public final class Action {
         && !NO_SAVEPOINT.matcher(call.statement.text()).find();
   }
 
+  /**
+   * Whether it is a write that a made-up value may fail, and whose taint covers all its rows. Its
+   * transaction can then go on without it.
+   */
+  public boolean mayBeLeftOut() {
+    return consequences.mayBeUnfit()
+        && (verb == Verb.QUERY || verb == Verb.DATA)
+        && !(failed || tooLate || exportsSnapshot())
+        && Mends.canUndo(footprint.effects)
+        && (footprint.argumentsInDoubt || !footprint.effects.early().doubts.isEmpty());
+  }
+
   private boolean exportsSnapshot() {
     return footprint.effects.session.exportsSnapshot && !failed;
   }

@@ -493,7 +493,7 @@ public final class Stamper {
     if (step.directions.action == Directions.Action.RUN
         && step.check == Request.Check.UNDECIDABLE
         && action.transaction.block
-        && action.onlyUsesItsSession()) {
+        && (action.onlyUsesItsSession() || action.mayBeLeftOut())) {
       step.directions.flags.add(Directions.Flag.UNDONE);
     }
     if (footprint.mayMeetBadRow() && !action.mayBeTried()) {

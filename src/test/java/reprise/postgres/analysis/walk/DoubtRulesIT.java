@@ -44,6 +44,9 @@ final class DoubtRulesIT {
       CREATE FUNCTION version(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
       CREATE AGGREGATE sum(text) (sfunc = textcat, stype = text);
       CREATE TABLE guarded (id int PRIMARY KEY); CREATE POLICY seen ON guarded USING (see(id));
+      CREATE TABLE account (id int PRIMARY KEY, n int CHECK (n >= 0));
+      CREATE FUNCTION tenant() RETURNS int LANGUAGE sql AS 'SELECT set_config(''a.t'', max(id)::text, true)::int FROM route';
+      CREATE FUNCTION keep(int) RETURNS text LANGUAGE sql AS 'SELECT set_config(''a.t'', $1::text, true)';
       CREATE TABLE shift (starts timestamptz, ends timestamptz, seen timestamptz, CHECK (starts < ends));
       """;
 
@@ -109,6 +112,9 @@ final class DoubtRulesIT {
           exact | SELECT FROM see(1), parcel p, route r
           exact | SELECT see(p.n) FROM parcel p JOIN route r ON r.id = p.route
           doubt | SELECT set_config('a.b', note, false) FROM parcel
+          doubt | SELECT keep(n) FROM parcel
+          exact | SELECT FROM parcel p JOIN route r ON r.id = p.route WHERE r.n = tenant()
+          doubt | INSERT INTO log VALUES (ids(), generate_series(1, 9))
           doubt | SELECT setval('tag_id_seq', n) FROM parcel
           exact | SELECT set_config('a.b', note, false) FROM parcel WHERE id = 1
           exact | SELECT set_config('a.b', note, false) FROM parcel ORDER BY id
@@ -156,6 +162,9 @@ final class DoubtRulesIT {
           one order | UPDATE route SET n = n + n / 2 + NEW.n WHERE id = NEW.route;
           one order | UPDATE route SET n = n + NEW.n, other = n WHERE id = NEW.route;
           one order | UPDATE route SET f = f + NEW.n WHERE id = NEW.route;
+          one order | UPDATE account SET n = n + NEW.n WHERE id = NEW.route;
+          any order | UPDATE account SET n = n + 1 WHERE id = NEW.route;
+          any order | INSERT INTO log VALUES (tenant(), NEW.n);
           one order | UPDATE watched SET n = n + NEW.n WHERE id = NEW.route;
           any order | UPDATE watched SET other = other + NEW.n WHERE id = NEW.route;
           one order | UPDATE route SET n = NEW.n WHERE id = NEW.route;
