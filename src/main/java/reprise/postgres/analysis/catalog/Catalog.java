@@ -119,6 +119,7 @@ public record Catalog(
    * @param fill its default or generating expression, or empty
    * @param derived true if it is computed from other columns
    * @param checked true if its type has a domain's check. Captures before format 6 do not say.
+   * @param always true if it is an identity that is GENERATED ALWAYS. Those before 10 do not say.
    */
   public record Column(
       String name,
@@ -127,9 +128,11 @@ public record Catalog(
       boolean deterministic,
       String fill,
       boolean derived,
-      Boolean checked) {
+      Boolean checked,
+      Boolean always) {
     public Column {
       checked = Objects.requireNonNullElse(checked, false);
+      always = Objects.requireNonNullElse(always, false);
       fill = PasswordMask.maskIfOutgoing(fill);
     }
   }

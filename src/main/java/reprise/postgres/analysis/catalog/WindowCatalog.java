@@ -237,7 +237,7 @@ final class WindowCatalog {
   }
 
   static Catalog.Column column(String name, String fill, boolean derived) {
-    return new Catalog.Column(name, 0, 0, true, fill, derived, false);
+    return new Catalog.Column(name, 0, 0, true, fill, derived, false, false);
   }
 
   private static <C, T> List<T> clauses(

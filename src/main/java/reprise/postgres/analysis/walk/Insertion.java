@@ -43,8 +43,20 @@ public final class Insertion {
         || (insert.rows() == null && !insert.conditions().isEmpty());
   }
 
+  /**
+   * Whether it may give an identity a value that the server ignores or refuses. A client's own
+   * refusal is recorded, and one that code catches is not.
+   */
+  boolean defies(Catalog.Column column, boolean isCode) {
+    boolean heedless =
+        insert.overridesUser()
+            ? Writes.isIdentity(column)
+            : column.always() && isCode && insert.rows() != null && !insert.overridesSystem();
+    return heedless && mayGive(column.name());
+  }
+
   /** Whether it may give the column a value other than DEFAULT. */
-  boolean mayGive(String column) {
+  private boolean mayGive(String column) {
     return (rows.isEmpty() || columns.isEmpty())
         ? insert.columns().isEmpty() || insert.columns().contains(column)
         : columns.contains(column) && givesSometimes(column);

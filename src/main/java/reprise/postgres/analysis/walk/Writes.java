@@ -84,10 +84,9 @@ public final class Writes {
       analysis.selections.ofWritten(effects.accesses.getLast());
     }
     for (Catalog.Column column : table.filled()) {
-      effects.generation.defiesIdentity |=
-          insertion.insert.overridesUser()
-              && isIdentity(column)
-              && insertion.mayGive(column.name());
+      if (insertion.defies(column, keys.scope().context.nested())) {
+        defyIdentity();
+      }
       boolean omitted = insertion.mayOmit(column.name());
       boolean given = insertion.givesSometimes(column.name());
       if (column.derived() || omitted) {
@@ -144,6 +143,10 @@ public final class Writes {
         assigned
             | triggers.assigned(Catalog.Trigger.UPDATE)
             | table.maskWhere(Catalog.Column::derived);
+    long strict = table.maskWhere(Catalog.Column::always) & ~table.maskWhere(it -> !it.always());
+    if (!own && assigned != Table.ALL && (assigned & strict) != 0) {
+      defyIdentity();
+    }
     boolean moves = !table.keepsRowsInPlace(changes);
     add(
         table,
@@ -191,7 +194,23 @@ public final class Writes {
     delete(table, RowReach.ANY, Table.ALL, Table.ALL, false);
     add(table, Effects.Mode.INSERT, RowReach.ANY, Table.ALL, 0, Table.ALL, false);
     table.filled().forEach(column -> fill(table, column));
+    if (table.filled().stream().anyMatch(Writes::isIdentity) && overridesUser()) {
+      defyIdentity();
+    }
     follow(table, Catalog.Trigger.INSERT);
+  }
+
+  /** A replay's identities are plain defaults, which take any value. */
+  private void defyIdentity() {
+    effects.generation.defiesIdentity = true;
+    effects.doubts.add(Doubt.GENERATED);
+  }
+
+  /** Whether the statement, or the code that it has reached, says OVERRIDING USER VALUE. */
+  private boolean overridesUser() {
+    return effects.command.has("overriding", "user")
+        || effects.code.routines.stream()
+            .anyMatch(it -> Tokens.of(it.body()).has("overriding", "user"));
   }
 
   /** Takes in those columns' defaults. */

@@ -45,6 +45,7 @@ final class GivenValues {
   /** {@code setter} is the name of {@code set_config}, or of what stands for it. */
   static void send(
       ReplayConnection link, Directions directions, String setter, Pipe.Listener listener) {
+    link.givenClock = directions.inputs.now == 0 ? link.givenClock : directions.inputs.now;
     send(link, directions.inputs.now, directions.inputs.given, setter, listener);
   }
 
@@ -55,6 +56,17 @@ final class GivenValues {
     }
   }
 
+  /** Follows a client's RESET ALL, for what its commit may yet run. SET takes no snapshot. */
+  static void restoreClock(ReplayConnection link) {
+    if (link.givenClock != 0) {
+      link.send("SET LOCAL reprise.now = '" + time(link.givenClock) + "'", List.of(), Pipe.UNHEARD);
+    }
+  }
+
+  private static String time(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
+  }
+
   private static void send(
       ReplayConnection link, long now, List<Given> given, String setter, Pipe.Listener listener) {
     boolean setsClock = now != 0;
@@ -62,7 +74,7 @@ final class GivenValues {
       List<Given> part = given.subList(from, Math.min(given.size(), from + MOST_AT_ONCE));
       var arguments = new ArrayList<String>(1 + 3 * part.size());
       if (setsClock) {
-        arguments.add(Instant.EPOCH.plus(now, ChronoUnit.MICROS).toString());
+        arguments.add(time(now));
       }
       for (Given it : part) {
         arguments.add(SessionSetup.bytea(it.relation()));

@@ -66,6 +66,9 @@ public final class ReplayConnection implements Wire.Handler {
   /** Whether those of the replay's own statements that take arguments stay prepared. */
   boolean keepsOwnStatements;
 
+  /** The time that a statement was last given, or 0. */
+  long givenClock;
+
   final UnnamedPortals portals = new UnnamedPortals();
 
   /**

@@ -30,6 +30,7 @@ public final class ReplayShape {
   final String savepoint;
 
   final boolean resetsUser;
+  final boolean resetsAll;
   final boolean isBlock;
   final boolean canBeExplained;
 
@@ -93,6 +94,7 @@ public final class ReplayShape {
     setting =
         SetCommand.of(sql).filter(it -> it.form() != SetCommand.Form.FROM_CURRENT).orElse(null);
     amendments = AmendedCommands.around(sql);
+    resetsAll = sql.is(0, "reset", "all");
     resetsUser = SessionSetup.resetsUser(sql);
     canBeExplained =
         (verb == Verb.QUERY || verb == Verb.DATA)

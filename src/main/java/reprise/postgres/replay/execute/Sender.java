@@ -93,6 +93,7 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
         && !shape.needsAnswer
         && !shape.setsByName
         && shape.amendments.isEmpty()
+        && !shape.resetsAll
         && !setsOwnSetting(shape)
         && (shape.inline || work.call().arguments().isEmpty())
         && !work.call().statement().resultFormats().contains(1);
@@ -340,6 +341,9 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
       link.sendCopy(CopyData.decode(directions.inputs.copyData), attempt::copyPiece);
     }
     GivenValues.takeBack(link, directions, attempt.ticket.databaseName().setter());
+    if (shape.resetsAll) {
+      GivenValues.restoreClock(link);
+    }
     if (shape.setsByName) {
       takeBackTimeouts(call);
     }

@@ -106,6 +106,7 @@ public sealed interface Command {
       List<String> columns,
       boolean marksDefaults,
       boolean overridesUser,
+      boolean overridesSystem,
       @Nullable Command rows,
       OnConflict onConflict,
       List<Assignment> assignments,

@@ -140,6 +140,7 @@ final class Statements {
                     columns,
                     sql.from(direction).has("default"),
                     false,
+                    false,
                     null,
                     Command.OnConflict.FAIL,
                     List.of(),

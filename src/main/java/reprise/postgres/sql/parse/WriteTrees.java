@@ -55,6 +55,7 @@ record WriteTrees(QueryTrees queries) {
             .toList(),
         false,
         node.USER() != null,
+        node.SYSTEM() != null,
         node.select_stmt() == null
             ? new Command.Query(new Command.Values(List.of(List.of())))
             : queries.query(node.select_stmt()),

@@ -67,7 +67,7 @@ WITH RECURSIVE spaces AS (
     WINDOW same AS (PARTITION BY name)) judged
   WHERE matters
 ), columns AS (
-  SELECT attrelid, attnum, attname, attgenerated, casts, checks,
+  SELECT attrelid, attnum, attname, attgenerated, attidentity, casts, checks,
     base AS type,
     coalesce(o.collisdeterministic, true)
       AND (alike OR needs_modifier AND greatest(atttypmod, modifier) >= 0) AS deterministic,
@@ -84,7 +84,7 @@ WITH RECURSIVE spaces AS (
 ), column_lists AS (
   SELECT attrelid AS listed, json_agg(json_build_object('name', attname, 'number', attnum,
       'type', type::bigint, 'deterministic', deterministic, 'fill', fill,
-      'derived', attgenerated <> '', 'checked', checks IS NOT NULL) ORDER BY attnum) AS column_list,
+      'derived', attgenerated <> '', 'checked', checks IS NOT NULL, 'always', attidentity = 'a') ORDER BY attnum) AS column_list,
     string_agg(DISTINCT casts, ';') AS column_casts, string_agg(DISTINCT checks, ';') AS column_checks
   FROM columns GROUP BY 1
 ), ancestor_lists AS (

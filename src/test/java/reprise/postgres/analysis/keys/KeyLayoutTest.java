@@ -59,6 +59,6 @@ class KeyLayoutTest {
   private static KeyLayout layout(int size) {
     return new KeyLayout(
         Collections.nCopies(
-            size, new Catalog.Column("c", 1, ValueType.BIGINT, true, "", false, false)));
+            size, new Catalog.Column("c", 1, ValueType.BIGINT, true, "", false, false, false)));
   }
 }
