@@ -289,7 +289,9 @@ public final class Ordering {
     if (resolved != null) {
       transaction.closing = Math.max(transaction.closing, resolved.preparedAt() + 1);
     }
-    if (transaction.prepares != null) {
+    if (transaction.prepares != null && transaction.prepares.isOrphan()) {
+      scheduleOrphan(transaction, close);
+    } else if (transaction.prepares != null) {
       // Its deferred checks may have waited for locks.
       timeline.at(client.line, transaction.answered(), close);
     } else if (resolved != null && resolved.commits() && !first.sees(resolved.xid())) {
@@ -305,6 +307,20 @@ public final class Ordering {
     } else {
       timeline.at(client.line, transaction.closing, close);
     }
+  }
+
+  /** It may have committed past the gateways, which must find its locks free. */
+  private void scheduleOrphan(CapturedTransaction first, Runnable prepare) {
+    var second = new CapturedTransaction(first.client);
+    second.resolves = first.prepares;
+    second.end = first.end;
+    second.closing = first.deferred.isEmpty() ? first.closing : first.answered();
+    second.complete();
+    timeline.at(first.client.line, second.closing, prepare);
+    timeline.at(
+        first.client.line,
+        second.closing,
+        () -> failures.then(first.client, false, () -> stamper.close(second)));
   }
 
   private void scheduleBypass(long xid) {

@@ -26,6 +26,7 @@ import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.PendingStep;
 import reprise.postgres.order.model.TouchSet;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.result.NoticeDigest;
 import reprise.postgres.result.Warnings;
 import reprise.postgres.sql.text.SetCommand;
@@ -80,7 +81,6 @@ final class Assembler {
       transaction.committed = transaction.prepares != null && transaction.prepares.commits();
       last.end = transaction.prepares == null ? last.end : transaction.prepares.preparedAt();
     }
-    transaction.keepsSettings = transaction.committed || transaction.prepares != null;
     transaction.commitNotices = last.commitNotices;
     transaction.commitWarnings = last.commitWarnings;
     var statements = new ArrayList<Effects>(records.size());
@@ -93,6 +93,13 @@ final class Assembler {
       ofTexts.add(schemas.getLast().effects(record.statement.text()));
       statements.add(ofTexts.getLast().in(record));
     }
+    if (last.is(Exchange.Flag.PREPARES)
+        && transaction.prepares == null
+        && statements.stream().anyMatch(Assembler::maySet)) {
+      // A plain rollback would undo its SETs.
+      transaction.prepares = TwoPhaseCommits.Pair.orphan(last);
+    }
+    transaction.keepsSettings = transaction.committed || transaction.prepares != null;
     // A command such as VACUUM may follow empty statements, and cannot run in a block.
     transaction.block =
         statements.getLast().verb().commitsUnseen()
@@ -135,6 +142,10 @@ final class Assembler {
             && transaction.committingCall == null
         ? null
         : transaction;
+  }
+
+  private static boolean maySet(Effects statement) {
+    return statement.setCommand().isPresent() || statement.changesSession() || statement.isObscure();
   }
 
   /**
