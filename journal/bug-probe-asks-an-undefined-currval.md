@@ -8,6 +8,6 @@
 
 **Cost.** Two more probes for each sequence until the session's first draw from it. Behind a pooler, where code may deallocate, and for tables whose name many share, they always run.
 
-**Left.** The `DO` needs PL/pgSQL, and cannot run behind a suspended portal. Only scans are noticed then.
+**Left.** The `DO` needs PL/pgSQL. Only scans are noticed then.
 
 **Test.** `proxy/probe-fails-a-write-that-reads-its-sequence`.

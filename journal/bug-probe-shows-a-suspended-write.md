@@ -8,6 +8,6 @@
 
 **Cost.** Such a statement's probe asks for all its parts.
 
-**Left.** Where code may deallocate, probes are parsed each time, which still begins a command.
+[A later fix](bug-probes-behind-a-suspended-write.md) covers code that may deallocate.
 
 **Test.** `proxy/write-behind-a-suspended-write-changes-more`.

@@ -16,3 +16,13 @@ From PostgreSQL 17 on, `event_triggers = off` mutes any trigger. Where nobody ca
 **Cost.** A larger catalog query for each piece. Not timed.
 
 **Tests.** `security/always-event-trigger-gives-code-the-admins-rights`, `new-body-of-an-indexed-function-runs-as-the-admin`, `overload-is-not-run-for-the-admins-index`.
+
+## A second look at the reader's URL
+
+| Way | Why not |
+|---|---|
+| Refuse it unless an option names the risk | The open case has just the roles that the guide allows, as `_upgrade-guide.sh` and `capture/first-large-object-fails-the-stop` do. No rule refuses one and starts the others. |
+| Confine the query to a role that the reader has | Such a role is `pg_read_all_data`, which is the right at stake. |
+| `COPY table TO`, which plans nothing | It is the one way that runs no code. It needs digests on the client, and gives no `xmin`, on which generated values and the search for bypassing writes rest. |
+
+None was built.

@@ -86,6 +86,10 @@ public final class DrawQueries {
       boolean mayTry,
       Consumer<Frame> failed,
       BiConsumer<Long, Probes.Drawn> found) {
+    if (probes.keepsCommand() && (ofTarget != null || !defined.containsAll(sequences))) {
+      // To try currval first would begin a command, so these draws stay unknown.
+      return;
+    }
     if (ofTarget == null && sequences.size() <= FEW_SEQUENCES) {
       for (int i = 0; mayTry && i < sequences.size(); i++) {
         tryDraws(

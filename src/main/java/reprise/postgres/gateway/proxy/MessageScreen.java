@@ -68,7 +68,7 @@ final class MessageScreen {
     } else if (!begun) {
       text = text == null ? textOf(next, recorder) : text;
       if (text != null && !begin(text, next.type() == 'Q')) {
-        recorder.foresee(false);
+        recorder.foresee(new SessionRecorder.Next(next.type(), false));
         return false;
       }
     }
@@ -77,16 +77,17 @@ final class MessageScreen {
       return false;
     }
     if (recorder.isUndecided()) {
-      // A Sync or another statement's snapshot hides a probe's.
       StatementShapes.Shape shape = obstacle == null ? recorder.batch.shapeOf(next) : null;
-      recorder.foresee(next.type() == 'S' || (shape != null && shape.verb().isProbed()));
+      recorder.foresee(
+          new SessionRecorder.Next(next.type(), shape != null && shape.verb().isProbed()));
     }
     return obstacle() != null || !asksFirst(next);
   }
 
   /** Why the session cannot be recorded from its next message on, if so. */
   @Nullable Loss obstacle() {
-    return obstacle != null ? Loss.unrecordable(obstacle) : worker.commons.veto().inForce();
+    String cause = obstacle != null ? obstacle : recorder.obstacle;
+    return cause != null ? Loss.unrecordable(cause) : worker.commons.veto().inForce();
   }
 
   /** Set if the next message is a Query that can be read. */

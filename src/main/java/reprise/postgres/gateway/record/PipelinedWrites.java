@@ -35,6 +35,7 @@ public final class PipelinedWrites {
   public boolean admits(Frame next) {
     ProbedExecution running = recorder.running;
     return running != null
+        && !running.withholdsProbe()
         && statements < MAX_STATEMENTS
         && !recorder.pipe.awaitsReady()
         && !recorder.sessionLog.transaction.isAborted()

@@ -37,6 +37,7 @@ public final class ProbedExecution {
   private long startedNanos;
   private @Nullable SequenceProbes draws;
   private @Nullable SnapshotPin pin;
+  private @Nullable WithheldProbe withheld;
 
   private @Nullable ProbedExecution displaced;
 
@@ -261,7 +262,8 @@ public final class ProbedExecution {
         rules.isProbed()
             || rules.isProbedBehind()
             || (sessionLog.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
-    if (probed && execute.maxRows() > 0 && mayReturnRows()) {
+    boolean maySuspend = probed && execute.maxRows() > 0 && mayReturnRows();
+    if (maySuspend) {
       recorder.probes.keepCommand(
           recorder.recording.hazards.sequences().countable(), failed(piece));
     } else {
@@ -282,10 +284,28 @@ public final class ProbedExecution {
       pipe.send(new Frontend.Close(true, execute.portal()), listener(piece, _ -> stepDone(piece)));
     }
     if (probed && !closes && shape.mayCommit() && !sessionLog.inBlock) {
-      recorder.undecided = harmless -> probeAfterIf(harmless, piece);
+      recorder.undecided = next -> probeAfterIf(next.hidesASnapshot(), piece);
+    } else if (maySuspend && isUnderWay() && (draws != null || writesRows())) {
+      withheld =
+          new WithheldProbe(recorder, writesRows(), () -> probeAfter(piece), () -> stepDone(piece));
+      recorder.undecided = this::foresee;
     } else if (probed) {
       probeAfter(piece);
     }
+  }
+
+  boolean withholdsProbe() {
+    return withheld != null && !withheld.isDecided();
+  }
+
+  private void foresee(SessionRecorder.Next next) {
+    if (withheld != null) {
+      withheld.foresee(next);
+    }
+  }
+
+  private boolean writesRows() {
+    return verb() == Verb.DATA && shape.storesRows();
   }
 
   private boolean mayReturnRows() {
@@ -658,6 +678,9 @@ public final class ProbedExecution {
       probeAfter(piece);
       pipe.flush();
     }
+    if (withheld != null) {
+      withheld.answered(frame.type() == 's');
+    }
     stepDone(piece);
   }
 
@@ -673,6 +696,7 @@ public final class ProbedExecution {
 
   private void end() {
     stepsLeft = 0;
+    withheld = null;
     limit.stop();
     recorder.release(this);
   }

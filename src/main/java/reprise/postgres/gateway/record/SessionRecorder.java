@@ -47,6 +47,18 @@ public final class SessionRecorder {
   private static final OutgoingMessage CLIENT_SYNC =
       new OutgoingMessage(Frontend.Signal.SYNC, OutgoingMessage.Audience.CLIENT);
 
+  /** The client's next message: its type, and whether it is of a statement that is probed. */
+  public record Next(char type, boolean isProbed) {
+    boolean beginsCommand() {
+      return SessionRecorder.beginsCommand(type);
+    }
+
+    /** A Sync or another statement's snapshot hides a probe's. */
+    boolean hidesASnapshot() {
+      return type == 'S' || isProbed;
+    }
+  }
+
   public final Recording recording;
 
   /** Whether it is from before the capture's first snapshot. */
@@ -69,8 +81,11 @@ public final class SessionRecorder {
   /** The session's latest value from each sequence. */
   final Map<Long, SequenceProbes.Last> lastDrawn = new HashMap<>(0);
 
-  /** A probe that waits to be told whether the client's next message allows it. */
-  @Nullable Consumer<Boolean> undecided;
+  /** A probe that waits to be told of the client's next message. */
+  @Nullable Consumer<Next> undecided;
+
+  /** Why no further probe may be sent in this transaction, if so. */
+  public @Nullable String obstacle;
 
   /** The query whose snapshot is being pinned. */
   @Nullable SnapshotPin binding;
@@ -194,12 +209,12 @@ public final class SessionRecorder {
     return undecided != null;
   }
 
-  /** Says whether the client's next message allows the probe that waits for it, if any does. */
-  public void foresee(boolean allows) {
-    Consumer<Boolean> probe = undecided;
+  /** Tells the probe that waits for the client's next message, if any does. */
+  public void foresee(Next next) {
+    Consumer<Next> probe = undecided;
     undecided = null;
     if (probe != null) {
-      probe.accept(allows);
+      probe.accept(next);
     }
   }
 
@@ -479,12 +494,16 @@ public final class SessionRecorder {
     }
   }
 
+  private static boolean beginsCommand(char type) {
+    return "PQFS".indexOf(type) >= 0;
+  }
+
   private void route(OutgoingMessage piece) {
     Frame frame = piece.frame();
     ProbedExecution justParsed = parsed;
     parsed = null;
     flushed = false;
-    if ("PQFS".indexOf(frame.type()) >= 0) {
+    if (beginsCommand(frame.type())) {
       probes.endCommand();
     }
 

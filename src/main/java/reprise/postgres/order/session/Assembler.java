@@ -145,7 +145,9 @@ final class Assembler {
   }
 
   private static boolean maySet(Effects statement) {
-    return statement.setCommand().isPresent() || statement.changesSession() || statement.isObscure();
+    return statement.setCommand().isPresent()
+        || statement.changesSession()
+        || statement.isObscure();
   }
 
   /**
