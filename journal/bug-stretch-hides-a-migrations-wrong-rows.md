@@ -8,8 +8,10 @@
 
 **Fix.** On a changed server, `RerunRows` holds the second database against production's row changes, right after each such transaction of the slice. What no row change shows is an untested part if the change may reach its statement.
 
+The first fix forgot a stretch that is resumed behind such a transaction, which was `consistent` again. Those of lost attempts are now checked too.
+
 **Options that lost.** Writing production's rows over the rerun's would give `regressions`, but would spoil the expected rows of any migration that retypes a column after it has written it. Taking the second database on to the capture's end misses rows that are overwritten later.
 
 **Cost.** One look-up for each row that such a transaction wrote. The verdict is `inconclusive` and names the row, where a whole replay says `regressions`.
 
-**Test.** `slices/stretch-hides-a-migrations-wrong-rows`.
+**Tests.** `slices/stretch-hides-a-migrations-wrong-rows` and `slices/resumed-stretch-hides-a-migrations-wrong-rows`.

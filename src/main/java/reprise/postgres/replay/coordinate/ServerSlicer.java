@@ -406,6 +406,10 @@ final class ServerSlicer implements Slicer.Resuming {
     }
     TableMapping layout = early ? AdvancingDatabase.layoutAt(database, cuts, end) : null;
     boolean unknown = layout != null && end > cuts.reach();
+    // A lost attempt's schema changes count too, which this one has only run on its way.
+    long first = Optional.ofNullable(info.slice()).map(Slice::from).orElse(1L);
+    List<Redefinition> checked =
+        finish.ticket().unchanged() ? List.of() : cuts.redefinitions(first, end);
     var reruns =
         new RerunRows(
             cuts,
@@ -414,18 +418,18 @@ final class ServerSlicer implements Slicer.Resuming {
             info.triesASlice());
     Rerun rerun =
         (scratch, change, redefiner) -> {
-          if (finish.ticket().unchanged() || change.commit() < slice.from()) {
-            redefiner.run(change);
-          } else {
+          if (checked.contains(change)) {
             countWritesFromNow(scratch);
             reruns.check(scratch, change.xid(), redefiner.run(change));
+          } else {
+            redefiner.run(change);
           }
         };
     TableDigests expected =
         layout != null && unknown
             ? new Contents(database, base(database, cuts.capture).last(), layout, Set.of())
                 .digests()
-            : expectedAt(database, cuts, end, info, rerun);
+            : expectedAt(database, cuts, end, info, rerun, checked.isEmpty());
     reruns.untested.forEach(part -> loop.call(() -> runs.leaveUntested(info.run(), part)));
     FinalState state =
         finish
@@ -449,7 +453,6 @@ final class ServerSlicer implements Slicer.Resuming {
               "the stretch's rows were not compared, since it ends behind an obstacle: "
                   + cuts.index.obstacle().orElseThrow());
     }
-    long first = Optional.ofNullable(info.slice()).map(Slice::from).orElse(1L);
     if (slice.from() > first) {
       state =
           state.noting(
@@ -479,12 +482,12 @@ final class ServerSlicer implements Slicer.Resuming {
   }
 
   private TableDigests expectedAt(
-      Database database, Cuts cuts, long end, RunInfo info, Rerun rerun) {
+      Database database, Cuts cuts, long end, RunInfo info, Rerun rerun, boolean mayForecast) {
     if (end == cuts.end) {
       return base(database, cuts.capture).last();
     }
     String forecast = database.text("TABLE reprise.expected");
-    return forecast.isEmpty()
+    return forecast.isEmpty() || !mayForecast
         ? inScratchAt(cuts, end, info, rerun, (scratch, approach) -> approach.digests(scratch))
         : Json.MAPPER.readValue(forecast, TableDigests.class);
   }
