@@ -17,8 +17,14 @@ public record CopyData(String name, int pieces, byte[] rest, boolean relativeTim
   /** Data that has no pieces, and does not start like this, is stored as it is. */
   private static final byte[] MARK = "\0reprise copy\0".getBytes(US_ASCII);
 
+  private static final String KEYS = "postgres/copy/";
+
   public static String key(String name, int piece) {
-    return "postgres/copy/" + name + "/" + piece;
+    return KEYS + name + "/" + piece;
+  }
+
+  public static boolean isKey(String key) {
+    return key.startsWith(KEYS);
   }
 
   public static byte[] pack(ByteWriter piece) {

@@ -69,6 +69,7 @@ final class Salvage {
   private final String folder;
   private final Progress progress;
   private final Remains remains;
+  private final StoredPieces pieces;
   private final EndState ending;
   private final long began;
 
@@ -83,6 +84,7 @@ final class Salvage {
     remains =
         Remains.read(loop, vault, capture.folder())
             .orElseThrow(() -> Salvaged.nothing(capture, "its stop kept no raw streams"));
+    pieces = StoredPieces.among(remains.keys(), loop, vault, capture.folder());
     ending = EndState.CODEC.decode(loop.require(vault, capture.folder(), End.KEY));
   }
 
@@ -119,6 +121,7 @@ final class Salvage {
         capture.folder(),
         folder,
         remains.keys().stream()
+            .filter(key -> !pieces.isLost(key))
             .filter(key -> !key.equals(End.KEY) && (limit == null || !key.equals(Sequences.KEY)))
             .filter(key -> !onPrefix || !key.equals(RowLog.SEAL)));
     if (prefix != null && onPrefix) {
@@ -304,7 +307,7 @@ final class Salvage {
   }
 
   private StreamRepair repair(String stream, long until, Consumer<Exchange> out) {
-    var repair = new StreamRepair(until, out);
+    var repair = new StreamRepair(until, pieces, out);
     Optional<SealedStream> sealed = loop.call(() -> SealedStream.read(vault, raw, stream));
     List<String> keys =
         sealed

@@ -40,6 +40,7 @@ final class StreamRepair {
   long outage = Long.MAX_VALUE;
 
   private final long until;
+  private final StoredPieces pieces;
   private final Consumer<Exchange> out;
   private final Map<Long, Followed> sessions = new TreeMap<>();
   private final LongSet interrupted = new LongOpenHashSet();
@@ -48,7 +49,8 @@ final class StreamRepair {
   private int endedByServer;
 
   /** It leaves out the transactions that began at {@code until} or later. */
-  StreamRepair(long until, Consumer<Exchange> out) {
+  StreamRepair(long until, StoredPieces pieces, Consumer<Exchange> out) {
+    this.pieces = pieces;
     this.until = until;
     this.out = out;
   }
@@ -93,6 +95,12 @@ final class StreamRepair {
               : session.open.getFirst().start;
       interrupt(id, since);
       lapses.add(new Lapse(since, record.start));
+      return;
+    }
+    if (pieces.lacksDataOf(record)) {
+      long since = (session.open.isEmpty() ? record : session.open.getFirst()).start;
+      interrupt(id, since);
+      lapses.add(new Lapse(since, Long.MAX_VALUE));
       return;
     }
     if (record.type == Exchange.Type.GOODBYE) {
