@@ -32,7 +32,7 @@ record Chain(String run, String head, long from) {
   /** Empty if the folder has no checkpoint yet. */
   static CompletableFuture<Optional<Chain>> latest(RunFolder folder, long from) {
     return folder
-        .lastKey(RunFolder.CHECKPOINTS)
+        .lastKeptKey(RunFolder.CHECKPOINTS)
         .thenApply(key -> key.map(head -> new Chain(folder.run(), head, from)));
   }
 

@@ -186,8 +186,33 @@ record RunFolder(Env env, Vault vault, String run) {
         .thenApply(keys -> keys.isEmpty() ? Optional.empty() : Optional.of(keys.getLast()));
   }
 
+  /**
+   * As {@link #lastKey}, for a blob that is to be read. A writer that was killed may have reached
+   * only a recorder whose copy was then damaged. Nothing relies on that write, so it does not count.
+   */
+  CompletableFuture<Optional<String>> lastKeptKey(String kind) {
+    return keys(kind).thenCompose(this::lastKeptOf);
+  }
+
+  private CompletableFuture<Optional<String>> lastKeptOf(List<String> keys) {
+    if (keys.isEmpty()) {
+      return completedFuture(Optional.empty());
+    }
+    return Futures.retry(env, PATIENCE, () -> vault.get(vaultFolder(), vaultKey(keys.getLast()), 0))
+        .handle(
+            (found, error) ->
+                error == null
+                    ? found.isPresent()
+                    : Failure.codeOf(error) != Failure.Code.ONLY_COPY_LOST)
+        .thenCompose(
+            kept ->
+                kept
+                    ? completedFuture(Optional.of(keys.getLast()))
+                    : lastKeptOf(keys.subList(0, keys.size() - 1)));
+  }
+
   <T> CompletableFuture<Optional<T>> last(String kind, Codec<T> codec) {
-    return lastKey(kind)
+    return lastKeptKey(kind)
         .thenCompose(
             key ->
                 key.isEmpty()

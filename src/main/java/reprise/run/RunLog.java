@@ -79,7 +79,7 @@ public final class RunLog {
   /** Finds the last checkpoint, which the next one will follow. Fence its writer first. */
   public CompletableFuture<Optional<Checkpoint>> recover() {
     return folder
-        .lastKey(RunFolder.CHECKPOINTS)
+        .lastKeptKey(RunFolder.CHECKPOINTS)
         .thenCompose(
             last -> {
               if (last.isEmpty()) {
@@ -119,7 +119,7 @@ public final class RunLog {
   /** Hands over the samples that the saved timings lack, up to the recovered checkpoint. */
   public CompletableFuture<Done> recoverSamples(Consumer<byte[]> reader) {
     return folder
-        .lastKey(RunFolder.TIMINGS)
+        .lastKeptKey(RunFolder.TIMINGS)
         .thenCompose(
             last ->
                 samples.read(RunFolder.placeOf(last.orElse("")), RunFolder.placeOf(head), reader));

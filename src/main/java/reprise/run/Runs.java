@@ -456,7 +456,7 @@ public final class Runs {
 
   public CompletableFuture<Timings> timings(String run) {
     return folder(run)
-        .lastKey(RunFolder.TIMINGS)
+        .lastKeptKey(RunFolder.TIMINGS)
         .thenCompose(
             key -> key.map(folder(run)::timings).orElseGet(() -> completedFuture(Timings.none())));
   }

@@ -1,5 +1,10 @@
 package reprise.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.IntStream;
+import reprise.model.Failure;
+import reprise.sim.Machine;
+import reprise.vault.Vault;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +56,34 @@ class RunsTest {
     assertThat(sim.await(runs.result("no-result"))).isEmpty();
     sim.await(runs.delete("no-info"));
     assertThat(sim.await(vault.folders("run/"))).doesNotContain("run/no-info");
+  }
+
+  @Test
+  void aDamagedLastCheckpointCountsOnlyIfTwoRecordersHadIt() {
+    var vault = new SimVault(1);
+    Env env = vault.sim.client("user");
+    Vault client = Vaults.connect(env, vault.cluster);
+    var runs = new Runs(env, client);
+    var kept = new Checkpoint(standing(1), List.of(), List.of(), new Undecidable(List.of(), List.of()));
+    RunLog first = vault.sim.await(runs.claim("r"));
+    vault.sim.await(first.save(kept));
+    vault.settle();
+    byte[] blob = "never confirmed".getBytes(UTF_8);
+    vault.recorder(1).kill();
+    vault.recorder(2).kill();
+    vault.putOnOne(0, "run/r", RunFolder.key(RunFolder.CHECKPOINTS, first.term(), 2), blob);
+    vault.damage(0, blob);
+    vault.recorders.forEach(Machine::restart);
+    vault.settle();
+    RunLog second = vault.sim.await(runs.claim("r"));
+    assertThat(vault.sim.await(second.recover()).orElseThrow().standing()).isEqualTo(standing(1));
+
+    String confirmed = RunFolder.key(RunFolder.CHECKPOINTS, second.term(), 1);
+    byte[] other = "on three recorders".getBytes(UTF_8);
+    vault.sim.await(client.put("run/r", confirmed, other));
+    vault.settle();
+    IntStream.range(0, 3).forEach(recorder -> vault.damage(recorder, other));
+    vault.assertFails(Failure.Kind.REFUSED, "no good copy", second.recover());
   }
 
   @Test
