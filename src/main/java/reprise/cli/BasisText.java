@@ -15,18 +15,29 @@ final class BasisText {
 
   private BasisText() {}
 
+  /** Leaves the advice on clones out. */
+  static CompletableFuture<ObjectNode> json(CaptureSource source, CaptureStatus status) {
+    ObjectNode json = CaptureText.json(status);
+    return basisOf(source, status).thenAccept(basis -> basis.ifPresent(it -> addRowChanges(json, it, status))).thenApply(_ -> json);
+  }
+
   /** A capture whose base is damaged is shown without. */
+  private static CompletableFuture<Optional<Basis>> basisOf(CaptureSource source, CaptureStatus status) {
+    return source.basisOf(status.capture()).exceptionally(_ -> Optional.empty());
+  }
+
+  private static void addRowChanges(ObjectNode json, Basis basis, CaptureStatus status) {
+    String lost = status.rowChangesLost() != null ? status.rowChangesLost() : basis.rowChangesLost();
+    json.put("row_changes", basis.rowChanges() && lost == null).put("row_changes_lost", lost);
+  }
+
   static CompletableFuture<BaseCommand.Reply> add(
       CaptureSource source, CaptureStatus status, String text) {
     ObjectNode json = CaptureText.json(status);
-    return source
-        .basisOf(status.capture())
-        .exceptionally(_ -> Optional.empty())
+    return basisOf(source, status)
         .thenApply(
             basis -> {
-              basis.ifPresent(
-                  it ->
-                      json.put("row_changes", it.rowChanges() && status.rowChangesLost() == null));
+              basis.ifPresent(it -> addRowChanges(json, it, status));
               Basis.Target target = basis.map(Basis::recoverTo).orElse(null);
               if (target == null) {
                 return new BaseCommand.Reply(0, json, text);

@@ -124,8 +124,12 @@ final class CaptureCommands {
     CompletableFuture<Reply> run(Context context) {
       return captures(context)
           .stop(name, source(context), context.progress())
-          .thenApply(
-              capture -> made(capture, "clients must use a production URL of `reprise status`"));
+          .thenCompose(
+              capture -> {
+                Reply made = made(capture, "clients must use a production URL of `reprise status`");
+                return BasisText.json(source(context), new CaptureStatus(capture))
+                    .thenApply(json -> new Reply(made.exitCode(), json, made.text()));
+              });
     }
   }
 

@@ -1,5 +1,7 @@
 package reprise.postgres.connection;
 
+import java.net.NoRouteToHostException;
+import java.net.SocketTimeoutException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -101,8 +103,17 @@ public final class Database implements AutoCloseable {
       }
     } catch (SQLException error) {
       endWatch();
-      throw failure(error);
+      Failure failure = failure(error);
+      throw watch != null && isSilence(error)
+          ? Failure.failed(Failure.Code.LINK_LOST, Failure.describe(failure))
+          : failure;
     }
+  }
+
+  /** As in a partition. A server that is down refuses. */
+  private static boolean isSilence(SQLException error) {
+    return error.getCause() instanceof SocketTimeoutException
+        || error.getCause() instanceof NoRouteToHostException;
   }
 
   /** For a server that the work can do without. If it is away, {@code failed} is told why. */

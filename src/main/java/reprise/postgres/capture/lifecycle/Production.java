@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.changes.logical.RowLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,7 @@ public final class Production implements CaptureSource {
           return Optional.of(
               new Basis(
                   RowRecording.mayBeWhole(loop, vault, folder),
+                  RowLog.whyLost(loop, vault, folder).orElse(null),
                   point == null ? null : new Basis.Target(point.time(), point.lsn())));
         });
   }

@@ -18,6 +18,8 @@ public final class SnapshotAttempts {
   private static final int LEAST = 6;
   private static final Duration FIRST_REST = Duration.ofMillis(100);
   private static final Duration LONGEST_REST = Duration.ofSeconds(5);
+  private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
+  private static final Duration BETWEEN_LOGINS = Duration.ofSeconds(1);
 
   /** The relations that clients locked or changed under earlier tries. */
   public final Set<Long> contended = new ConcurrentSkipListSet<>();
@@ -59,12 +61,30 @@ public final class SnapshotAttempts {
   }
 
   public <T> T once(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
-    try (var reader = new SnapshotReader(url, folder, contended, patience)) {
+    try (var reader = open(url, folder)) {
       return work.apply(reader);
     } catch (Failure failure) {
       throw failure.code == Failure.Code.LINK_LOST
           ? new Overtaken(Failure.describe(failure))
           : failure;
+    }
+  }
+
+  /** A login that gets no answer is no try, since no client stood in its way. */
+  private SnapshotReader open(ServerUrl url, String folder) {
+    long first = System.nanoTime();
+    while (true) {
+      try {
+        return new SnapshotReader(url, folder, contended, patience);
+      } catch (Failure failure) {
+        if (failure.code != Failure.Code.LINK_LOST) {
+          throw failure;
+        } else if (System.nanoTime() - first > LONGEST_SILENCE.toNanos()) {
+          throw Failure.failed(url + ": the server has not answered for two minutes");
+        }
+        LOG.warn("trying again: {}", Failure.describe(failure));
+        loop.call(() -> Futures.sleep(loop.env(), BETWEEN_LOGINS));
+      }
     }
   }
 
