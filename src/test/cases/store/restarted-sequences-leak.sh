@@ -1,6 +1,5 @@
-# A job empties its table 3,000 times with RESTART IDENTITY, and a store node keeps an entry for each sequence that is gone. CONTROL=1 leaves RESTART IDENTITY out.
+# A job empties its table 3,000 times with RESTART IDENTITY, and each time a sequence is gone. CONTROL=1 leaves RESTART IDENTITY out.
 # Right: the heap does not grow with them. Promise: S5.
-# Cause: nothing removes a name from Ledger.sequences.
 . "$CASES_LIB"
 store
 jcmd=$(dirname "$("$(dirname "$REPRISE")/tools/find-java")")/jcmd

@@ -130,7 +130,7 @@ public final class CachingClient implements Storage {
   }
 
   @Override
-  public CompletableFuture<Long> nextValues(String sequence, int count) {
-    return store.nextValues(sequence, count);
+  public CompletableFuture<Long> nextValues(String sequence, int count, long snapshot) {
+    return store.nextValues(sequence, count, snapshot);
   }
 }

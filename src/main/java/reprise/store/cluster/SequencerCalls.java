@@ -89,8 +89,8 @@ final class SequencerCalls {
       Method.of(
           "store.nextValues",
           new Codec<>(
-              (it, out) -> out.string(it.sequence).varint(it.count),
-              in -> new Reserve(in.string(), in.smallVarint())),
+              (it, out) -> out.string(it.sequence).varint(it.count).varint(it.snapshot),
+              in -> new Reserve(in.string(), in.smallVarint(), in.varint())),
           Codec.LONG);
 
   static final Method<Done, Map<String, Long>> SEQUENCES =
@@ -201,7 +201,7 @@ final class SequencerCalls {
 
   record Settle(String incarnation, long snapshot, long transaction) {}
 
-  record Reserve(String sequence, int count) {}
+  record Reserve(String sequence, int count, long snapshot) {}
 
   record Attempt(String run, boolean first, String fault, long reached) {}
 

@@ -119,8 +119,8 @@ public final class StoreClient implements Storage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Long> nextValues(String sequence, int count) {
-    return sequencer.call(SequencerCalls.NEXT_VALUES, new SequencerCalls.Reserve(sequence, count));
+  public CompletableFuture<Long> nextValues(String sequence, int count, long snapshot) {
+    return sequencer.call(SequencerCalls.NEXT_VALUES, new SequencerCalls.Reserve(sequence, count, snapshot));
   }
 
   @Override

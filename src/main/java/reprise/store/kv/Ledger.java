@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +40,7 @@ public final class Ledger {
   private Conflicts conflicts = new Conflicts();
   private Windows windows = new Windows();
   private SchemaChanges schemaChanges = new SchemaChanges(List.of());
-  private final SortedMap<String, Long> sequences = new TreeMap<>();
+  private final Counters counters = new Counters();
 
   /** {@code firstNewPosition} is past every request that may be a repeat. */
   public record Attempt(long number, long firstNewPosition, @Nullable PlantedFault fault) {}
@@ -146,14 +144,18 @@ public final class Ledger {
     }
   }
 
-  public long nextValues(String sequence, int count) {
-    long last = sequences.getOrDefault(sequence, 0L);
+  public long nextValues(String sequence, int count, long snapshot) {
+    long last = counters.last(sequence);
+    if (last == 0 && snapshot < retention.horizon()) {
+      // It may have been forgotten, and would hand its values out again.
+      throw SnapshotTooOld.failure();
+    }
     decide(new LogRecord.SequenceAdvanced(sequence, last + count));
     return last + 1;
   }
 
   public Map<String, Long> sequences() {
-    return new TreeMap<>(sequences);
+    return counters.all();
   }
 
   public void advanceSequences(Map<String, Long> last) {
@@ -234,7 +236,7 @@ public final class Ledger {
     run = null;
     conflicts = new Conflicts();
     windows = new Windows();
-    sequences.clear();
+    counters.replaceAll(Map.of());
     schemaChanges = new SchemaChanges(List.of(timestamp));
     LogRecord.Origin origin = origin(true);
     beginAt(origin);
@@ -378,6 +380,10 @@ public final class Ledger {
         forgetConflictsUpTo(keptKeys.since());
         for (WriteSet.TableWrites writes : commit.writes().tables()) {
           schemaChanges.noteWrite(writes.table(), commit.timestamp());
+          // A replay draws no values, and may be rewound.
+          if (writes.table().equals(Storage.CATALOG) && commit.position() == LogRecord.NO_TICKET) {
+            counters.noteCatalogWrites(writes, commit.timestamp());
+          }
         }
         if (run != null) {
           run.apply(commit);
@@ -387,6 +393,7 @@ public final class Ledger {
       case LogRecord.Loaded load -> {
         attemptLive = false;
         run = null;
+        counters.keepAll();
         retention = new Retention(load.timestamp(), false);
         forgetConflictsUpTo(load.timestamp());
         schemaChanges = new SchemaChanges(List.of(load.timestamp()));
@@ -419,12 +426,12 @@ public final class Ledger {
           span.unpin();
         }
       }
-      case LogRecord.SequenceAdvanced moved ->
-          sequences.merge(moved.sequence(), moved.last(), Math::max);
+      case LogRecord.SequenceAdvanced moved -> counters.advance(moved.sequence(), moved.last());
       case LogRecord.Horizon horizon -> {
         retention = horizon.retention();
         forgetConflictsUpTo(horizon.oldestWriter());
         schemaChanges.forgetBefore(retention.horizon());
+        counters.forgetUpTo(retention.horizon());
       }
     }
     if (record instanceof LogRecord.Timed timed) {
@@ -484,11 +491,14 @@ public final class Ledger {
     conflicts.write(out);
     windows.write(out);
     schemaChanges.write(out);
-    out.value(sequences, KvCodecs.SEQUENCES);
+    out.value(counters.all(), KvCodecs.SEQUENCES);
     return new LogRecord.Origin(timestamp, empty, retention, out.toArray());
   }
 
   private void beginAt(LogRecord.Origin origin) {
+    if (origin.empty()) {
+      counters.keepAll();
+    }
     long prior = checkpoint == null ? bulkBytes : checkpoint.priorBulkBytes();
     checkpoint =
         origin.empty()
@@ -513,7 +523,6 @@ public final class Ledger {
     conflicts = Conflicts.read(in);
     windows = Windows.read(in);
     schemaChanges = SchemaChanges.read(in);
-    sequences.clear();
-    sequences.putAll(in.value(KvCodecs.SEQUENCES));
+    counters.replaceAll(in.value(KvCodecs.SEQUENCES));
   }
 }

@@ -112,8 +112,8 @@ public final class MemoryStore implements Storage, ReplayStorage, StoreAdmin {
   }
 
   @Override
-  public CompletableFuture<Long> nextValues(String sequence, int count) {
-    return answer(() -> ledger.nextValues(sequence, count));
+  public CompletableFuture<Long> nextValues(String sequence, int count, long snapshot) {
+    return answer(() -> ledger.nextValues(sequence, count, snapshot));
   }
 
   @Override

@@ -24,6 +24,10 @@ public interface Storage extends RowSource {
   /** A {@link #commit} that can be settled if its answer is lost. */
   SentCommit send(StoreSnapshot snapshot, WriteSet writes);
 
-  /** Reserves {@code count} values of a sequence that starts at 1, and returns the first. */
-  CompletableFuture<Long> nextValues(String sequence, int count);
+  /**
+   * Reserves {@code count} values of a sequence that starts at 1, and returns the first.
+   *
+   * @param snapshot the timestamp at which its definition was read
+   */
+  CompletableFuture<Long> nextValues(String sequence, int count, long snapshot);
 }

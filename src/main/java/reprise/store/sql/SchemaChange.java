@@ -1,5 +1,6 @@
 package reprise.store.sql;
 
+import reprise.store.kv.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -153,7 +154,7 @@ final class SchemaChange {
     return execution
         .frame
         .inputs
-        .nextValues(Sequence.GENERATIONS, 1)
+        .nextValues(Counters.GENERATIONS, 1)
         .thenApply(
             generation -> {
               for (Sequence old : sequences) {

@@ -118,8 +118,8 @@ final class DistantStore implements Storage {
   }
 
   @Override
-  public CompletableFuture<Long> nextValues(String sequence, int count) {
-    return call(reads, () -> store.nextValues(sequence, count));
+  public CompletableFuture<Long> nextValues(String sequence, int count, long snapshot) {
+    return call(reads, () -> store.nextValues(sequence, count, snapshot));
   }
 
   private Window told(Window window) {

@@ -108,7 +108,7 @@ class TransactionsUnderFaultsTest {
   private CompletableFuture<?> transaction(Env env, StoreClient client, String gateway) {
     if (random.nextInt(20) == 0) {
       return client
-          .nextValues("ids", 1)
+          .nextValues("ids", 1, Long.MAX_VALUE)
           .thenAccept(value -> assertThat(sequenceValues.add(value)).as("a fresh value").isTrue());
     }
     long knownBefore = known;

@@ -65,7 +65,7 @@ class StoreSession implements Inputs {
 
   @Override
   public CompletableFuture<Long> nextValues(String sequence, int count) {
-    CompletableFuture<Long> first = storage.nextValues(sequence, count);
+    CompletableFuture<Long> first = storage.nextValues(sequence, count, Long.MAX_VALUE);
     counters.put(sequence, first.join() + count - 1);
     return first;
   }

@@ -1,5 +1,9 @@
 package reprise.store.backend.record;
 
+import reprise.store.kv.StoreSnapshot;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.Objects;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -16,13 +20,15 @@ import reprise.store.sql.SessionSettings;
  */
 public final class NotedInputs implements Inputs {
   private final Storage storage;
+  private final Supplier<@Nullable StoreSnapshot> snapshot;
   private final long nowMicros;
   private final SessionSettings settings;
   private final LongArrayList values = new LongArrayList();
   private boolean nowAsked;
   private boolean zoneAsked;
 
-  public NotedInputs(Storage storage, long nowMicros, SessionSettings settings) {
+  public NotedInputs(Storage storage, Supplier<@Nullable StoreSnapshot> snapshot, long nowMicros, SessionSettings settings) {
+    this.snapshot = snapshot;
     this.storage = storage;
     this.nowMicros = nowMicros;
     this.settings = settings;
@@ -61,7 +67,7 @@ public final class NotedInputs implements Inputs {
     }
     return settings.readOnly()
         ? CompletableFuture.failedFuture(Outcomes.readOnly("nextval()"))
-        : storage.nextValues(sequence, count);
+        : storage.nextValues(sequence, count, Objects.requireNonNull(snapshot.get()).timestamp());
   }
 
   /** The context of the request that has just ended. A COPY has one for each piece. */

@@ -153,7 +153,7 @@ final class LiveTransaction {
   }
 
   private NotedInputs inputs(SessionSettings settings) {
-    return new NotedInputs(gateway.storage, nowMicros, settings);
+    return new NotedInputs(gateway.storage, open::snapshot, nowMicros, settings);
   }
 
   /**

@@ -1,5 +1,6 @@
 package reprise.store.sql.table;
 
+import reprise.store.kv.Counters;
 import reprise.pgtypes.SqlError;
 
 /**
@@ -10,11 +11,8 @@ import reprise.pgtypes.SqlError;
  */
 public record Sequence(String name, long generation, long start, long increment, String owner)
     implements Relation {
-  /** The counter that hands out generations. */
-  public static final String GENERATIONS = "generations";
-
   public String counter() {
-    return name + "#" + generation;
+    return Counters.ofSequence(name, generation);
   }
 
   /** The value that its counter's {@code count} stands for. */

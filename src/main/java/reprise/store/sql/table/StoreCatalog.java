@@ -104,6 +104,7 @@ public final class StoreCatalog {
             });
   }
 
+  /** {@link reprise.store.kv.Counters} reads the first three fields too. */
   private static byte[] encode(Relation relation) {
     var out = new ByteWriter().int8(FORMAT).bool(relation instanceof StoreTable);
     switch (relation) {

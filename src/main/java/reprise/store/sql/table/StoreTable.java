@@ -1,5 +1,6 @@
 package reprise.store.sql.table;
 
+import reprise.store.kv.Counters;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -57,7 +58,7 @@ public record StoreTable(String name, List<Column> columns, List<Integer> key) i
 
   /** The counter of its hidden row IDs. */
   public String rowIdCounter() {
-    return name + "#rows";
+    return Counters.ofRowIds(name);
   }
 
   /** Whether none of the row's key columns is null. */
