@@ -1,6 +1,5 @@
 # A transaction stays open while a job rewrites 100 kB 600 times, and then reads again. Production has the heap to keep its snapshot, and the test store has not.
-# The run ends `inconclusive` with "snapshot too old". Right: `consistent`. Promise R2. With CONTROL=1 it reads before the job.
-# Cause: WriteHorizon holds the read back until the job has run, though it could run as soon as its snapshot is taken.
+# Right: `consistent`. Promise R2. With CONTROL=1 it reads before the job.
 . "$CASES_LIB"
 . "${CASES_LIB%/*}/_store-replays.sh"
 store

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowChangesLost why those that were begun are lost, or null
  * @param recoverTo null unless the base lacks the rows, and a clone of production must give them
  */
-public record Basis(boolean rowChanges, @Nullable String rowChangesLost, @Nullable Target recoverTo) {
+public record Basis(
+    boolean rowChanges, @Nullable String rowChangesLost, @Nullable Target recoverTo) {
   /** Either will do. */
   public record Target(Instant time, String lsn) {
     /** PostgreSQL's recovery_target_time does not take a Z. */

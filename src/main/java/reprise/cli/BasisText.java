@@ -18,16 +18,20 @@ final class BasisText {
   /** Leaves the advice on clones out. */
   static CompletableFuture<ObjectNode> json(CaptureSource source, CaptureStatus status) {
     ObjectNode json = CaptureText.json(status);
-    return basisOf(source, status).thenAccept(basis -> basis.ifPresent(it -> addRowChanges(json, it, status))).thenApply(_ -> json);
+    return basisOf(source, status)
+        .thenAccept(basis -> basis.ifPresent(it -> addRowChanges(json, it, status)))
+        .thenApply(_ -> json);
   }
 
   /** A capture whose base is damaged is shown without. */
-  private static CompletableFuture<Optional<Basis>> basisOf(CaptureSource source, CaptureStatus status) {
+  private static CompletableFuture<Optional<Basis>> basisOf(
+      CaptureSource source, CaptureStatus status) {
     return source.basisOf(status.capture()).exceptionally(_ -> Optional.empty());
   }
 
   private static void addRowChanges(ObjectNode json, Basis basis, CaptureStatus status) {
-    String lost = status.rowChangesLost() != null ? status.rowChangesLost() : basis.rowChangesLost();
+    String lost =
+        status.rowChangesLost() != null ? status.rowChangesLost() : basis.rowChangesLost();
     json.put("row_changes", basis.rowChanges() && lost == null).put("row_changes_lost", lost);
   }
 

@@ -188,7 +188,8 @@ record RunFolder(Env env, Vault vault, String run) {
 
   /**
    * As {@link #lastKey}, for a blob that is to be read. A writer that was killed may have reached
-   * only a recorder whose copy was then damaged. Nothing relies on that write, so it does not count.
+   * only a recorder whose copy was then damaged. Nothing relies on that write, so it does not
+   * count.
    */
   CompletableFuture<Optional<String>> lastKeptKey(String kind) {
     return keys(kind).thenCompose(this::lastKeptOf);

@@ -1,28 +1,28 @@
 package reprise.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.IntStream;
-import reprise.model.Failure;
-import reprise.sim.Machine;
-import reprise.vault.Vault;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
+import reprise.model.Failure;
 import reprise.model.Outcome;
 import reprise.model.Sensitive;
 import reprise.plan.format.Plan;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.sim.Machine;
 import reprise.sim.Simulation;
 import reprise.vault.MemoryVault;
 import reprise.vault.SimVault;
+import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
 class RunsTest {
@@ -64,7 +64,8 @@ class RunsTest {
     Env env = vault.sim.client("user");
     Vault client = Vaults.connect(env, vault.cluster);
     var runs = new Runs(env, client);
-    var kept = new Checkpoint(standing(1), List.of(), List.of(), new Undecidable(List.of(), List.of()));
+    var kept =
+        new Checkpoint(standing(1), List.of(), List.of(), new Undecidable(List.of(), List.of()));
     RunLog first = vault.sim.await(runs.claim("r"));
     vault.sim.await(first.save(kept));
     vault.settle();

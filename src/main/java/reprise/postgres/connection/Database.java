@@ -1,7 +1,5 @@
 package reprise.postgres.connection;
 
-import java.net.NoRouteToHostException;
-import java.net.SocketTimeoutException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -9,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.NoRouteToHostException;
+import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.DriverManager;

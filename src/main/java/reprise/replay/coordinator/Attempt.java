@@ -154,8 +154,7 @@ final class Attempt {
     Checkpoint saved = ledger.saved();
     long horizon =
         Math.min(
-            Math.min(
-                Math.min(job.until(), suspects.horizon(earliestUnfinished())), writes.position()),
+            Math.min(job.until(), suspects.horizon(earliestUnfinished())),
             Math.min(saved.compared(), Long.MAX_VALUE - RUN_AHEAD) + RUN_AHEAD);
     var beat =
         new Beat(
@@ -163,6 +162,7 @@ final class Attempt {
             name,
             pacer.pace(),
             sliceEnd == null ? horizon : Math.min(horizon, sliceEnd.horizon(ledger)),
+            writes.position(),
             saved.equals(link.told) ? List.of() : saved.marks(),
             watch.status());
     long sent = env.nanoTime();
@@ -337,7 +337,7 @@ final class Attempt {
       return completedFuture(ending);
     }
     pacer.hold();
-    var beat = new Beat(job.claim(), name, pacer.pace(), 0, List.of(), watch.status());
+    var beat = new Beat(job.claim(), name, pacer.pace(), 0, 0, List.of(), watch.status());
     var all = new ArrayList<Broken>();
     long sent = env.nanoTime() + SPREAD_OF_A_CRASH.toNanos();
     return Futures.sleep(env, SPREAD_OF_A_CRASH)
@@ -379,7 +379,7 @@ final class Attempt {
       return completedFuture(ending);
     }
     pacer.pause(true);
-    var last = new Beat(job.claim(), name, pacer.pace(), 0, List.of(), null);
+    var last = new Beat(job.claim(), name, pacer.pace(), 0, 0, List.of(), null);
     return Futures.all(
             links.stream()
                 .map(

@@ -37,7 +37,7 @@ final class WriteHorizon {
     this.changes = changes;
   }
 
-  /** No step above this position may start. */
+  /** No step above this position may start, but for the reads of transactions that have begun. */
   long position() {
     return horizon;
   }

@@ -3,6 +3,7 @@ package reprise.replay.gate;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
+import reprise.model.Request;
 import reprise.plan.format.Page;
 import reprise.plan.format.StatementCache;
 import reprise.plan.format.Step;
@@ -28,6 +29,7 @@ final class HeldLane {
   private int unfinished;
   private long epoch;
   private long horizon;
+  private long writeHorizon;
   private long admittedThrough;
 
   /** The first position of the latest large page that its agent has told of. */
@@ -89,9 +91,10 @@ final class HeldLane {
         results.from(offer.fromPage(), offer.fromByte(), room));
   }
 
-  void extendHorizon(long position) {
-    if (position > horizon) {
-      horizon = position;
+  void extendHorizon(long ofAll, long ofWrites) {
+    if (ofAll > horizon || ofWrites > writeHorizon) {
+      horizon = Math.max(horizon, ofAll);
+      writeHorizon = Math.max(writeHorizon, ofWrites);
       admit();
     }
   }
@@ -156,8 +159,7 @@ final class HeldLane {
   }
 
   private void admit() {
-    for (Step step;
-        unfinished < WINDOW && (step = pages.peek()) != null && step.position() <= horizon; ) {
+    for (Step step; unfinished < WINDOW && (step = pages.peek()) != null && mayStart(step); ) {
       var held = new HeldStep(step, this, pages.headNumber(), step.position() <= start.compared());
       pages.advance();
       unreported.add(held);
@@ -170,6 +172,14 @@ final class HeldLane {
       }
     }
     report();
+  }
+
+  /** An open transaction's reads go on, since its snapshot may not outlast the writes between. */
+  private boolean mayStart(Step step) {
+    Step.Work work = step.work();
+    return step.position() <= horizon
+        && (step.position() <= writeHorizon
+            || (work != null && work.kind() == Request.Kind.READ && !work.opens()));
   }
 
   private void report() {

@@ -90,7 +90,7 @@ final class LaneGroup {
     @Nullable HeldLane furthestBehind = null;
     boolean starved = false;
     for (HeldLane lane : lanes.values()) {
-      lane.extendHorizon(beat.horizon());
+      lane.extendHorizon(beat.horizon(), beat.writeHorizon());
       starved |= lane.isStarved() && !lane.awaitsLargePage();
       if (furthestBehind == null || lane.oldestPosition() < furthestBehind.oldestPosition()) {
         furthestBehind = lane;

@@ -84,6 +84,7 @@ public final class GateControl {
    * The coordinator's heartbeat.
    *
    * @param horizon no step above this position may start
+   * @param writeHorizon and above this one only the reads of transactions that have begun
    * @param savedMarks those of a checkpoint that the gateway has not heard of, or none
    * @param status null in the last beat of a coordinator that is stopping
    */
@@ -92,6 +93,7 @@ public final class GateControl {
       String attempt,
       Pace pace,
       long horizon,
+      long writeHorizon,
       List<Mark> savedMarks,
       @Nullable RunStatus status) {}
 

@@ -70,7 +70,9 @@ final class Replica implements Voter.Listener {
     server.on(SequencerCalls.FOLLOW, this::follow);
     server.on(SequencerCalls.COMMIT, commit -> serving().commit(commit));
     server.answer(SequencerCalls.HOLD, this::hold);
-    ask(SequencerCalls.NEXT_VALUES, (it, next) -> it.nextValues(next.sequence(), next.count(), next.snapshot()));
+    ask(
+        SequencerCalls.NEXT_VALUES,
+        (it, next) -> it.nextValues(next.sequence(), next.count(), next.snapshot()));
     server.on(SequencerCalls.SETTLE, lost -> serving().settle(lost));
     ask(SequencerCalls.SEQUENCES, (it, _) -> it.sequences());
     tell(SequencerCalls.ADVANCE_SEQUENCES, Ledger::advanceSequences);

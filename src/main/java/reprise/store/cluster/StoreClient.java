@@ -120,7 +120,8 @@ public final class StoreClient implements Storage, StoreAdmin {
 
   @Override
   public CompletableFuture<Long> nextValues(String sequence, int count, long snapshot) {
-    return sequencer.call(SequencerCalls.NEXT_VALUES, new SequencerCalls.Reserve(sequence, count, snapshot));
+    return sequencer.call(
+        SequencerCalls.NEXT_VALUES, new SequencerCalls.Reserve(sequence, count, snapshot));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package reprise.store.sql;
 
-import reprise.store.kv.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import reprise.model.Done;
 import reprise.model.Touch;
 import reprise.pgtypes.SqlError;
 import reprise.runtime.Futures;
+import reprise.store.kv.Counters;
 import reprise.store.sql.expr.Binder;
 import reprise.store.sql.syntax.StoreCommand;
 import reprise.store.sql.syntax.StoreParser;

@@ -31,7 +31,7 @@ class SimulatedFaultsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {621, 1455})
+  @ValueSource(longs = {621, 1455, 8061})
   void aSeedThatOnceFailedPasses(long seed) {
     new Trial(seed).run();
   }

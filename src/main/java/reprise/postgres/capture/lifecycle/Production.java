@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.changes.logical.RowLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +20,7 @@ import reprise.postgres.capture.production.OwnSessions;
 import reprise.postgres.capture.production.SnapshotAttempts;
 import reprise.postgres.capture.roster.Gateways;
 import reprise.postgres.capture.roster.Roster;
+import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowRecording;
 import reprise.postgres.changes.wal.BypassAlarm;
 import reprise.postgres.connection.OffLoop;

@@ -1,17 +1,17 @@
 package reprise.store.backend.record;
 
-import reprise.store.kv.StoreSnapshot;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.Objects;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
 import reprise.store.backend.request.Context;
 import reprise.store.backend.request.Outcomes;
 import reprise.store.kv.Storage;
+import reprise.store.kv.StoreSnapshot;
 import reprise.store.sql.Inputs;
 import reprise.store.sql.SessionSettings;
 
@@ -27,7 +27,11 @@ public final class NotedInputs implements Inputs {
   private boolean nowAsked;
   private boolean zoneAsked;
 
-  public NotedInputs(Storage storage, Supplier<@Nullable StoreSnapshot> snapshot, long nowMicros, SessionSettings settings) {
+  public NotedInputs(
+      Storage storage,
+      Supplier<@Nullable StoreSnapshot> snapshot,
+      long nowMicros,
+      SessionSettings settings) {
     this.snapshot = snapshot;
     this.storage = storage;
     this.nowMicros = nowMicros;

@@ -1,7 +1,7 @@
 package reprise.store.sql.table;
 
-import reprise.store.kv.Counters;
 import reprise.pgtypes.SqlError;
+import reprise.store.kv.Counters;
 
 /**
  * A sequence. The storage's counters never go back, so each creation or restart gets a new one.

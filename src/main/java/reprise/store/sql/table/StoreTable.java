@@ -1,6 +1,5 @@
 package reprise.store.sql.table;
 
-import reprise.store.kv.Counters;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -10,6 +9,7 @@ import reprise.model.ByteWriter;
 import reprise.pgtypes.PgType;
 import reprise.pgtypes.SqlError;
 import reprise.pgtypes.Utf8;
+import reprise.store.kv.Counters;
 
 /**
  * A table's definition, and the stored form of its rows: for each column, whether it has a value
