@@ -14,4 +14,4 @@
 **Left.** Without a superuser, a table that the run makes has no guard: `restore/foreign-write-to-a-new-table-without-a-superuser`, expected to fail.
 Doubting every difference beside such a table would hide the regressions of any migration.
 
-**Tests.** In `restore/`: `foreign-change-of-a-type-is-a-regression`, `foreign-write-to-an-unguarded-table-is-a-regression`, `foreign-write-beside-an-always-trigger-is-a-regression`. `judging/setting-undone-during-a-run`.
+**Tests.** In `restore/`: `foreign-change-of-a-type-is-a-regression`, `foreign-write-to-an-unguarded-table-is-a-regression`, `foreign-write-beside-an-always-trigger-is-a-regression`, `unguarded-table-hides-no-change`. `judging/setting-undone-during-a-run`.

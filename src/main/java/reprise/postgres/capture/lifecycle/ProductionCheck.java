@@ -30,7 +30,8 @@ public final class ProductionCheck {
   public static void ofServer(Database production, Problems found) {
     found.attempt(
         true,
-        "capture from a primary of version 13 or later, with track_counts = on",
+        "capture from a primary of version 13 or later, with track_counts = on and no schema named"
+            + " reprise",
         () -> Start.requireFit(production));
     for (String program : List.of("pg_dump", "pg_restore")) {
       found.attempt(

@@ -46,9 +46,18 @@ public final class OmissionReach implements Captures.Reader {
   private static final Pattern EDGE =
       Pattern.compile("(?i)\\s*(begin[\\w ,]*|commit|rollback)?[\\s;]*");
 
+  /** One that uses only what it names. */
+  private static final Pattern DEFINITION =
+      Pattern.compile(
+          "(?is)\\s*(create|alter|drop|grant|revoke|comment)\\b(?!.*\\b(cascade|select)\\b).*");
+
   /** Which of them a statement's text can meet, and whether it can act on anything else. */
   private record Text(
-      boolean meets, boolean isEdge, boolean spreadsAsRead, boolean spreadsAsWrite) {}
+      boolean meets,
+      boolean isEdge,
+      boolean namesAll,
+      boolean spreadsAsRead,
+      boolean spreadsAsWrite) {}
 
   /** The tables and settings that are not as on production. */
   private final Set<String> tables = new HashSet<>();
@@ -149,7 +158,10 @@ public final class OmissionReach implements Captures.Reader {
       }
       Text text = texts.computeIfAbsent(request.call().statement(), this::read);
       boolean sets = namesSetting(request);
-      if (text.meets || sets || readsTable(request) || inTransaction.contains(request.session())) {
+      if (text.meets
+          || sets
+          || readsTable(request, text)
+          || inTransaction.contains(request.session())) {
         hasSpread = sets || spreads(request, text) || ranges.size() == MOST_RANGES;
         if (request.closes()) {
           inTransaction.remove(request.session());
@@ -182,6 +194,7 @@ public final class OmissionReach implements Captures.Reader {
     return new Text(
         statement.mayUse(meeting),
         EDGE.matcher(sql).matches(),
+        EDGE.matcher(sql).matches() || DEFINITION.matcher(sql).matches(),
         spreads,
         spreads || statement.mayUse(others));
   }
@@ -197,11 +210,13 @@ public final class OmissionReach implements Captures.Reader {
         && (request.kind() == Request.Kind.READ ? text.spreadsAsRead : text.spreadsAsWrite);
   }
 
-  /** A foreign key's check reads a table that no text names. */
-  private boolean readsTable(Request request) {
+  /** A foreign key's check reads a table that no text names. A schema change claims them all. */
+  private boolean readsTable(Request request, Text text) {
     return !tables.isEmpty()
-        && Stream.concat(request.reads().stream(), request.touches().stream())
-            .anyMatch(it -> it.table().equals(Touch.EVERY_TABLE) || isOfTable(it));
+        && (Stream.concat(request.reads().stream(), request.touches().stream())
+                .anyMatch(this::isOfTable)
+            || (!text.namesAll
+                && request.reads().stream().anyMatch(it -> it.table().equals(Touch.EVERY_TABLE))));
   }
 
   private boolean isOfTable(Touch touch) {

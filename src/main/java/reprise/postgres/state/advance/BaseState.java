@@ -86,7 +86,16 @@ public record BaseState(
   }
 
   /** It also notes what will show a later crash or schema change. */
-  void saveIn(Database database) {
+  void saveIn(Database clone) {
+    save(clone, UpgradedClone.keeping(clone));
+  }
+
+  /** No template of it serves after an upgrade. */
+  void saveInRestore(Database database) {
+    save(database, "");
+  }
+
+  private void save(Database database, String more) {
     database.muteEventTriggers();
     database.execute(
         """
@@ -98,11 +107,13 @@ public record BaseState(
           EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u' AND relnamespace <> 'reprise'::regnamespace)
         FROM pg_control_system();
         INSERT INTO reprise.base_unlogged DEFAULT VALUES;
+        %s
         COMMIT
         """
             .formatted(
                 Database.literal(Json.MAPPER.writeValueAsString(this)),
-                Database.literal(definitionsOf(database))));
+                Database.literal(definitionsOf(database)),
+                more));
   }
 
   /** Whether a crash has emptied any unlogged relation since it was saved. */
@@ -114,13 +125,16 @@ public record BaseState(
         .isEmpty();
   }
 
-  /** After pg_upgrade, which writes every definition anew, it cannot tell. */
+  /** pg_upgrade writes every definition anew, under another system identifier. */
   static boolean hasOtherDefinitions(Database database) {
-    return database
-        .column(
+    List<String> ofThisSystem =
+        database.column(
             "SELECT definitions FROM reprise.base JOIN pg_control_system() USING"
-                + " (system_identifier)")
-        .stream()
+                + " (system_identifier)");
+    if (ofThisSystem.isEmpty()) {
+      return UpgradedClone.hasChanged(database);
+    }
+    return ofThisSystem.stream()
         .anyMatch(
             saved ->
                 !saved.equals(definitionsOf(database))

@@ -187,7 +187,7 @@ public final class Bases {
             database -> {
               BaseState found =
                   RestoredRows.allowedFor(database, copied, beginning.moment().catalog());
-              found.saveIn(database);
+              found.saveInRestore(database);
               return found;
             });
     if (!restore.isRepeatable()) {
