@@ -1,6 +1,5 @@
 # Only the application's user may call set_config. A pooled session from before the start runs DISCARD ALL, sets its tenant in a routine and reads.
-# A changed policy makes the read only undecidable. Right: `regressions`, as without the DISCARD ALL (the control). Promises B9, V2.
-# Cause: UnknownDefaults does not know whether a routine has set the name.
+# Right: a changed policy gives `regressions`, as without the DISCARD ALL (the control). Promises B9, V2.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; role clerk; setup <<'SQL'
 REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC;

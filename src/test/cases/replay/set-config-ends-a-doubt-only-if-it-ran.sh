@@ -1,7 +1,7 @@
-# Where PUBLIC may not call set_config, a pooled session's read after a reset is in doubt until a set_config has surely given a value.
+# Where a session could not call set_config at the start, a pooled session's read after a reset is in doubt until a set_config has surely given a value.
 # Right: no mismatch on an unchanged server, and a mismatch for each sure read once its function has changed. Promises B2, B3, T11.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
-servers; setup <<'SQL'
+servers; role plain; setup <<'SQL'
 ALTER DATABASE app SET app.region = 'north';
 REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC;
 CREATE FUNCTION region() RETURNS text LANGUAGE sql STABLE AS $$SELECT current_setting('app.region', true)$$;
@@ -9,7 +9,9 @@ SQL
 clients <<'PY'
 run(a, "SET app.region = 'west'")
 run(b, 'ALTER DATABASE app RESET app.region')
+run(a, 'SET ROLE plain')
 start()
+run(a, 'RESET ROLE')
 SURE, UNSURE = 'SELECT region()', "SELECT current_setting('app.region')"
 SET = "SELECT set_config('app.region', 'east', false)"
 run(a, 'RESET ALL', SET + ' WHERE false', UNSURE)

@@ -161,10 +161,14 @@ public enum ProbeQuery {
           .replace("OLDER_CUSTOM", "")
           .replace(
               "UNKNOWN_DEFAULTS",
-              "UNION ALL SELECT '%s' OPERATOR(pg_catalog.||) key FROM custom WHERE %s"
-                  .formatted(SessionState.DEFAULT_OF, Texts.MAY_BE_SET))),
+              """
+              UNION ALL SELECT '%1$s' OPERATOR(pg_catalog.||) key FROM custom WHERE %2$s
+              UNION ALL SELECT '%3$s' WHERE EXISTS (SELECT FROM custom WHERE %2$s)
+                AND pg_catalog.has_function_privilege('2078'::pg_catalog.oid, 'EXECUTE')
+              """
+                  .formatted(SessionState.DEFAULT_OF, Texts.MAY_BE_SET, ProbeQuery.MAY_RESET))),
   /**
-   * The same, where every user may call {@code set_config}. Only a reset shows the default of a
+   * The same, where the session may call {@code set_config}. Only a reset shows the default of a
    * custom setting, so one that may have been set is reset and put back, within the transaction.
    */
   STATE_WITH_CUSTOM_DEFAULTS(
@@ -180,6 +184,9 @@ public enum ProbeQuery {
               WHERE first <> coalesce(given, '')
               """
                   .formatted(Texts.MAY_BE_SET)));
+
+  /** Stands among the unknown defaults if the session may call set_config, whose OID is 2078. */
+  public static final String MAY_RESET = "may reset";
 
   private static final Pattern FUNCTION = Pattern.compile("pg_catalog\\.(\\w+)\\(");
 

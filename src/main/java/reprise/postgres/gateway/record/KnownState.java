@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
 import reprise.postgres.gateway.probe.IdleQueries;
+import reprise.postgres.gateway.probe.ProbeQuery;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.statement.StateChanges;
 import reprise.postgres.raw.Hazards;
@@ -30,6 +31,11 @@ public final class KnownState {
   private boolean asked;
   private boolean locksInDoubt;
   private boolean askedOfLocks;
+
+  /** Whether the latest answer said that the session may call set_config, which not all may. */
+  private boolean hasOwnRight;
+
+  private boolean lostOwnRight;
 
   public KnownState(Probes probes, SessionMemory memory) {
     this.probes = probes;
@@ -67,7 +73,10 @@ public final class KnownState {
     held = null;
     current = true;
     // The probes that count draws call set_config too.
-    boolean mayReset = hazards.sequences().countable();
+    boolean mayReset = hazards.sequences().countable() || hasOwnRight;
+    // Unless this question is answered, the session has lost that right with its role.
+    lostOwnRight |= hasOwnRight;
+    hasOwnRight = false;
     if (mayReset) {
       probes.withoutJit(failed);
     }
@@ -77,7 +86,22 @@ public final class KnownState {
   /** The names mean just these statements only now, in the order of the server's replies. */
   private void take(Probes.Held answer) {
     memory.noteTypes(answer.parameterTypes());
-    held = answer.withoutTypes();
+    Probes.Held rest = answer.withoutTypes();
+    var unset = new ArrayList<>(rest.unset());
+    hasOwnRight = unset.remove(ProbeQuery.MAY_RESET) && !lostOwnRight;
+    lostOwnRight = false;
+    // With that right, the next question gets the defaults that this one has left open.
+    held =
+        hasOwnRight
+            ? null
+            : new Probes.Held(
+                rest.settings(),
+                rest.defaults(),
+                unset,
+                rest.prepared(),
+                rest.parameterTypes(),
+                rest.cursors(),
+                rest.hidden());
   }
 
   /**
