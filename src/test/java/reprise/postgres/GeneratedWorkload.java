@@ -50,6 +50,9 @@ record GeneratedWorkload(
   /** From this seed on there are more shapes, and seven in eight have row changes. */
   private static final long FIRST_APPLICATION = 1000;
 
+  /** From this one up to the next there is also code that takes locks, and there are migrations. */
+  private static final long FIRST_WITH_CODE = 80_000;
+
   /** From this one up to the queues there is also SQL that meets a replay's stand-ins. */
   private static final long FIRST_WITH_STAND_INS = 90_000;
 
@@ -71,10 +74,12 @@ record GeneratedWorkload(
     var random = new SplittableRandom(seed);
     boolean application = seed >= FIRST_APPLICATION;
     boolean standIns = seed >= FIRST_WITH_STAND_INS && seed < FIRST_QUEUE;
+    boolean code = seed >= FIRST_WITH_CODE && seed < FIRST_WITH_STAND_INS;
     var grammar =
         new Grammar(
             rules("workload-grammar.txt")
                 + (application ? rules("workload-applications.txt") : "")
+                + (code ? rules("workload-code.txt") : "")
                 + (standIns ? rules("workload-stand-ins.txt") : "")
                 + (seed >= FIRST_QUEUE ? rules("workload-queues.txt") : ""));
     List<String> inPlay = List.of(grammar.expand("<in-play>", random).split(" ", 0));
@@ -96,6 +101,7 @@ record GeneratedWorkload(
     boolean inTurns = (seed & 1) == 0;
     if (inTurns) {
       grammar.redefine("catching", List.of("<upsert>"));
+      grammar.redefine("migration", List.of("<calling>"));
       grammar.redefine("lossy", List.of("<handed-out>"));
     }
     var statements = new ArrayList<List<String>>();

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.analysis.actual.ActualFootprint;
+import reprise.postgres.analysis.actual.Deviations;
 import reprise.postgres.analysis.catalog.SameNamedTables;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.catalog.Table;
@@ -131,6 +132,7 @@ public final class Footprint {
                 && mayRewrite(access, rows, writer);
       }
     }
+    writer.unforeseenTables(schema, effects, call).forEach(this::writeAllOf);
     actual.finish();
     // Of several bad rows, the first decides the error.
     if (call.outcome.failed()
@@ -669,6 +671,15 @@ public final class Footprint {
           .forEach(it -> it.add(cells));
     }
     uses.add(cells);
+  }
+
+  /** For a table that it changed through code which the analysis does not follow. */
+  private void writeAllOf(Table table) {
+    changes.add(new Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), Table.ALL));
+    for (Touch line : Deviations.allOf(table)) {
+      lock(line);
+      actual.changes.add(new Cells(line, Table.ALL));
+    }
   }
 
   private void lock(Touch write) {

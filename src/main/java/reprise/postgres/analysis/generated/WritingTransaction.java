@@ -13,6 +13,7 @@ import reprise.model.Touch;
 import reprise.postgres.analysis.actual.ReturnedRows;
 import reprise.postgres.analysis.actual.TracedTable;
 import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Footprint;
@@ -41,6 +42,7 @@ public final class WritingTransaction {
   private final Set<Effects.Generated> givenWhole = new HashSet<>(0);
 
   private @Nullable LargeObjects largeObjects;
+  private @Nullable Foreseen foreseen;
   private boolean lookedUp;
   private RowIndex.@Nullable Commit commit;
 
@@ -143,6 +145,21 @@ public final class WritingTransaction {
     }
     return !(committed && xid == 0)
         && (runsOpaqueCode || (storedUnseen.getOrDefault(table, 0L) & columns) != 0);
+  }
+
+  /** The tables that a statement's row changes show, and that no statement's text can write. */
+  public List<Table> unforeseenTables(Schema schema, Effects effects, Exchange call) {
+    if (xid == 0 || !effects.verb.isProbed() || call.outcome.failed()) {
+      return List.of();
+    }
+    List<RowChange> changes = changes(call).orElse(List.of());
+    if (changes.isEmpty()) {
+      return List.of();
+    }
+    if (foreseen == null) {
+      foreseen = new Foreseen(schema, statements);
+    }
+    return foreseen.others(changes);
   }
 
   private static boolean mayHaveMade(Effects effects, List<RowChange> changes) {
