@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  *       superuser.
  *   <li>{@code \accept} accepts all that was undecidable in the first replay with no change. If
  *       there was none, one is made, and must be quiet.
+ *   <li>{@code \lose} stops the replay halfway, ends its connections, and resumes it.
  *   <li>{@code \expect VERDICTS [SQLSTATE ...]} gives a pattern for the verdict, and the errors
  *       that clients may get. {@code quiet} is a run that reaches its end with no mismatch. It
  *       needs a count of {@code undecidable}, and its final state is equal unless that is counted
@@ -55,6 +56,7 @@ record Script(String name, List<Section> sections) {
           "test",
           "test-server",
           "accept",
+          "lose",
           "expect",
           "counts",
           "says",
@@ -71,7 +73,12 @@ record Script(String name, List<Section> sections) {
     /** The test server has production's version, where it would have the newer one. */
     SAME_VERSION,
     /** There is a control server. */
-    CONTROL
+    CONTROL,
+    /**
+     * The test server is an adopted clone from the capture's start, which copies nothing. It needs
+     * row changes and a superuser, and has no control.
+     */
+    CLONE
   }
 
   record Section(String kind, List<String> words, List<String> lines) {}

@@ -34,13 +34,13 @@ final class ScriptRig implements AutoCloseable {
     rig =
         new Rig(
             Rig.olderBin(),
-            options.contains(Option.SAME_VERSION) ? Rig.olderBin() : Rig.newerBin(),
+            options.contains(Option.SAME_VERSION) || isClone() ? Rig.olderBin() : Rig.newerBin(),
             this::login,
-            this::login,
+            isClone() ? ScriptRig::lobbyOf : this::login,
             options.contains(Option.ROW_CHANGES)
                 ? new String[] {"wal_level = logical", "max_slot_wal_keep_size = 1GB"}
                 : new String[0]);
-    servers.addAll(List.of(rig.production, rig.test));
+    servers.addAll(isClone() ? List.of(rig.production) : List.of(rig.production, rig.test));
     if (options.contains(Option.CONTROL)) {
       servers.add(PostgresServer.start(Rig.olderBin(), Rig.SETTINGS));
       rig.cluster.run("up", "--control", login(servers.getLast())).expect(0);
@@ -62,6 +62,9 @@ final class ScriptRig implements AutoCloseable {
       }
       execute(server, script.text("servers"));
     }
+    if (isClone()) {
+      lobbyOf(rig.production);
+    }
     rig.reset(
         (isManaged()
                 ? "ALTER DATABASE postgres OWNER TO shop; ALTER SCHEMA public OWNER TO shop;"
@@ -78,8 +81,26 @@ final class ScriptRig implements AutoCloseable {
     return isManaged() ? "SET ROLE shop;" + sql : sql;
   }
 
+  /** Runs a script's {@code \test-server}. */
+  void changeTestServer(String sql) {
+    execute(rig.test, isClone() ? ScriptClone.LOBBY : PostgresServer.DATABASE, sql);
+  }
+
+  boolean isClone() {
+    return options.contains(Option.CLONE);
+  }
+
+  private static String lobbyOf(PostgresServer server) {
+    execute(server, "CREATE DATABASE " + ScriptClone.LOBBY);
+    return server.url(ScriptClone.LOBBY);
+  }
+
   static void execute(PostgresServer server, String sql) {
-    try (Connection direct = server.connect()) {
+    execute(server, PostgresServer.DATABASE, sql);
+  }
+
+  static void execute(PostgresServer server, String database, String sql) {
+    try (Connection direct = server.connect(database)) {
       Rig.execute(direct, sql);
     } catch (SQLException error) {
       throw new AssertionError(error);

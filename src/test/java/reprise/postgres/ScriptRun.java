@@ -41,14 +41,23 @@ final class ScriptRun {
   /** Captures, and expects of each replay what the script says. */
   void check() throws Exception {
     setUp(() -> servers.prepare(script));
-    expectUnlessRefused(rig.cluster.run("capture", "start", capture));
+    expectUnlessRefused(
+        servers.isClone()
+            ? rig.cluster.run("capture", "start", capture, "--no-copy")
+            : rig.cluster.run("capture", "start", capture));
     Ran stop;
     try {
+      if (servers.isClone()) {
+        ScriptClone.take(rig);
+      }
       setUp(this::runClients);
     } finally {
       stop = rig.cluster.run("capture", "stop", capture);
     }
     expectUnlessRefused(stop);
+    if (servers.isClone()) {
+      expectUnlessRefused(rig.cluster.run("adopt", capture));
+    }
     for (Script replay : script.replays()) {
       expect(replay, replay(replay));
     }
@@ -85,18 +94,34 @@ final class ScriptRun {
   private Ran replay(Script part) {
     var flags = new ArrayList<>(part.has("accept") ? acceptAll() : List.of());
     if (part.has("test-server")) {
-      setUp(() -> ScriptRig.execute(rig.test, part.text("test-server")));
+      setUp(() -> servers.changeTestServer(part.text("test-server")));
     }
     if (part.has("test")) {
       expectUnlessRefused(rig.cluster.run("restore", capture));
       setUp(() -> rig.cluster.psql(Rig.TEST_GATEWAY, servers.asOwner(part.text("test"))).expect(0));
       flags.add("--no-restore");
     }
-    Ran replay = rig.replay(capture, flags.toArray(String[]::new));
+    Ran replay =
+        part.has("lose") ? replayWithLoss(flags) : rig.replay(capture, flags.toArray(String[]::new));
     if (unchanged == null && !part.has("test") && !part.has("test-server")) {
       unchanged = replay;
     }
     return replay;
+  }
+
+  private Ran replayWithLoss(List<String> flags) {
+    long half = (rig.cluster.json("capture", "show", capture).get("requests").asLong() + 1) / 2;
+    flags.addAll(List.of("--until", String.valueOf(half)));
+    Ran first = rig.replay(capture, flags.toArray(String[]::new));
+    if (!first.json().hasNonNull("run")
+ || first.json().get("final_state").asString().matches("equal|different")) {
+      return first;
+    }
+    ScriptRig.execute(
+        rig.test,
+        "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
+            + " WHERE datname ~ '^reprise' AND backend_type = 'client backend'");
+    return rig.replay(capture, "--resume");
   }
 
   private List<String> acceptAll() {

@@ -3,6 +3,7 @@ package reprise.postgres;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -27,8 +28,15 @@ final class Variants {
     DIRECT,
     NO_SUPERUSER,
     /** As {@link #CLOCK}, by a call whose value a replay hands out. It needs row changes. */
-    BARE_CLOCK
+    BARE_CLOCK,
+    /** Each replay loses its connections halfway, and is resumed. It turns row changes on. */
+    LOSS,
+    /** The test server is a physical clone. It turns row changes on. */
+    CLONE
   }
+
+  /** These change no client's SQL, so they are not combined with any other. */
+  private static final Set<Mode> ALONE = EnumSet.of(Mode.LOSS, Mode.CLONE);
 
   private static final Pattern WRITE =
       Pattern.compile("(^|; |\\()(INSERT INTO|UPDATE|DELETE FROM|MERGE INTO) ");
@@ -72,7 +80,8 @@ final class Variants {
         }
       }
       var variant = new Variants(script, modes);
-      if (variant.addCapture()
+      if ((modes.size() == 1 || Collections.disjoint(modes, ALONE))
+ && variant.addCapture()
           && (bits > 0 || script.replays().stream().anyMatch(Variants::changes))) {
         variant.addReplays();
         String suffix = modes.stream().map(mode -> "+" + word(mode)).collect(joining());
@@ -87,6 +96,15 @@ final class Variants {
     sections.addAll(script.all("servers"));
     if (modes.contains(Mode.ROWS) && !options.add(Option.ROW_CHANGES)) {
       options.remove(Option.ROW_CHANGES);
+    }
+    if (!Collections.disjoint(modes, ALONE)) {
+      options.add(Option.ROW_CHANGES);
+    }
+    if (modes.contains(Mode.CLONE)) {
+      options.add(Option.CLONE);
+      if (options.contains(Option.NO_SUPERUSER) || options.contains(Option.CONTROL) || serversDiffer()) {
+        return false;
+      }
     }
     if (modes.contains(Mode.NO_SUPERUSER)) {
       if (!options.add(Option.NO_SUPERUSER)) {
@@ -164,9 +182,9 @@ final class Variants {
 
   private void addReplays() {
     List<Script> replays = script.replays();
-    boolean serversDiffer = replays.stream().anyMatch(it -> !changes(it) && isCaught(it));
+    boolean serversDiffer = serversDiffer();
     // An upgrade alone can keep a run from being consistent, which would hide a missed change.
-    if (!serversDiffer && replays.stream().anyMatch(Variants::changes)) {
+    if (modes.contains(Mode.CLONE) || (!serversDiffer && replays.stream().anyMatch(Variants::changes))) {
       options.add(Option.SAME_VERSION);
     }
     add("with", options.stream().map(Variants::word).collect(joining(" ")));
@@ -188,6 +206,10 @@ final class Variants {
         }
       }
     }
+  }
+
+  private boolean serversDiffer() {
+    return script.replays().stream().anyMatch(it -> !changes(it) && isCaught(it));
   }
 
   /** Mismatches are allowed only where the script itself counts some, in an inconclusive run. */
@@ -218,6 +240,9 @@ final class Variants {
   }
 
   private void expect(String verdicts) {
+    if (modes.contains(Mode.LOSS)) {
+      add("lose", "");
+    }
     add("expect", verdicts + " " + String.join(" ", script.allowedErrors()));
   }
 
