@@ -76,7 +76,7 @@ public final class Exchange {
     /** Further rows of an earlier statement, whose outcome it replaces. */
     MORE_ROWS,
     GOODBYE,
-    /** A statement that was prepared, and not run in the transaction that has just ended. */
+    /** A statement that was prepared, and not run in the transaction that has just ended or is left. */
     PREPARED
   }
 
@@ -131,7 +131,9 @@ public final class Exchange {
     /** It is a CALL or DO that may have ended transactions of its own, which no probe saw. */
     COMMITS_INSIDE,
     /** A goodbye's session goes on in a gap. A statement may have run beside sessions that did. */
-    NEAR_GAP
+    NEAR_GAP,
+    /** It was only prepared, in a transaction that its session's records leave open. */
+    LEFT_OPEN
   }
 
   /**
@@ -281,7 +283,7 @@ public final class Exchange {
 
   /** Whether its transaction goes on after it. */
   public boolean isAmidTransaction() {
-    return (type == Type.STATEMENT || type == Type.MORE_ROWS)
+    return (type == Type.STATEMENT || type == Type.MORE_ROWS || is(Flag.LEFT_OPEN))
         && !is(Flag.COMMITS)
         && !is(Flag.ROLLS_BACK);
   }

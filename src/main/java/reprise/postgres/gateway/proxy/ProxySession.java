@@ -117,6 +117,9 @@ final class ProxySession {
 
   private @Nullable InGap inGap;
 
+  /** The latest recording that has found it idle, and not greeted. */
+  private @Nullable Recording idleIn;
+
   /** Whether a message has gone to the server since its latest greeting. */
   private boolean served;
 
@@ -456,6 +459,11 @@ final class ProxySession {
       Futures.detach(worker.env, locate());
       return false;
     }
+    if (next == null && recording != null && idleIn != recording && isIdleOutside(recording)) {
+      idleIn = recording;
+      // The clients that the start has held back go first.
+      worker.env.execute(() -> guarded(() -> speakForStatements(recording)));
+    }
     if (next == null || login == null || !mayBeCaptured() || (recorder == null && type == 'X')) {
       return next != null;
     }
@@ -469,6 +477,25 @@ final class ProxySession {
       return false;
     }
     if (recorder == null && recording != null && (!isInGapOf(recording) || rejoins(recording))) {
+      if (!greet(recording, login)) {
+ return false;
+ }
+    }
+    if (recorder != null && screening != null) {
+      return admitsRecorded(recorder, screening, next);
+    }
+    Recording current = worker.recording();
+    if (current != null && isInGapOf(current) && !gapScreen.admits(next, current)) {
+      return false;
+    }
+    return !(worker.isHolding() || (current != null && !isInGapOf(current)))
+        || pipe.isCopyingIn()
+        || "dcf".indexOf(type) >= 0
+        || !(pipe.isIdle() || pipe.awaitsReady());
+  }
+
+  /** Joins a recording. Returns whether its first record is complete. */
+  private boolean greet(Recording recording, SessionState login) {
       served = false;
       recorder =
           new SessionRecorder(
@@ -492,18 +519,27 @@ final class ProxySession {
         return false;
       }
       sessionOpening = null;
+    return true;
+  }
+
+  /** A session may stay idle for a whole capture, and its statements must be tested all the same. */
+  private void speakForStatements(Recording recording) {
+    if (login != null && isIdleOutside(recording) && SessionOpening.hasNewStatements(recording, known, login, handshake.process(), memory)) {
+      greet(recording, login);
     }
-    if (recorder != null && screening != null) {
-      return admitsRecorded(recorder, screening, next);
-    }
-    Recording current = worker.recording();
-    if (current != null && isInGapOf(current) && !gapScreen.admits(next, current)) {
-      return false;
-    }
-    return !(worker.isHolding() || (current != null && !isInGapOf(current)))
-        || pipe.isCopyingIn()
-        || "dcf".indexOf(type) >= 0
-        || !(pipe.isIdle() || pipe.awaitsReady());
+  }
+
+  private boolean isIdleOutside(Recording recording) {
+    return recorder == null
+        && recording == worker.recording()
+        && isInAWindow()
+        && !worker.isHolding()
+        && phase() == Phase.SERVING
+        && waiting.isEmpty()
+        && !isInGapOf(recording)
+        && whereabouts.place() == Whereabouts.Place.CAPTURED
+        && clientState == ClientState.SENDING
+        && pipe.isIdle();
   }
 
   private boolean isInAWindow() {

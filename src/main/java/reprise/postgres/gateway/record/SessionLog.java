@@ -132,6 +132,7 @@ public final class SessionLog {
 
   /** The recording ends while the session is busy. Others may have met its locks or commits. */
   void cutOff() {
+    unrun.leave(busySince);
     ProbedExecution statement = running.get();
     if (statement != null && (statement.verb().commitsUnseen() || statement.verb().isProbed())) {
       appendLast();
@@ -235,6 +236,7 @@ public final class SessionLog {
   }
 
   private void sayGoodbye(boolean ended) {
+    unrun.leave(busySince);
     appendLast();
     Exchange goodbye = newExchange(Exchange.Type.GOODBYE);
     goodbye.closing = ended ? endsAfter : 0;

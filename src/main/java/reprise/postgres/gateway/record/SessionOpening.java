@@ -88,12 +88,32 @@ public final class SessionOpening {
     record(KnownState.AT_LOGIN);
   }
 
-  private void record(Probes.Held held) {
-    List<String> prepares = prepares(held.prepared(), recorder.secrets);
-    prepares.forEach(recorder::notePrepare);
+  /**
+   * Whether an idle session has prepared statements that no other has spoken for. One that may hold
+   * advisory locks is left out, since its greeting would put others' in doubt.
+   */
+  public static boolean hasNewStatements(
+      Recording recording, KnownState known, SessionState login, int process, SessionMemory memory) {
+    Probes.Held held = known.held();
+    return held != null
+        && !held.hidden()
+        && !recording.advisoryLockers.contains(process)
+        && UnrunStatements.hasNew(
+            recording,
+            memory.namedStatements(),
+            UnrunStatements.hashOf(login.user(), startupOf(login, held), held.settings()));
+  }
+
+  private static Map<String, String> startupOf(SessionState login, Probes.Held held) {
     var startup = new LinkedHashMap<>(held.defaults());
     startup.keySet().removeIf(login.askedFor()::containsKey);
     startup.putAll(login.startup());
+    return startup;
+  }
+
+  private void record(Probes.Held held) {
+    List<String> prepares = prepares(held.prepared(), recorder.secrets);
+    prepares.forEach(recorder::notePrepare);
     var unsure = new ArrayList<>(held.unset());
     if (mayHaveAUsedProcess() || (recorder.memory.computesSettings && !held.settings().isEmpty())) {
       unsure.add(SessionState.ANY_SETTING);
@@ -101,7 +121,7 @@ public final class SessionOpening {
     var state =
         new SessionState(
             login.user(),
-            startup,
+            startupOf(login, held),
             held.settings(),
             prepares,
             held.hidden() || recorder.recording.advisoryLockers.contains(process),

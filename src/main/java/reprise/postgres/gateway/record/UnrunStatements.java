@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import reprise.model.Hashes;
 import reprise.model.Statement;
 import reprise.pgwire.Backend;
@@ -46,13 +48,22 @@ final class UnrunStatements {
    * session speaks for all that are in its state.
    */
   void addEarlier(List<ParsedStatement> statements, SessionState state, EarlierStatements read) {
-    int alike =
-        List.of(state.user(), unlabelled(state.startup()), unlabelled(state.settings())).hashCode();
+    int alike = hashOf(state.user(), state.startup(), state.settings());
     for (ParsedStatement statement : statements) {
       if (recording.earlierStatements.add(Hashes.of(hashOf(statement), alike))) {
-        record(statement, read.extentOf(statement));
+        recordOf(statement, read.extentOf(statement)).ifPresent(sessionLog::append);
       }
     }
+  }
+
+  /** Whether {@link #addEarlier} would record any, for a session whose state has that hash. */
+  static boolean hasNew(Recording recording, List<ParsedStatement> statements, int alike) {
+    return statements.stream()
+        .anyMatch(it -> !recording.earlierStatements.contains(Hashes.of(hashOf(it), alike)));
+  }
+
+  static int hashOf(String user, Map<String, String> startup, Map<String, String> settings) {
+    return List.of(user, unlabelled(startup), unlabelled(settings)).hashCode();
   }
 
   private static Map<String, String> unlabelled(Map<String, String> settings) {
@@ -63,9 +74,24 @@ final class UnrunStatements {
 
   /** Call it when no transaction is open. */
   void flush() {
+    drain(sessionLog::append);
+  }
+
+  /** Call it as the session's records end. Any open transaction began no earlier than that. */
+  void leave(long since) {
+    drain(
+        record -> {
+          record.start = Math.min(record.start, since);
+          record.end = record.start;
+          record.set(Exchange.Flag.LEFT_OPEN, true);
+          sessionLog.append(record);
+        });
+  }
+
+  private void drain(Consumer<Exchange> out) {
     for (ParsedStatement statement : pending) {
       if (!statement.recorded && isNew(statement)) {
-        record(statement, Extent.of(recording.shapes.of(statement)));
+        recordOf(statement, Extent.of(recording.shapes.of(statement))).ifPresent(out);
       }
     }
     pending.clear();
@@ -84,9 +110,9 @@ final class UnrunStatements {
     return Hashes.of(text, described);
   }
 
-  private void record(ParsedStatement statement, Extent extent) {
+  private Optional<Exchange> recordOf(ParsedStatement statement, Extent extent) {
     if (extent == Extent.NOTHING) {
-      return;
+      return Optional.empty();
     }
     List<Backend.Column> columns =
         extent == Extent.TEXT_AND_COLUMNS ? statement.describedColumns : List.of();
@@ -106,6 +132,6 @@ final class UnrunStatements {
     record.modifiers = ResultColumns.modifiers(columns);
     record.describedParameters = statement.describedParameters;
     record.keptParameters = statement.describedParameters;
-    sessionLog.append(record);
+    return Optional.of(record);
   }
 }

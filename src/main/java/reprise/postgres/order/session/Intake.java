@@ -131,6 +131,10 @@ public final class Intake {
       }
       throw Failure.refused("the state of a session that was open at the start is not recorded");
     }
+    if (record.is(Exchange.Flag.LEFT_OPEN)) {
+      // It goes ahead of its transaction, since nothing of the session may come after that.
+      return client.arrived ? new Arrival(client, record, null, false) : null;
+    }
     client.meter.follow(record);
     if (record.type == Exchange.Type.PREPARED) {
       boolean due = client.arrived && client.pending.isEmpty();
