@@ -35,6 +35,9 @@ sixteen. The simulation fails at seed 1 for each. For the last two it is the rep
 
 A fault that strikes one row once can still be missed, if that read was served by the cache. It would not have reached a client of that cache either.
 
+Sending every read to the shards was tried later. On four busy cores, 300,000 requests of `hot-row` took 6.1 and 6.6 s in place of 5.5 and 5.2, and a cluster's first replay 12 and 15 s in place of 10 and 8. There the cores were the limit.
+On idle cores it puts a round trip into each read of the critical path, which is what the cache is for, and that was not measured. So the sample stays, and the bug is open. Checking every hit in the background would close it, and has not been built.
+
 ## A wrong captured row
 
 The hash of a captured commit covered its keys, and the final digests covered the last values. A wrong value that was later overwritten passed both, and a slice

@@ -23,3 +23,6 @@ Keeping latencies over time again would not help against a drift that lasts a wh
 - 2.5 times by default, in place of 3;
 - 1.2 times with `--noise 0`, which the manual names for quiet machines;
 - no alarm on 20 identical pairs that drift apart.
+
+**A reference query was tried later, and does not help.** We timed a fixed query before and after each of 40 triples of short runs on a busy machine, and divided by it. At a threshold of 10%, identical pairs were flagged 11 times in place of 12, and a statement that was 24% slower was found 31 times in place of 26.
+That is still far from one false alarm in twenty. A slower version or setting would also slow the reference, and so hide itself.

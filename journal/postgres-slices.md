@@ -21,6 +21,7 @@ that change a session. A cut is then "the commits whose step comes before this r
 
 Only the second was built. It has one hole, found while designing: a wrong row can be read by the next slice's request and be overwritten before the comparison. The next
 slice has production's row there, so neither slice would report it. Such a request's difference therefore makes the run inconclusive. `slices/tail-reads-a-wrong-row-that-is-overwritten` has that case.
+Bloat, leaks and damaged indexes build up over the requests that a slice exists to skip, so only a whole replay can show them.
 
 Transactions that are open at the start cannot be run, since their snapshots are gone. They are applied as rows at their commits.
 

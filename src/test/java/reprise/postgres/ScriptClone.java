@@ -45,7 +45,8 @@ final class ScriptClone {
   }
 
   /** Without hot standby, it takes no connection before. */
-  private static void awaitPromotion(PostgresServer server) throws SQLException, InterruptedException {
+  private static void awaitPromotion(PostgresServer server)
+      throws SQLException, InterruptedException {
     for (int tries = 0; ; tries++) {
       try {
         server.connect(LOBBY).close();

@@ -102,7 +102,9 @@ final class ScriptRun {
       flags.add("--no-restore");
     }
     Ran replay =
-        part.has("lose") ? replayWithLoss(flags) : rig.replay(capture, flags.toArray(String[]::new));
+        part.has("lose")
+            ? replayWithLoss(flags)
+            : rig.replay(capture, flags.toArray(String[]::new));
     if (unchanged == null && !part.has("test") && !part.has("test-server")) {
       unchanged = replay;
     }
@@ -114,7 +116,7 @@ final class ScriptRun {
     flags.addAll(List.of("--until", String.valueOf(half)));
     Ran first = rig.replay(capture, flags.toArray(String[]::new));
     if (!first.json().hasNonNull("run")
- || first.json().get("final_state").asString().matches("equal|different")) {
+        || first.json().get("final_state").asString().matches("equal|different")) {
       return first;
     }
     ScriptRig.execute(

@@ -81,7 +81,7 @@ final class Variants {
       }
       var variant = new Variants(script, modes);
       if ((modes.size() == 1 || Collections.disjoint(modes, ALONE))
- && variant.addCapture()
+          && variant.addCapture()
           && (bits > 0 || script.replays().stream().anyMatch(Variants::changes))) {
         variant.addReplays();
         String suffix = modes.stream().map(mode -> "+" + word(mode)).collect(joining());
@@ -102,7 +102,9 @@ final class Variants {
     }
     if (modes.contains(Mode.CLONE)) {
       options.add(Option.CLONE);
-      if (options.contains(Option.NO_SUPERUSER) || options.contains(Option.CONTROL) || serversDiffer()) {
+      if (options.contains(Option.NO_SUPERUSER)
+          || options.contains(Option.CONTROL)
+          || serversDiffer()) {
         return false;
       }
     }
@@ -184,7 +186,8 @@ final class Variants {
     List<Script> replays = script.replays();
     boolean serversDiffer = serversDiffer();
     // An upgrade alone can keep a run from being consistent, which would hide a missed change.
-    if (modes.contains(Mode.CLONE) || (!serversDiffer && replays.stream().anyMatch(Variants::changes))) {
+    if (modes.contains(Mode.CLONE)
+        || (!serversDiffer && replays.stream().anyMatch(Variants::changes))) {
       options.add(Option.SAME_VERSION);
     }
     add("with", options.stream().map(Variants::word).collect(joining(" ")));

@@ -76,7 +76,9 @@ public final class Exchange {
     /** Further rows of an earlier statement, whose outcome it replaces. */
     MORE_ROWS,
     GOODBYE,
-    /** A statement that was prepared, and not run in the transaction that has just ended or is left. */
+    /**
+     * A statement that was prepared, and not run in the transaction that has just ended or is left.
+     */
     PREPARED
   }
 

@@ -478,8 +478,8 @@ final class ProxySession {
     }
     if (recorder == null && recording != null && (!isInGapOf(recording) || rejoins(recording))) {
       if (!greet(recording, login)) {
- return false;
- }
+        return false;
+      }
     }
     if (recorder != null && screening != null) {
       return admitsRecorded(recorder, screening, next);
@@ -496,35 +496,39 @@ final class ProxySession {
 
   /** Joins a recording. Returns whether its first record is complete. */
   private boolean greet(Recording recording, SessionState login) {
-      served = false;
-      recorder =
-          new SessionRecorder(
-              recording,
-              pipe,
-              probes,
-              client.wire(),
-              recording.seat.mark(client.session()),
-              login.user(),
-              memory,
-              reported,
-              cancel,
-              this::interrupt);
-      busySince = worker.env.nanoTime();
-      screening =
-          new MessageScreen(recorder, worker, idleQueries, memory.checkInterval, this::advance);
-      sessionOpening =
-          new SessionOpening(
-              recorder, known, login, handshake.process(), worker.earlier(), this::advance);
-      if (!sessionOpening.proceed(idleQueries)) {
-        return false;
-      }
-      sessionOpening = null;
+    served = false;
+    recorder =
+        new SessionRecorder(
+            recording,
+            pipe,
+            probes,
+            client.wire(),
+            recording.seat.mark(client.session()),
+            login.user(),
+            memory,
+            reported,
+            cancel,
+            this::interrupt);
+    busySince = worker.env.nanoTime();
+    screening =
+        new MessageScreen(recorder, worker, idleQueries, memory.checkInterval, this::advance);
+    sessionOpening =
+        new SessionOpening(
+            recorder, known, login, handshake.process(), worker.earlier(), this::advance);
+    if (!sessionOpening.proceed(idleQueries)) {
+      return false;
+    }
+    sessionOpening = null;
     return true;
   }
 
-  /** A session may stay idle for a whole capture, and its statements must be tested all the same. */
+  /**
+   * A session may stay idle for a whole capture, and its statements must be tested all the same.
+   */
   private void speakForStatements(Recording recording) {
-    if (login != null && isIdleOutside(recording) && SessionOpening.hasNewStatements(recording, known, login, handshake.process(), memory)) {
+    if (login != null
+        && isIdleOutside(recording)
+        && SessionOpening.hasNewStatements(recording, known, login, handshake.process(), memory)) {
       greet(recording, login);
     }
   }

@@ -93,7 +93,11 @@ public final class SessionOpening {
    * advisory locks is left out, since its greeting would put others' in doubt.
    */
   public static boolean hasNewStatements(
-      Recording recording, KnownState known, SessionState login, int process, SessionMemory memory) {
+      Recording recording,
+      KnownState known,
+      SessionState login,
+      int process,
+      SessionMemory memory) {
     Probes.Held held = known.held();
     return held != null
         && !held.hidden()
