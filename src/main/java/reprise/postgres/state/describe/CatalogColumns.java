@@ -98,6 +98,10 @@ record CatalogColumns(String catalog, List<Column> columns) {
           "mapdict",
           "(SELECT dictname FROM pg_ts_dict WHERE oid = it.mapdict) || ' ' || rank() OVER"
               + " (PARTITION BY mapcfg, maptokentype ORDER BY mapseqno)",
+          // From version 17 on, a partition shows its parent's.
+          "attidentity",
+          "CASE WHEN attidentity = '' THEN NULL WHEN (SELECT NOT relispartition FROM pg_class WHERE"
+              + " oid = it.attrelid) THEN attidentity END",
           "enumsortorder",
           "rank() OVER (PARTITION BY enumtypid ORDER BY enumsortorder)",
           // A dump has the text of any other, which may hold a password.

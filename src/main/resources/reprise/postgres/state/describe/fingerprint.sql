@@ -19,7 +19,9 @@ objects (catalog, id, name, whole_catalog, whole) AS (
   SELECT catalog, part.oid, format('the %s %s of %s', kind, part.name, r.name), 'pg_class'::regclass, r.oid
   FROM (
     -- NOT NULL counts as a part of its column, since only PostgreSQL 18 and later list it as a constraint too.
-    SELECT tableoid, oid, 'constraint', conname, conrelid FROM pg_constraint WHERE contype <> 'n'
+    SELECT tableoid, oid, 'constraint', conname, conrelid FROM pg_constraint k WHERE contype <> 'n'
+      -- Versions differ in those that a foreign key adds for the partitions that it refers to.
+      AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = k.conparentid AND confrelid <> k.confrelid)
     UNION ALL SELECT tableoid, oid, 'trigger', tgname, tgrelid FROM pg_trigger
       WHERE (NOT tgisinternal OR tgparentid <> 0 AND tgname !~ '_[0-9]+$') AND tgname <> 'reprise_guard'
     UNION ALL SELECT tableoid, oid, 'rule', rulename, ev_class FROM pg_rewrite
