@@ -1,5 +1,6 @@
 package reprise.store.cuts;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -25,6 +26,7 @@ import reprise.store.cuts.WorkerService.Status;
  */
 public final class RemoteWorker implements CutWorker {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final int MOST_FRESH_STARTS = 3;
 
   private final Env env;
   private final List<RpcClient> nodes;
@@ -48,6 +50,26 @@ public final class RemoteWorker implements CutWorker {
   }
 
   private CompletableFuture<List<Cut>> run(Supplier<Start> nextTry, Progress progress) {
+    return run(nextTry, progress, MOST_FRESH_STARTS);
+  }
+
+  /** A task may take hours, so patience begins anew if a node was lost that had been working. */
+  private CompletableFuture<List<Cut>> run(Supplier<Start> nextTry, Progress progress, int left) {
+    boolean[] worked = {false};
+    Progress watched =
+        (phase, done, total, detail) -> {
+          worked[0] |= done > 0;
+          progress.update(phase, done, total, detail);
+        };
+    return tryInTurn(nextTry, watched)
+        .exceptionallyCompose(
+            error ->
+                worked[0] && left > 0 && Failure.is(Failure.Kind.UNREACHABLE, error)
+                    ? run(nextTry, progress, left - 1)
+                    : failedFuture(error));
+  }
+
+  private CompletableFuture<List<Cut>> tryInTurn(Supplier<Start> nextTry, Progress progress) {
     return Futures.retry(
         env,
         PATIENCE,
