@@ -7,8 +7,8 @@
 **Cause.** The next node took the restore over, and the first still had its task. Awake, it emptied the store again. Only a run that had begun fenced it.
 
 **Fix.** Each try has a rank: the store's timestamp as its restore began, then its number. The ledger keeps the rank of the last reset, and turns down resets and loads of a lower one.
-The rank takes the place of the request's random ID, so the log's layout is the same. A fresh timestamp for each try would not do: it is the same if the first try wrote nothing.
+The rank takes the place of the request's random ID, which makes the store's log version 5. A fresh timestamp for each try would not do: it is the same if the first try wrote nothing.
 
 **Cost.** A second try at moving on to a later cut starts from an empty store, since only a reset fences.
 
-**Tests.** `store/waking-store-node-spoils-a-restore`, `MemoryStoreTest.onlyTheLatestTryAtARestoreChangesTheStore`.
+**Tests.** `store/waking-store-node-spoils-a-restore`, `MemoryStoreTest.onlyTheLatestTryAtARestoreChangesTheStore`, `store/logs-of-version-four-open`.

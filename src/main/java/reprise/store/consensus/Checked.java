@@ -10,7 +10,7 @@ import reprise.runtime.Halt;
 /** The frame around all that a voter stores: length, CRC-32C, then a format version and a body. */
 final class Checked {
   private static final int HEADER_BYTES = 8;
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   private Checked() {}
 
