@@ -36,3 +36,18 @@ In a histogram nearly all of the heap was byte arrays: 176 MB on one node, and 1
 | All four | 177, 182, 186 | 181, 181, 203 | 36 |
 
 So a node has about 17 MiB more to spare under the commits, and no gain shows after a restart. The failure itself was never reproduced, so it stays a known issue.
+
+## What heap dumps showed
+
+Two more runs, at over ten times the load that the machine has cores for, did not fail. Full collections left 206 MiB of 256 at most. The second run dumped each node's heap after its first six, and the fullest dumps held this:
+
+| Holder | MiB |
+|---|---|
+| The latest rows, with their leaves' slack | 116 |
+| Old versions, whose share is 32 | 47 |
+| One commit of 6 MiB: arriving, in the log's cache, and waiting for the disk | 18 |
+| All else | 13 |
+
+Old versions outgrow their share in two ways. It does not count the leaves' slack, and the leaves held 41 MiB of versions, probably because garbage waits for a leaf's next sweep.
+Those 15 MiB do not fill the heap, and no dump is of a failure. So nothing was changed, and the cause is still unknown.
+The commits of `_large-commits-meet-a-checkpoint` had come to be refused as too large. They now have 3,000 rows, which is just under the limit.

@@ -20,7 +20,7 @@ def job(part):
     client = connect()
     while True:
         try:
-            client.execute("UPDATE t SET body = %s WHERE id >= %s AND id < %s", ("y" * 2000, part * 8000, part * 8000 + 5300))
+            client.execute("UPDATE t SET body = %s WHERE id >= %s AND id < %s", ("y" * 2000, part * 8000, part * 8000 + 3000))
         except psycopg.Error as error:
             if error.sqlstate not in ("72000", "40003", "58000"):
                 raise
