@@ -279,7 +279,8 @@ public enum ProbeQuery {
               AND NOT (SELECT too_large FROM prepares) GROUP BY statement) AS queries),
           'parameter_types', (SELECT coalesce(pg_catalog.json_object_agg(name,
               parameter_types::pg_catalog.oid[]::pg_catalog.int4[]), '{}')
-            FROM pg_catalog.pg_prepared_statements WHERE NOT from_sql AND name ~ '^[ -~]+$'),
+            FROM pg_catalog.pg_prepared_statements WHERE NOT from_sql AND (name ~ '^[ -~]+$'
+              OR pg_catalog.octet_length(name) < 63 AND pg_catalog.current_setting('server_encoding') = 'UTF8')),
           'cursors', ARRAY(SELECT name FROM pg_catalog.pg_cursors WHERE is_holdable AND name ~ '^[ -~]{1,59}$'),
           'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable AND NOT name ~ '^[ -~]{1,59}$')
             OR (SELECT too_large FROM prepares)

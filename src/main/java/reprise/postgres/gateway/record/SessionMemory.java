@@ -198,10 +198,13 @@ public final class SessionMemory {
     confirmed.remove("");
   }
 
-  /** Takes the types that the server has for its statements' parameters, by their names. */
+  /** Takes the types that the server has for its statements' parameters, by their cut names. */
   void noteTypes(Map<String, List<Integer>> types) {
     confirmed.forEach(
-        (name, it) -> it.listedParameters = List.copyOf(types.getOrDefault(name, List.of())));
+        (name, it) ->
+            it.listedParameters =
+                List.copyOf(
+                    types.getOrDefault(name.substring(0, Math.min(name.length(), 63)), List.of())));
   }
 
   public List<ParsedStatement> namedStatements() {
