@@ -21,6 +21,7 @@ A doubt would also hide a real change beside such an object, so `Supplement` and
 
 **Wrong guesses.** `pg_dump --schema=pg_catalog` has a site's operators and types there, but never its functions.
 `attidentity` was taken to mean the same on every version, but from 17 on a partition shows its parent's. An independent model-run test found that this hid an upgrade's regression (`restore/partitioned-identity-hides-a-regression`).
+It also found that a sequence's type and a collation's encoding are only traces of history (`restore/copied-identity-hides-a-regression`).
 
 **Left.** `CatalogVersions` and `SchemaOutline` stay, since stored captures and adopted clones hold their hashes. `OmissionReach` confines the doubt of a table, a missing routine or a setting by one pass over the capture. Any other difference puts the whole run in doubt until one replay is clean.
 

@@ -73,7 +73,7 @@ record CatalogColumns(String catalog, List<Column> columns) {
           "attoptions reloptions indcheckxmin collversion stxstattarget",
           // Traces of an object's history.
           "oid attnum relnatts attndims typndims atthasdef typdefault typdefaultbin conislocal",
-          "coninhcount connoinherit inhseqno mapseqno extcondition",
+          "coninhcount connoinherit inhseqno mapseqno extcondition seqtypid collencoding",
           // A restore may leave a constraint NOT VALID, and takes the handler from a wrapper.
           "convalidated fdwhandler",
           // They may have passwords.

@@ -61,6 +61,10 @@ class FingerprintIT {
       CREATE TABLE nest (tree int REFERENCES tree, split int REFERENCES split); CREATE TABLE heir_of_keys () INHERITS (item)
       CREATE TABLE keyed (id int NOT NULL) PARTITION BY LIST (id); CREATE TABLE own_key PARTITION OF keyed (PRIMARY KEY (id)) DEFAULT
       CREATE TABLE late_key (id int); CREATE TABLE late_heir () INHERITS (late_key); ALTER TABLE late_key ADD PRIMARY KEY (id)
+      CREATE TABLE copied (LIKE item INCLUDING ALL); CREATE TABLE selected AS TABLE item; CREATE COLLATION alias FROM ucs_basic
+      ALTER TABLE copied ALTER n TYPE bigint, ALTER code TYPE text, ALTER cells SET STORAGE MAIN, SET UNLOGGED
+      ALTER TABLE parent ADD c int, ADD d int DEFAULT 5 CHECK (d > 0); ALTER TABLE ONLY parent DROP b; ALTER TABLE adopted NO INHERIT parent
+      CREATE TABLE former PARTITION OF split FOR VALUES FROM (20) TO (30); ALTER TABLE split DETACH PARTITION former
       CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
       CREATE TRIGGER pass AFTER UPDATE OF item ON split FOR EACH ROW WHEN (NEW.id > 0) EXECUTE FUNCTION pass('x')
       CREATE CONSTRAINT TRIGGER late AFTER INSERT ON item DEFERRABLE FOR EACH ROW EXECUTE FUNCTION pass()
