@@ -455,7 +455,10 @@ final class ProxySession {
         && recorder.isQuiet()) {
       dropRecorder();
     }
-    if (isInAWindow() && pipe.isIdle() && whereabouts.isDue(worker.env.nanoTime(), type)) {
+    if (next != null
+        && isInAWindow()
+        && pipe.isIdle()
+        && whereabouts.asksAgain(worker.env.nanoTime(), type)) {
       Futures.detach(worker.env, locate());
       return false;
     }
@@ -698,8 +701,8 @@ final class ProxySession {
     }
     if (frame.type() != 'X') {
       prolongGap();
-      if (isInAWindow() && whereabouts.passing(worker.env.nanoTime())) {
-        worker.env.schedule(Whereabouts.ANSWER_HOLDS, this::advance);
+      if (isInAWindow()) {
+        whereabouts.passing(worker.env.nanoTime());
       }
     }
     StateChanges changes = worker.stateChanges();

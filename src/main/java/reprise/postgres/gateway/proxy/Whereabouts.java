@@ -18,10 +18,10 @@ import reprise.runtime.Futures;
 
 /**
  * Whether a session is in the {@link CapturedDatabase}. A pooler's reload can move it there between
- * two transactions, so what passes as another database's stands between two answers.
+ * two transactions, so it is asked again ahead of later ones, and of its end.
  */
 final class Whereabouts {
-  static final Duration ANSWER_HOLDS = Duration.ofMillis(100);
+  private static final Duration ANSWER_HOLDS = Duration.ofMillis(10);
 
   /** A cancel or a timeout may fail the question. */
   private static final int MAX_TRIES = 3;
@@ -41,6 +41,9 @@ final class Whereabouts {
   private @Nullable String answer;
   private int tries;
   private long answeredNanos;
+
+  /** Whether the request that waits has had its question, however slow the gateway is. */
+  private boolean askedAhead;
 
   /** When the first request went that no later answer vouches for. */
   private OptionalLong passed = OptionalLong.empty();
@@ -63,19 +66,25 @@ final class Whereabouts {
     return identity == null ? Place.ELSEWHERE : identity.equals(askedFor) ? found : Place.UNASKED;
   }
 
-  /** A request goes unrecorded in a capture. Returns whether that makes a question due soon. */
-  boolean passing(long nanos) {
-    boolean first = passed.isEmpty() && mayMove();
-    passed = first ? OptionalLong.of(nanos) : passed;
-    return first;
+  /** A request goes unrecorded in a capture. */
+  void passing(long nanos) {
+    askedAhead = false;
+    if (passed.isEmpty() && mayMove()) {
+      passed = OptionalLong.of(nanos);
+    }
   }
 
-  /** Whether an idle session is asked again, ahead of a message of that type, or of none. */
-  boolean isDue(long nanos, char next) {
-    boolean old = nanos - answeredNanos >= ANSWER_HOLDS.toNanos();
-    return passed.isPresent()
-        ? old || next == 'X' || found == Place.UNASKED
-        : old && next != 0 && next != 'X' && mayMove();
+  /**
+   * Whether an idle session is asked again, ahead of a message of that type. Never ask one that has
+   * sent none: a busy pooler would queue the question, and might end the session for that wait.
+   */
+  boolean asksAgain(long nanos, char next) {
+    if (next == 'X') {
+      return passed.isPresent();
+    }
+    boolean due = !askedAhead && mayMove() && nanos - answeredNanos >= ANSWER_HOLDS.toNanos();
+    askedAhead |= due;
+    return due;
   }
 
   /** After an answer: since when requests may have reached the captured database unrecorded. */
