@@ -19,6 +19,7 @@ public record AmendedCommands(String before, String after) {
   private static final String ALTERS = "^\\s*alter\\s+table\\W.*\\Walter\\W";
   private static final String COPIES =
       "^\\s*create(\\s+(global|local|temp|temporary|unlogged|foreign))*\\s+table\\W"
+          + "(?!.*\\Was\\W+(?:select|with|table|values|execute)\\W)"
           + ".*([(,]\\s*like\\W|\\Winherits\\W|\\Wpartition\\s+of\\W)";
 
   /** By their places in the script. Java and PostgreSQL read them alike. */

@@ -28,7 +28,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     more, reprise.sequence_options(seq))
 $$;
 
--- Runs commands that drop a sequence and make it again. It keeps its position, its rights and the defaults that draw from it.
+-- Runs commands that drop a sequence and make it again. It keeps its position, its rights, and the defaults and views that use it.
 CREATE OR REPLACE PROCEDURE reprise.remake(seq regclass, commands text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -45,6 +45,15 @@ BEGIN
       pg_get_expr(adbin, adrelid) AS fill, (attname, seq) IN (SELECT * FROM reprise.converted(adrelid)) AS is_identity
     FROM pg_depend JOIN pg_attrdef d ON d.oid = objid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
     WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = seq) AS sharers;
+  SELECT concat(before, string_agg(format('CREATE OR REPLACE VIEW %s AS ', v.oid::regclass) || (
+      SELECT 'SELECT ' || coalesce(string_agg(format('NULL::%s %s AS %I', format_type(atttypid, atttypmod),
+        'COLLATE ' || nullif(attcollation, 0)::regcollation, attname), ', ' ORDER BY attnum), '')
+      FROM pg_attribute WHERE attrelid = v.oid) || ';', '')),
+    concat(after, string_agg(head || pg_get_viewdef(v.oid), ''))
+  INTO before, after
+  FROM pg_class v, format('CREATE OR REPLACE VIEW %s %s AS ', v.oid::regclass, 'WITH (' || array_to_string(reloptions, ',') || ')') AS head
+  WHERE relkind = 'v' AND v.oid IN (SELECT ev_class FROM pg_rewrite r JOIN pg_depend ON classid = r.tableoid AND objid = r.oid
+    WHERE refclassid = 'pg_class'::regclass AND refobjid = seq AND ev_type = '1');
   EXECUTE format('SELECT format(%L, $1, last_value, is_called) FROM %s', 'SELECT setval(%L, %s, %L)', seq)
     INTO moved USING qualified;
   SELECT string_agg(format('GRANT %s ON SEQUENCE %s TO %s %s;', privilege_type, seq,
