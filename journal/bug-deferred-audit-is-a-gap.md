@@ -13,6 +13,8 @@ the query, may come in any order and through different gateways. Strings now cou
 | An ordinary probe behind the commit | Two such writes to one row could each see the other's commit, and have no order. |
 | Send every simple write that way | The cursor has the snapshot of its `DECLARE`, and a probe of draws that failed there would fail the commit. All plain inserts would be less exact. |
 
+At first a `CREATE TABLE AS` over `pg_stat_activity` counted as such code, and made a gap, which an independent model-run test found. Now only statements that keep an expression count (`proxy/look-at-activity-makes-a-gap`).
+
 **Cost.** Such a write takes its serial values from `RETURNING` or the rows, and is in doubt if a commit overtakes it. A migration that adds an audit by `current_query()`, in a database with a deferrable trigger, makes a gap.
 
 **Left.** It is still a gap from PostgreSQL 18 on, where a Query behind any Execute commits nothing, behind a pooler, and in a query of several statements.

@@ -23,6 +23,8 @@ public final class NewQuoting {
   private static final KeywordPattern WORTH_A_LOOK = new KeywordPattern("", "create|alter", "\\b");
   private static final Set<String> MAY_DEFINE = Tokens.words("create alter do");
   private static final Set<String> CODE = Tokens.words("function procedure routine trigger do");
+  private static final Set<String> KEEP_AN_EXPRESSION =
+      Tokens.words("view rule default check policy");
   private static final Set<String> WAYS_TO_A_TABLE =
       Tokens.words("view rule partition inherit inherits rename cascade");
   private static final Pattern CONSTRAINT_TRIGGER =
@@ -78,7 +80,7 @@ public final class NewQuoting {
           && DEFERRABLE.matcher(statement).find()) {
         found.add(Piece.DEFERRED_TRIGGER);
       }
-      if (Hazards.Quoting.isIn(statement)
+      if (((sql.hasAny(CODE) || sql.hasAny(KEEP_AN_EXPRESSION)) && Hazards.Quoting.isIn(statement))
           || (sql.hasAny(CODE) && ProbeVeto.names(sql, known.readers()))
           || (sql.hasAny(WAYS_TO_A_TABLE) && ProbeVeto.names(sql, known.atCommit()))) {
         found.add(Piece.READER);
