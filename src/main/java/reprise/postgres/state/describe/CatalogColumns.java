@@ -74,6 +74,8 @@ record CatalogColumns(String catalog, List<Column> columns) {
           // Traces of an object's history.
           "oid attnum relnatts attndims typndims atthasdef typdefault typdefaultbin conislocal",
           "coninhcount connoinherit inhseqno mapseqno extcondition seqtypid collencoding",
+          // A dump loses only an identity's bounds beyond its column's, and a dropped index's mark.
+          "seqmin seqmax relreplident",
           // A restore may leave a constraint NOT VALID, and takes the handler from a wrapper.
           "convalidated fdwhandler",
           // They may have passwords.
