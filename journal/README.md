@@ -272,6 +272,12 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Drivers' statement caches killed a gateway](bug-statement-caches-kill-the-gateway.md)
 - [Each insert was probed for all tenants' sequences](bug-tenants-slow-every-insert.md)
 - [Large uploads killed a gateway](bug-uploads-kill-the-gateway.md)
+- [A deferred audit trigger made a gap, or a new one stored `COMMIT`](bug-deferred-audit-is-a-gap.md)
+- [Many large errors killed a gateway](bug-large-errors-kill-the-gateway.md)
+- [Many slow readers killed a gateway](bug-many-slow-readers-kill-the-gateway.md)
+- [Uploads in open transactions killed a recording gateway](bug-open-uploads-kill-the-gateway.md)
+- [Many `COPY`s at once killed a recording gateway](bug-parallel-copies-kill-the-gateway.md)
+- [Probes behind a row limit still changed what a client saw](bug-probes-behind-a-suspended-write.md)
 
 ### Lost or failed captures
 
@@ -316,6 +322,17 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A salvage took generated values from after its end](bug-salvage-takes-later-values.md)
 - [A switchover left a capture unstoppable](bug-switchover-leaves-a-capture-unstoppable.md)
 - [Phases on two gateways were not paired](bug-two-phases-are-not-paired.md)
+- [A committing call left nothing to salvage](bug-committing-call-leaves-nothing-to-salvage.md)
+- [A killed gateway's gap began too late](bug-kill-after-a-clock-jump.md)
+- [A pooler moved a session to production unrecorded](bug-poolers-repointed-name.md)
+- [A rolled-back gateway that reached no node left no gap](bug-rolled-back-gateway-reaches-no-node.md)
+- [A salvage kept a `COPY` whose data was never stored](bug-salvage-keeps-a-copy-without-its-data.md)
+- [A salvage mended a write to nothing](bug-salvage-mends-a-commit-without-rows.md)
+- [A salvage ran through the first of two crashes](bug-salvage-spans-the-first-of-two-crashes.md)
+- [A short partition failed `capture stop`](bug-short-partition-fails-a-stop.md)
+- [The stop's JSON did not tell of lost row changes](bug-stop-hides-lost-row-changes.md)
+- [A salvage on the store trusted the clock](bug-store-salvage-kept-torn-transactions.md)
+- [A transaction that was prepared at the start made a gap](bug-transaction-prepared-at-the-start.md)
 
 ### Cuts and slices
 
@@ -348,6 +365,17 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Slow executions were counted twice](bug-slow-executions-counted-twice.md)
 - [A waking command applies a cut twice](bug-waking-command-applies-a-cut-twice.md)
 - [A wrong cut on a clone is a regression](bug-wrong-cut-on-a-clone-is-a-regression.md)
+- [A cut forgot a loaded library](bug-cut-forgets-a-loaded-library.md)
+- [A cut prepared statements anew in another schema](bug-cut-renewed-prepared-statements.md)
+- [A cut repeated a text search configuration without its path](bug-cut-repeats-an-old-set-before-a-computed-value.md)
+- [Resuming an earlier release's run failed obscurely](bug-last-releases-run-cannot-be-resumed.md)
+- [A loss forgot a prepared statement that failed](bug-loss-forgot-an-unrun-statement.md)
+- [A lost gateway's sessions used up the test server's connections](bug-lost-gateways-sessions-stayed.md)
+- [Lost packets counted as a slow statement](bug-partition-was-a-slow-statement.md)
+- [A resumed run forgot `--trust`](bug-resume-forgot-trust.md)
+- [A sliced run forgot a crash of the test server](bug-slice-forgot-a-crash.md)
+- [A sliced run was resumed on another server](bug-sliced-resume-on-another-server.md)
+- [A stretch hid a migration's wrong rows](bug-stretch-hides-a-migrations-wrong-rows.md)
 
 ### Hidden regressions
 
@@ -389,6 +417,13 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [The test server computes the expected generated values](bug-test-server-computes-expected-values.md)
 - [An upgrade was `consistent` where production's values had replaced the test server's](bug-upgrade-hidden-by-productions-values.md)
 - [A check of `xmin` hid a changed policy](bug-xmin-check-hides-a-policy.md)
+- [An accepted read hid an upgrade, or an extension's setting](bug-accepted-read-hid-a-servers-change.md)
+- [An accepted read hid a change of types or roles](bug-accepted-read-hid-types-and-roles.md)
+- [A change to an adopted clone went unnoticed after `pg_upgrade`](bug-adopted-clone-changed-after-an-upgrade.md)
+- [A driver's query was accepted though it failed](bug-drivers-failing-query-was-accepted.md)
+- [The loss of a minor notice was `consistent`](bug-lost-minor-notice.md)
+- [A minor version counted as no change](bug-minor-version-was-no-change.md)
+- [Statements of idle and unfinished sessions were never checked](bug-unrun-statement-of-a-session-that-stalls.md)
 
 ### The store
 
@@ -421,6 +456,12 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [One bulk insert made a gap](bug-bulk-insert-makes-a-gap.md)
 - [Open portals filled a store's gateway](bug-portals-fill-a-store-gateway.md)
 - [Requests went to an aborted capture](bug-requests-go-to-an-aborted-capture.md)
+- [No node took a long restore of the store over](bug-long-restore-is-not-taken-over.md)
+- [A long transaction's last read lost its snapshot in a replay](bug-long-transaction-on-a-small-test-store.md)
+- [The store kept a counter for each sequence that was gone](bug-restarted-sequences-leak.md)
+- [A restore differed from production, and nothing looked](bug-restore-differs-unnoticed.md)
+- [Every replay was refused just after its own restore](bug-restored-rows-refuse-every-replay.md)
+- [A store node that woke from a pause spoilt a restore](bug-waking-store-node-spoils-a-restore.md)
 
 ### Commands, nodes and runs
 
@@ -473,6 +514,11 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [`headroom` kept an impossible pace](bug-short-headroom-trial.md)
 - [An upgraded clone quotes other names](bug-upgraded-clone-quotes-other-names.md)
 - [`XMLSERIALIZE` refused an upgraded clone](bug-xmlserialize-refuses-a-clone.md)
+- [A crash after a run's end undid its verdict](bug-crash-beside-a-control-undoes-a-verdict.md)
+- [A damaged plan description blocked a capture's planning](bug-damaged-plan-description-blocks-planning.md)
+- [A damaged checkpoint that was never confirmed ended a run](bug-damaged-unconfirmed-checkpoint-ends-a-run.md)
+- [A template kept a passing failure](bug-template-keeps-a-passing-failure.md)
+- [A word in a column's name ended a run](bug-word-in-a-columns-name-ends-a-run.md)
 
 ### False regressions and needless doubts
 
@@ -561,3 +607,39 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A check of xmin skipped a soft delete](bug-xmin-check-skips-a-soft-delete.md)
 - [xmin used without its name](bug-xmin-in-a-json-row-is-a-regression.md)
 - [xmin behind an EXECUTE](bug-xmin-in-a-prepare-is-a-regression.md)
+- [A batch that named a row twice was a regression](bug-batch-names-a-row-twice.md)
+- [Four ways for chance to reach a value were not followed](bug-chance-that-was-not-followed.md)
+- [Code took table locks out of order](bug-code-took-table-locks-out-of-order.md)
+- [Conditions confined reads that they do not confine](bug-conditions-confined-too-much.md)
+- [A default lost its side effects](bug-default-lost-its-side-effects.md)
+- [A deferred key with one action lost its check](bug-deferred-key-with-one-action.md)
+- [A bypassing job's partition lacked its own parts](bug-direct-partitions-lacked-their-parts.md)
+- [A change to a bypassing write that failed is missed](bug-direct-write-that-failed.md)
+- [A parallel `pg_dump` was a regression](bug-exported-snapshot.md)
+- [An identity's stand-in took a value that the identity ignores or refuses](bug-identity-takes-any-value.md)
+- [A large object that was made in `FROM` kept a run inconclusive](bug-large-object-made-in-from.md)
+- [A lost piece of a `COPY` passed for a crash of the server](bug-lost-copy-data-is-a-regression.md)
+- [A parameter had another type than its key](bug-parameter-had-another-type.md)
+- [A function that writes in a join's filter, and paired sets, were regressions](bug-plan-decides-the-calls.md)
+- [A policy's columns were missed](bug-policys-columns-were-missed.md)
+- [A table's row changes had a hole](bug-row-changes-had-a-hole.md)
+- [Code that met one row twice was taken as exact](bug-runs-that-meet-one-row.md)
+- [A replayed schema change met Reprise's own edits](bug-schema-changes-meet-stand-ins.md)
+- [A session's own right to call set_config went unused](bug-session-with-its-own-right-to-set-config.md)
+- [pg_trgm's `set_limit` put every table in doubt](bug-set-limit.md)
+- [A shadowed table was looked up](bug-shadowed-table-was-looked-up.md)
+- [A slow probe put a waiter before its commit](bug-slow-probe-put-a-waiter-first.md)
+- [A stable function waited for a migration](bug-stable-function-waited-for-a-migration.md)
+- [Stand-ins depended on a client's settings and rights](bug-stand-ins-depend-on-settings.md)
+- [A statement met old definitions](bug-statement-met-old-definitions.md)
+- [A trigger diverted a row unseen](bug-trigger-diverted-a-row-unseen.md)
+- [Phases of two transactions were paired](bug-two-phases-of-two-transactions.md)
+- [A statement with an odd name lost its parameters' types](bug-undescribed-statement-with-an-odd-name.md)
+- [An unforeseen write had no stamp](bug-unforeseen-write-had-no-stamp.md)
+- [A unique index without columns ordered nothing](bug-unique-index-without-columns.md)
+- [What no list named was exact](bug-unlisted-types-and-functions.md)
+- [A prepared transaction lost its `SET`](bug-unpaired-prepare-loses-its-set.md)
+- [Someone else's work went unseen where no trigger could note it](bug-unseen-foreign-work.md)
+- [Handed-out values went to other rows, or to none](bug-values-go-to-the-wrong-rows.md)
+- [A bypassing update beside a virtual column was not applied](bug-virtual-column-in-a-bypassing-update.md)
+- [What followed from a late clock was a mismatch](bug-what-a-clock-decides.md)
