@@ -374,3 +374,32 @@ A model that wrote none of these changes read each beside its old form.
 | Two cases had lost their time bounds, and one was never taken in. | They are `doubted-report-keeps-the-pace`, `queue-without-row-changes-waits-out-each-lock` and `upsert-that-updates-is-mended-for-an-unused-default`. |
 | Six `direct-*.sql` scripts accepted any untested part. | Five first demand the parts of the bypassed tables. The sixth has none, and accepts nothing. |
 | `PaceSearchTest` did not call `Trial.of`. | It does. |
+
+## Changes that came with version 10 of the captures
+
+An independent model-run reading compared each changed test with its earlier form.
+
+| Change | As strict? |
+|---|---|
+| `waking-store-node-spoils-a-restore` no longer fails its set-up if the pause comes late. | **No.** It can now pass without meeting its fault. `MemoryStoreTest` pins the fence, but only in one store. Try again until the pause is in time. |
+| `reset-without-the-right-to-set-config`, `set-config-ends-a-doubt-only-if-it-ran` and `setting-is-set-again-after-a-reset` have a plain role at the start. | **No.** The bounds are the same, and the role keeps the doubt tested. But their old workload now takes new code, and no case replays that on an unchanged server. Add the first's old form, with 0 undecidable requests. |
+| `late-clock.sql` stands for `currval-after-a-mended-insert` and `doubtful-routines-setting-is-a-regression`. | **No.** Both had row changes. The script has none, so nothing is mended, and its role ends with the transaction. Take both cases in. |
+| `stand-ins-beside-lost-rows.sql` stands for `skipped-row-in-a-nested-upsert-shifts-defaults` and `upsert-returns-what-it-made-of-a-default`. | **No.** It has only their neighbours. The upsert in a `WITH` is only in seeds that no test runs. No script has the plain `SET updated = excluded.created RETURNING *`. Take both cases in. |
+| `many-slow-readers-kill-the-gateway` has 250 clients in 192 MiB. As found, it had 800 in 512 MiB. | **No.** That is less for the heap, and the larger form was not run on the fix. Its author saw the smaller one fail on the old code. |
+| `last-releases-run-cannot-be-resumed` expects a refusal. As found, it demanded a verdict. | **No.** The run still cannot be resumed. The case does pin the refusal's advice, and that a new replay is `consistent`. |
+| `damaged-unconfirmed-checkpoint-ends-a-run` pauses before its inserts, and waits for conditions. | Yes. It still needs a write that only one recorder has, damages it, and demands the same resume. |
+| `_large-commits-meet-a-checkpoint`, which is run by hand, has commits of 3,000 rows for 5,300. | Yes. It needs commits that the store takes. The old size is refused, and the new is said to be just under the limit. |
+| `\expect quiet` needs a bound, and an equal final state unless the script says otherwise. `queue-keeps-no-rechecked-lock.sql` is `consistent`. | Stricter. Counts are now patterns, but the old ones match only what they did. |
+| Five `direct-*.sql` scripts first demand their untested parts, and a sixth accepts nothing. `identity-altered.sql` is `consistent`. `PaceSearchTest` calls `Trial.of`. | Stricter. |
+| `restored-otherwise.sql` counts 2 mismatches for 3. | Yes. The invalid index is now restored. The count is exact, and the verdict and reasons are the same. |
+| The markers of mended cases are gone. | Stricter. What is left of three has new marked cases, which demand the same failures. |
+| The marker of `direct-reload-with-freeze-is-a-regression` expects `inconclusive`, and its reason. | Stricter. The case is the same, and a false `regressions` no longer passes as known. |
+| `lost-minor-notice`, `other-address-in-pg-hba`, `unpaired-prepare-loses-its-set` and `plain-replay-passes-over-a-change` | Stricter. They have one verdict and its reason, or more checks. |
+| More pairs for `ObjectsIT`, a seed, and more in `PlansTest`, `RunsTest`, `MemoryStoreTest` and `FingerprintIT`. New variants and workloads. CI also installs 14.12. | Stricter. Earlier seeds keep their workloads. |
+| Other existing tests, and the stored captures of version 9 | Yes. Only signatures, comments and shared set-up changed. The captures were made anew by that version's release, and their export has the same shape but for three `snapshot_node` marks. |
+| All other cases that were taken in under their names, and `doubted-report-keeps-the-pace` | Yes. Those that were known before have the same bodies. Newly found ones are the same or check more, but for some optional switches. |
+| Eight cases became pairs in `objects-in-order.txt`: `analyze-in-a-function-is-not-ordered`, `default-takes-an-advisory-lock`, `delete-skipped-by-return-new-loses-its-order`, `equals-null-reads-nothing`, `skipped-insert-hides-its-triggers-write`, `subquery-takes-a-siblings-column`, `unique-index-that-names-no-column`, `unnest-in-values-counts-as-one-row`. | Yes. Each has a pair with its form of SQL. A pair demands the conflict in three kinds of capture, not a replay's verdict. |
+| Ten cases of doubts became scripts. `rows-named-twice.sql`: `batch-update-names-a-row-twice`, `writing-function-in-a-joins-filter`. `rows-meet-one-row.sql`: `first-row-wins-in-a-trigger`, `last-row-wins-in-set-config`, `zipped-sets-are-a-regression`. `mend-chance-by-name.sql`: `caught-detail-shows-a-random-default`, `mend-misses-a-shuffle-by-name`, `mend-misses-chance-in-a-bound-cursor`. `loose-types.sql`: `numeric-domain-has-no-doubt`, `sum-of-distances-is-a-regression`. | Yes. Each form of SQL is there, with no mismatch allowed. The bounds are for whole scripts. The first-row insert is in a function there, and in a trigger in `DoubtRulesIT`. |
+| Eight cases of stand-ins are covered otherwise. `stand-ins-keep-their-types.sql`: `array-nulls-off-spoils-a-given-default`, `empty-default-is-drawn-anew`, `stand-in-blocks-a-change-of-type`. `stand-ins-copied.sql`: `table-swap-meets-a-copied-stand-in`. `stand-ins-share-a-sequence.sql`: `two-columns-on-a-cached-sequence`. `stand-ins-beside-lost-rows.sql`: `unnest-in-values-loses-a-default`. Earlier cases: `computed-deallocate-is-a-regression`, `copy-into-partitions-swaps-its-keys`. | Yes. Five now demand `consistent`. The last two passed already, and have no script, only close cases. Every case of restores has a namesake. |
+
+Afterwards the first case was made to try again until its pause is in time, the old form of the first `set_config` case came back as `reset-where-only-the-session-may-set-config`, and the four cases were taken in. The refusal stays: the changelog has always asked for runs to be finished before an upgrade.
