@@ -104,7 +104,7 @@ public final class Judge {
             here
                 ? "it uses changed code, and got a notice of a kind that no capture keeps"
                 : "it uses changed code, and got none of the server's notices that it got in"
-                      + " production")
+                    + " production")
         : Optional.empty();
   }
 
