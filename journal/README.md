@@ -644,3 +644,4 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A bypassing update beside a virtual column was not applied](bug-virtual-column-in-a-bypassing-update.md)
 - [What followed from a late clock was a mismatch](bug-what-a-clock-decides.md)
 - [A view on an identity's sequence ended a replay](bug-view-on-an-identitys-sequence.md)
+- [Without row changes, an index function's write is not ordered](bug-index-function-writes-unseen.md)
