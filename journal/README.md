@@ -161,6 +161,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Workloads that look like applications](application-workloads.md)
 - [The speed targets on PostgreSQL, and their floors](postgres-targets.md)
 - [What safer recording and ordering cost](costs-of-safer-recording.md)
+- [What exact rules cost](costs-of-exact-rules.md)
 - [PostgreSQL figures of earlier builds](earlier-postgres-figures.md)
 
 ### Testing

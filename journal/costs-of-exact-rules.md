@@ -37,3 +37,54 @@ The higher rate is no proven gain. The host took 1.7 cores from the first replay
 
 **`depot`'s start takes 0.6 s longer, and its restore 0.9 s.** Neither pair of ranges overlaps. That fits the new fingerprint of the catalog, and the further digest of each table in a first restore.
 Its path over the true chains is about 2% longer. The stop and the replay's rate stayed within their ranges.
+
+## Recording
+
+`bench/postgres-recording shop select-only tpcb-like --seconds 7`. A share is of the run's better direct rate.
+
+| | e473d1b1 | e386913c |
+|---|---|---|
+| `shop`, requests a second | **27,248**, 31,541, 10,181 | **29,629**, 30,561, 18,284 |
+| Its share, % | 31.8, **31.7**, 11.7 | **34.1**, 30.6, 38.9 |
+| Cores that the host took meanwhile | **2.3**, 0.7, 14.9 | 1.0, **1.8**, 9.7 |
+| `select-only`, requests a second | 41,310, 47,508, **45,802** | 46,663, **30,638**, 19,446 |
+| Its share, % | 30.9, 33.2, **33.0** | 34.4, 24.3, **26.0** |
+| Cores that the host took meanwhile | 1.2, **0.1**, 0.1 | 0.1, **4.2**, 8.3 |
+| `tpcb-like`, requests a second | **46,874**, 49,068, 22,663 | 48,695, **17,485**, 12,744 |
+| Its share, % | 59.0, **57.3**, 27.0 | 58.7, 21.9, **25.7** |
+| Cores that the host took meanwhile | **0.2**, 0.0, 5.8 | 0.1, **7.8**, 9.1 |
+
+**These runs neither show a cost nor rule one out.** The medians of `select-only` and `tpcb-like` are far lower at e386913c, but the host disturbed two of its runs and one of e473d1b1's heavily. The relay slowed in such runs too.
+The one quiet run of e386913c is within 2% of e473d1b1's best for both, and `shop` is 6% below. The jobs above recorded `shop` at 38,000 requests a second (34,800 to 40,700), against 33,000 (28,700 to 38,200) before.
+So the published figures of 0e99f927 stay, until this is repeated on a quiet machine.
+
+## Large results and `COPY`
+
+A gateway's send limit went from 1 MiB to 64 KiB a link. So each run of the last section ended by moving 1 GB on new servers and nodes, with row changes on.
+The client was a script on a plain socket, which is not in `bench/`. It ran `SELECT repeat('x',1000) FROM generate_series(1,1000000)` twice and discarded the bytes.
+It then sent a million rows of 999 `x` to `COPY t FROM STDIN`, in messages of 50 kB, for a new table of one `text` column. Such rows compress far better than real ones.
+
+| Seconds | e473d1b1 | e386913c |
+|---|---|---|
+| The result, direct | **1.13**, 1.26, 1.08 | 1.21, 1.27, **1.23** |
+| Again | **1.07**, 1.27, 1.06 | **0.97**, 0.97, 1.63 |
+| Through a gateway that does not record | **1.19**, 1.18, 1.23 | **1.49**, 1.41, 1.79 |
+| Again | 1.04, **1.02**, 0.95 | **1.20**, 1.15, 1.72 |
+| While recording | **1.99**, 2.02, 1.92 | 2.33, 2.21, **2.23** |
+| Again | **1.90**, 1.78, 1.99 | **2.15**, 2.20, 2.10 |
+| The `COPY`, direct | 5.85, 5.42, **5.44** | 5.53, **5.57**, 7.75 |
+| Through a gateway that does not record | 5.29, **5.08**, 4.92 | 5.01, **5.05**, 5.39 |
+| While recording | 7.95, 5.68, **6.17** | 6.18, **6.21**, 6.27 |
+
+**A large result takes 18 to 25% longer through a gateway, and 12 to 13% longer while it records.** None of those four pairs of ranges overlaps, and the quiet first run of e386913c shows it too.
+The `COPY` stayed within its range. It is no faster without a gateway, so a server that loads faster could still show a cost. No capture had a gap when it was aborted.
+
+## Not timed
+
+| Stage | Work that the fixes added |
+|---|---|
+| Start and stop | The catalog and its fingerprint with thousands of tables or routines, the further queries in the start's pause, a start with prepared transactions, and hashing the named statements of 6,000 idle sessions. The stop's ordering pass was timed only within whole stops of `shop` and `depot`. |
+| Gateways | Questions to other databases' sessions behind a pooler, and first clients' wait while no recorder answers |
+| Restore | The further digest of a large base, the scan after a restore by hand, preparing volatile defaults, and `adopt`'s reads of the catalog |
+| Replay | Inserts with made-up defaults, the check of dynamic commands, savepoints without row changes, slices' look-ups and lost cuts, the second reading of a capture whose restore lacks something, and the new barriers and doubts on loads that meet them |
+| Salvage and storage | Verifying `COPY` pieces, the further read for a run's last key, and a retried move to a later cut |
