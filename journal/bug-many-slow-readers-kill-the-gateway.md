@@ -6,7 +6,7 @@
 
 **Fix.** A session's two links stop at 64 KiB, as the store's do. The kernel's buffers come on top, as they do directly.
 
-**Cost.** A large result or upload pauses more often. That was not timed.
+**Cost.** [A large result takes about a fifth longer](costs-of-exact-rules.md#large-results-and-copy).
 
 **Left.** Memory still grows with the number of stalled sessions, by about a fifth as much.
 
