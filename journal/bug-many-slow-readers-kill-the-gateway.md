@@ -10,4 +10,6 @@
 
 **Left.** Memory still grows with the number of stalled sessions, by about a fifth as much.
 
+**The first case again.** With 800 clients the gateway outlived the stall, but the reads stood still after 179 results. The kernel's memory for TCP was nearly used up, and its connections were backing off. With 500 clients in 320 MiB, the same for the heap, all passed in 40 s.
+
 **Test.** `proxy/many-slow-readers-kill-the-gateway`.

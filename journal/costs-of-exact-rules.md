@@ -56,7 +56,15 @@ Its path over the true chains is about 2% longer. The stop and the replay's rate
 
 **These runs neither show a cost nor rule one out.** The medians of `select-only` and `tpcb-like` are far lower at e386913c, but the host disturbed two of its runs and one of e473d1b1's heavily. The relay slowed in such runs too.
 The one quiet run of e386913c is within 2% of e473d1b1's best for both, and `shop` is 6% below. The jobs above recorded `shop` at 38,000 requests a second (34,800 to 40,700), against 33,000 (28,700 to 38,200) before.
-So the published figures of 0e99f927 stay, until this is repeated on a quiet machine.
+
+**A quieter repeat of the last two shows no cost,** so the published figures of 0e99f927 stay. The host took at most 1.8 cores, and more from e473d1b1.
+
+| | e473d1b1 | a47937f5 |
+|---|---|---|
+| `select-only`, requests a second | 38,932, 50,809, **45,643** | 42,626, **51,134**, 52,172 |
+| Its share, % | 27.7, 33.8, **31.8** | 30.5, **33.7**, 34.4 |
+| `tpcb-like`, requests a second | 44,284, **48,788**, 50,001 | **48,898**, 47,205, 50,113 |
+| Its share, % | 53.8, 57.3, **56.9** | 55.4, 57.8, **57.5** |
 
 ## Large results and `COPY`
 
