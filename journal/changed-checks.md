@@ -403,3 +403,5 @@ An independent model-run reading compared each changed test with its earlier for
 | Eight cases of stand-ins are covered otherwise. `stand-ins-keep-their-types.sql`: `array-nulls-off-spoils-a-given-default`, `empty-default-is-drawn-anew`, `stand-in-blocks-a-change-of-type`. `stand-ins-copied.sql`: `table-swap-meets-a-copied-stand-in`. `stand-ins-share-a-sequence.sql`: `two-columns-on-a-cached-sequence`. `stand-ins-beside-lost-rows.sql`: `unnest-in-values-loses-a-default`. Earlier cases: `computed-deallocate-is-a-regression`, `copy-into-partitions-swaps-its-keys`. | Yes. Five now demand `consistent`. The last two passed already, and have no script, only close cases. Every case of restores has a namesake. |
 
 Afterwards the first case was made to try again until its pause is in time, the old form of the first `set_config` case came back as `reset-where-only-the-session-may-set-config`, and the four cases were taken in. The refusal stays: the changelog has always asked for runs to be finished before an upgrade.
+
+A second independent model-run reading found those two mended cases as strict or stricter. It also read `ordering/index-function-writes-unseen`, which stands for the variants of `index-expression-writes.sql` without row changes. That is **not as strict**: it lacks their second replay, in which a changed function must never be `consistent`.
