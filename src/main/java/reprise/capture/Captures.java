@@ -33,6 +33,10 @@ import reprise.vault.Vault;
 
 /** The captures in a vault, by name. */
 public final class Captures {
+  /** What the keys of a large COPY's pieces begin with. */
+  public static final String COPY_DATA = CaptureLayout.POSTGRES + "copy/";
+
+  private static final int PIECES_AT_ONCE = 16;
   private static final Logger LOG = LoggerFactory.getLogger(Captures.class);
 
   /** Both ends of a capture that was written in one go. */
@@ -348,6 +352,17 @@ public final class Captures {
   /** Refused, naming the place, if no good copy is left. */
   public CompletableFuture<byte[]> readBase(Manifest capture, int part) {
     return readBlock(capture.folder(), baseKey(part));
+  }
+
+  /** Refused if a COPY's data, which no plan holds and no restore reads, has no good copy. */
+  public CompletableFuture<Done> requireCopyData(Manifest capture) {
+    return Inventory.parts(vault, capture.folder())
+        .thenCompose(
+            keys ->
+                Futures.forEach(
+                    keys.stream().filter(key -> key.startsWith(COPY_DATA)).toList(),
+                    PIECES_AT_ONCE,
+                    key -> readBlock(capture.folder(), key, 0, 1)));
   }
 
   /** Reads a complete capture in key order, in bounded memory. IDs count up from 1. */

@@ -85,8 +85,14 @@ final class ReplayCommand extends ClusterCommand {
       fleet.accept(accepted);
     }
 
-    return new Captures(env, vault)
+    var captures = new Captures(env, vault);
+    return captures
         .requireComplete(name)
+        .thenCompose(
+            capture ->
+                options.beginsWholeRun()
+                    ? captures.requireCopyData(capture).thenApply(_ -> capture)
+                    : completedFuture(capture))
         .thenCompose(
             capture -> {
               Replays.checkReplayable(capture, context.cluster());

@@ -154,6 +154,10 @@ final class ReplayOptions {
     }
   }
 
+  boolean beginsWholeRun() {
+    return !resume && from == null && until == Long.MAX_VALUE;
+  }
+
   private void checkSlices() {
     if (slices != null && (slices < 0 || slices > Fleet.MOST_SLICES)) {
       throw Failure.badInput(

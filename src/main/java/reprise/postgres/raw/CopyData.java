@@ -1,6 +1,7 @@
 package reprise.postgres.raw;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static reprise.capture.Captures.COPY_DATA;
 
 import java.util.Arrays;
 import reprise.capture.block.Packing;
@@ -17,14 +18,12 @@ public record CopyData(String name, int pieces, byte[] rest, boolean relativeTim
   /** Data that has no pieces, and does not start like this, is stored as it is. */
   private static final byte[] MARK = "\0reprise copy\0".getBytes(US_ASCII);
 
-  private static final String KEYS = "postgres/copy/";
-
   public static String key(String name, int piece) {
-    return KEYS + name + "/" + piece;
+    return COPY_DATA + name + "/" + piece;
   }
 
   public static boolean isKey(String key) {
-    return key.startsWith(KEYS);
+    return key.startsWith(COPY_DATA);
   }
 
   public static byte[] pack(ByteWriter piece) {
