@@ -1,4 +1,4 @@
-# Users have added rows to three tables of an extension. The first refers to the second, and the third has shipped rows too.
+# Users have added rows to three tables of an extension. The first refers to the second, and the third has shipped rows and a generated column.
 # An event trigger is enabled ALWAYS, and a plain user owns their schema. Right: the capture replays.
 . "$CASES_LIB"
 OLD=$P18 NEW=$P18 PATH=$P18:$PATH
@@ -6,7 +6,7 @@ before_start() {
   mkdir "$W/extension"
   echo "default_version = '1'" >"$W/extension/units.control"
   echo "CREATE TABLE unit (kind int); CREATE TABLE kind (id serial PRIMARY KEY); ALTER TABLE unit ADD FOREIGN KEY (kind) REFERENCES kind;
-    CREATE TABLE scale (id int); INSERT INTO scale VALUES (1);
+    CREATE TABLE scale (id int, twice int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO scale VALUES (1);
     SELECT pg_extension_config_dump('unit', ''); SELECT pg_extension_config_dump('kind', ''); SELECT pg_extension_config_dump('kind_id_seq', '');
     SELECT pg_extension_config_dump('scale', 'WHERE scale.id > 1')" >"$W/extension/units--1.sql"
   chmod -R a+rX "$W/extension"

@@ -148,7 +148,7 @@ public final class Restore {
       }
       var checks = LiftedChecks.changeable(database);
       if (withRows) {
-        GeneratedValues.takenDuring(database, () -> load(database));
+        GeneratedValues.takenDuring(database, parts.loads(), () -> load(database));
       }
       buildRest(database, entries);
       repairs.nameKeys();
