@@ -45,8 +45,8 @@ public final class DraftPages {
   }
 
   /** Empty once the build has ended, or if the page stays away for long. */
-  public CompletableFuture<Optional<byte[]>> read(int chunk, String key) {
-    return read(chunk, new Name(plan.folder(), key), env.nanoTime() + PATIENCE.toNanos());
+  public CompletableFuture<Optional<byte[]>> read(int chunk, String key, int maxBytes) {
+    return read(chunk, new Name(plan.folder(), key, maxBytes), env.nanoTime() + PATIENCE.toNanos());
   }
 
   /** A later read connects again. */
@@ -71,7 +71,7 @@ public final class DraftPages {
                 return completedFuture(page);
               }
               holders.replace(chunk, holder, completedFuture(Optional.empty()));
-              return vault.get(name.folder(), name.key());
+              return vault.get(name.folder(), name.key(), name.maxBytes());
             })
         .thenCompose(
             page -> {

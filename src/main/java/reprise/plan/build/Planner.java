@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -73,7 +74,7 @@ public final class Planner {
     control.on(PlannerCalls.RUN, planner::accept);
     control.answer(PlannerCalls.SILENT, planner.links::avoid);
     control.on(PlannerCalls.COPY, planner.spill::keep);
-    control.onLarge(PlannerCalls.READ, planner.spill::size, planner.spill::read);
+    control.onLarge(PlannerCalls.READ, planner.spill::size, planner::read);
     control.answer(
         PlannerCalls.HOLDINGS, folder -> new PlannerCalls.Holdings(planner.spill.finished(folder)));
     control.answer(PlannerCalls.CORES, _ -> (long) Runtime.getRuntime().availableProcessors());
@@ -81,6 +82,13 @@ public final class Planner {
     metrics.counter("plan_tasks_total", "Planning tasks computed", () -> planner.tasksRun);
     metrics.gauge("plan_memory_bytes", "Memory set aside for tasks", planner.memory::inUse);
     metrics.gauge("plan_spilled_bytes", "Intermediates on the disk", planner.spill::bytes);
+  }
+
+  private CompletableFuture<Optional<byte[]>> read(PlannerCalls.Name name) {
+    int most = name.maxBytes();
+    return spill
+        .read(name)
+        .thenApply(blob -> blob.map(it -> it.length > most ? Arrays.copyOf(it, most) : it));
   }
 
   /** A task that is sent again, after a lost connection or coordinator, joins its first run. */

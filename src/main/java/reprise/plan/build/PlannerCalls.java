@@ -29,8 +29,12 @@ final class PlannerCalls {
    */
   record Run(Task task, List<List<Address>> holders, @Nullable Address backup) {}
 
-  /** A blob of the build in {@code folder}. */
-  record Name(String folder, String key) {}
+  /** A blob of the build in {@code folder}, cut off after {@code maxBytes}. */
+  record Name(String folder, String key, int maxBytes) {
+    Name(String folder, String key) {
+      this(folder, key, Integer.MAX_VALUE);
+    }
+  }
 
   /** Some of the blobs that a task left. The last such batch says that the task has finished. */
   record Copy(StageJob job, Map<String, byte[]> blobs, @Nullable Finished finished) {}
@@ -63,8 +67,8 @@ final class PlannerCalls {
       Method.of(
           "plan.read",
           new Codec<>(
-              (name, out) -> out.string(name.folder).string(name.key),
-              in -> new Name(in.string(), in.string())),
+              (name, out) -> out.string(name.folder).string(name.key).varint(name.maxBytes),
+              in -> new Name(in.string(), in.string(), in.smallVarint())),
           new Codec<>(
               (blob, out) -> {
                 out.bool(blob.isPresent());

@@ -45,13 +45,13 @@ final class PlanBlobs {
     return index;
   }
 
-  CompletableFuture<byte[]> page(int lane, long number) {
+  CompletableFuture<byte[]> page(int lane, long number, int maxBytes) {
     String key = PlanIndex.pageKey(lane, number);
     return drafts == null
-        ? get(key)
+        ? get(key, maxBytes)
         : drafts
-            .read((int) (number >> 32), key)
-            .thenCompose(page -> page.isPresent() ? completedFuture(page.get()) : get(key));
+            .read((int) (number >> 32), key, maxBytes)
+            .thenCompose(page -> page.isPresent() ? completedFuture(page.get()) : get(key, maxBytes));
   }
 
   void disconnect() {
@@ -69,20 +69,24 @@ final class PlanBlobs {
   }
 
   CompletableFuture<byte[]> get(String key) {
-    String tried = folder;
-    return vault
-        .get(tried, key)
-        .thenCompose(blob -> blob.isPresent() ? completedFuture(blob.get()) : fromTwin(key, tried));
+    return get(key, Integer.MAX_VALUE);
   }
 
-  private CompletableFuture<byte[]> fromTwin(String key, String tried) {
+  private CompletableFuture<byte[]> get(String key, int maxBytes) {
+    String tried = folder;
+    return vault
+        .get(tried, key, maxBytes)
+        .thenCompose(blob -> blob.isPresent() ? completedFuture(blob.get()) : fromTwin(key, maxBytes, tried));
+  }
+
+  private CompletableFuture<byte[]> fromTwin(String key, int maxBytes, String tried) {
     return new PlanFolders(vault, plan.capture())
         .latest(other -> other.digest().equals(plan.digest()))
         .thenCompose(
             twin -> {
               if (twin.isEmpty() || twin.get().folder().compareTo(tried) <= 0) {
                 if (repair != null) {
-                  return repair.rebuild(plan).thenCompose(_ -> get(key));
+                  return repair.rebuild(plan).thenCompose(_ -> get(key, maxBytes));
                 }
                 throw Failure.refused(
                     "a part of the plan (%s) is lost: plan the capture again, with --chunks %d --objects %s"
@@ -90,7 +94,7 @@ final class PlanBlobs {
                             key, plan.chunks(), plan.objects().name().toLowerCase(Locale.ROOT)));
               }
               folder = twin.get().folder();
-              return get(key);
+              return get(key, maxBytes);
             });
   }
 }

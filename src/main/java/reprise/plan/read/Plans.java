@@ -87,6 +87,11 @@ public final class Plans {
    * an empty last page.
    */
   public CompletableFuture<Page> page(Plan plan, int lane, long fromNumber) {
+    return page(plan, lane, fromNumber, Integer.MAX_VALUE);
+  }
+
+  /** The same, with its bytes cut off after {@code maxBytes}. */
+  public CompletableFuture<Page> page(Plan plan, int lane, long fromNumber, int maxBytes) {
     PlanBlobs blobs = blobsOf(plan);
     return blobs
         .index()
@@ -97,7 +102,7 @@ public final class Plans {
                 return completedFuture(new Page(fromNumber, true, PageBuilder.empty()));
               }
               boolean last = index.pageFrom(lane, number + 1) < 0;
-              return blobs.page(lane, number).thenApply(bytes -> new Page(number, last, bytes));
+              return blobs.page(lane, number, maxBytes).thenApply(bytes -> new Page(number, last, bytes));
             });
   }
 

@@ -132,7 +132,7 @@ public final class Agent {
             env,
             poll.attempt(),
             lease,
-            (number, needed) -> page(poll, lease.lane(), number, needed),
+            (number, needed, maxBytes) -> page(poll, lease.lane(), number, needed, maxBytes),
             new LanePages(shapes, room),
             judge,
             gateway::hurry);
@@ -140,13 +140,13 @@ public final class Agent {
     return feed;
   }
 
-  private CompletableFuture<Optional<Page>> page(Poll poll, int lane, long number, boolean needed) {
+  private CompletableFuture<Optional<Page>> page(Poll poll, int lane, long number, boolean needed, int maxBytes) {
     return plans
         .index(poll.plan())
         .thenCompose(
             index ->
                 needed || index.pageFrom(lane, number) < PlanIndex.firstPageOf(poll.lastChunk() + 1)
-                    ? plans.page(poll.plan(), lane, number).thenApply(Optional::of)
+                    ? plans.page(poll.plan(), lane, number, maxBytes).thenApply(Optional::of)
                     : CompletableFuture.completedFuture(Optional.empty()));
   }
 

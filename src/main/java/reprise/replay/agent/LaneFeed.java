@@ -25,6 +25,7 @@ final class LaneFeed {
   private static final int MIN_PAGES_AHEAD = 3;
   private static final int MAX_PAGES_AHEAD = 64;
   private static final int MIN_BYTES_AHEAD = 32 << 10;
+  private static final int UNWEIGHED_BYTES = (int) Page.USUAL_WEIGHT + 1;
   private static final int BUSY_STEPS = Page.MAX_STEPS / 4;
   private static final Duration FETCH_PAUSE = Duration.ofMillis(500);
   private static final Duration FETCH_PATIENCE = Duration.ofMillis(300);
@@ -32,7 +33,7 @@ final class LaneFeed {
   /** Where a lane's pages come from. */
   interface Source {
     /** The first from that number on. Empty if it lies past a slice's end and is not needed yet. */
-    CompletableFuture<Optional<Page>> page(long number, boolean needed);
+    CompletableFuture<Optional<Page>> page(long number, boolean needed, int maxBytes);
   }
 
   final String attempt;
@@ -221,9 +222,27 @@ final class LaneFeed {
       return;
     }
     fetching = true;
+    Futures.detach(
+        env,
+        putOff != null ? askForAll() : ask(UNWEIGHED_BYTES).handleAsync(this::fetchedStart, env));
+  }
+
+  private CompletableFuture<Optional<Page>> ask(int maxBytes) {
     askedNanos = env.nanoTime();
-    long number = Math.max(lease.mark().page(), pages.lastNumber() + 1);
-    Futures.detach(env, source.page(number, pastSlice).handleAsync(this::fetched, env));
+    return source.page(Math.max(lease.mark().page(), pages.lastNumber() + 1), pastSlice, maxBytes);
+  }
+
+  private CompletableFuture<Done> askForAll() {
+    return closed ? Futures.done() : ask(Integer.MAX_VALUE).handleAsync(this::fetched, env);
+  }
+
+  /** Only a whole page tells its weight, and the heap may not hold each lane's at once. */
+  private Done fetchedStart(Optional<Page> page, @Nullable Throwable error) {
+    if (error != null || page.isEmpty() || page.get().bytes().length < UNWEIGHED_BYTES) {
+      return fetched(page, error);
+    }
+    Futures.detach(env, pages.inTurn(this::askForAll));
+    return Done.DONE;
   }
 
   private Done fetched(Optional<Page> page, @Nullable Throwable error) {

@@ -1,7 +1,10 @@
 package reprise.replay.agent;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.plan.format.Page;
 import reprise.plan.format.StepCursor;
 import reprise.plan.format.StepOutline;
@@ -46,6 +49,10 @@ final class LanePages {
       take(putOff.weight);
     }
     return reserved;
+  }
+
+  CompletableFuture<Done> inTurn(Supplier<CompletableFuture<Done>> fetch) {
+    return room.inTurn(fetch);
   }
 
   void add(Page page) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import reprise.capture.block.Packing;
 import reprise.model.ByteWriter;
@@ -32,7 +33,7 @@ class LaneFeedTest {
             sim.client("agent"),
             "attempt",
             new Poll.Lease(0, 1, "gate", mark),
-            (number, needed) -> {
+            (number, needed, _) -> {
               if (number > 6 && !needed) {
                 return completedFuture(Optional.empty());
               }
@@ -51,6 +52,37 @@ class LaneFeedTest {
     assertThat(fetched).containsExactly(5L, 6L, 7L);
     assertThat(feed.takeNews(new LatencyCounts(), new SampledRequests()).mark())
         .isEqualTo(new Mark(7, 6, 6));
+  }
+
+  @Test
+  void longPagesOfUnknownWeightAreFetchedOneAtATime() {
+    var sim = new Simulation(1);
+    var room = new PageRoom(1 << 20);
+    var whole = new ArrayList<CompletableFuture<Optional<Page>>>();
+    for (int lane = 0; lane < 8; lane++) {
+      var mark = new Mark(0, 0, 0);
+      var _ =
+          new LaneFeed(
+              sim.client("agent" + lane),
+              "attempt",
+              new Poll.Lease(lane, 1, "gate", mark),
+              (number, _, maxBytes) -> {
+                if (maxBytes < 1 << 20) {
+                  return completedFuture(Optional.of(new Page(number, true, new byte[maxBytes])));
+                }
+                whole.add(new CompletableFuture<>());
+                return whole.getLast();
+              },
+              new LanePages(new ShapeNames(), room),
+              new LaneJudge(mark, new ShapeNames(), true),
+              () -> {});
+    }
+
+    for (int asked = 1; asked <= 8; asked++) {
+      sim.runFor(Duration.ofSeconds(1));
+      assertThat(whole).hasSize(asked);
+      whole.getLast().complete(Optional.of(new Page(0, true, page(1).bytes())));
+    }
   }
 
   private static void feed(Simulation sim, LaneFeed feed, GateExchange.Results... results) {
