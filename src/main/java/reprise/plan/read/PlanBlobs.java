@@ -51,7 +51,8 @@ final class PlanBlobs {
         ? get(key, maxBytes)
         : drafts
             .read((int) (number >> 32), key, maxBytes)
-            .thenCompose(page -> page.isPresent() ? completedFuture(page.get()) : get(key, maxBytes));
+            .thenCompose(
+                page -> page.isPresent() ? completedFuture(page.get()) : get(key, maxBytes));
   }
 
   void disconnect() {
@@ -76,7 +77,9 @@ final class PlanBlobs {
     String tried = folder;
     return vault
         .get(tried, key, maxBytes)
-        .thenCompose(blob -> blob.isPresent() ? completedFuture(blob.get()) : fromTwin(key, maxBytes, tried));
+        .thenCompose(
+            blob ->
+                blob.isPresent() ? completedFuture(blob.get()) : fromTwin(key, maxBytes, tried));
   }
 
   private CompletableFuture<byte[]> fromTwin(String key, int maxBytes, String tried) {

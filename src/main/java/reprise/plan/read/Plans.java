@@ -102,7 +102,9 @@ public final class Plans {
                 return completedFuture(new Page(fromNumber, true, PageBuilder.empty()));
               }
               boolean last = index.pageFrom(lane, number + 1) < 0;
-              return blobs.page(lane, number, maxBytes).thenApply(bytes -> new Page(number, last, bytes));
+              return blobs
+                  .page(lane, number, maxBytes)
+                  .thenApply(bytes -> new Page(number, last, bytes));
             });
   }
 

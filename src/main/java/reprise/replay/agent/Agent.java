@@ -140,7 +140,8 @@ public final class Agent {
     return feed;
   }
 
-  private CompletableFuture<Optional<Page>> page(Poll poll, int lane, long number, boolean needed, int maxBytes) {
+  private CompletableFuture<Optional<Page>> page(
+      Poll poll, int lane, long number, boolean needed, int maxBytes) {
     return plans
         .index(poll.plan())
         .thenCompose(

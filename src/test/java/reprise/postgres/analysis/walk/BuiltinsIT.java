@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reprise.host.PostgresServer;
@@ -37,17 +35,8 @@ final class BuiltinsIT {
   private static final String LOOSE_TYPES =
       "bpchar|float[48]|interval|jsonb|numeric|num(multi)?range";
 
-  static Stream<Path> versions() {
-    return Stream.concat(
-        Stream.of(PostgresServer.installedBin()),
-        Stream.of("REPRISE_OLDER_POSTGRES", "REPRISE_NEWER_POSTGRES")
-            .map(System::getenv)
-            .filter(Objects::nonNull)
-            .map(Path::of));
-  }
-
   @ParameterizedTest
-  @MethodSource("versions")
+  @MethodSource("reprise.postgres.MajorVersions#all")
   void allAreClassified(Path bin) {
     try (var server = PostgresServer.start(bin);
         var database = new Database(ServerUrl.parse(server.url()))) {

@@ -119,7 +119,7 @@ class FingerprintIT {
   }
 
   @ParameterizedTest
-  @MethodSource("versions")
+  @MethodSource("reprise.postgres.MajorVersions#all")
   void everyCatalogHasBeenThoughtOf(Path bin) {
     try (var server = PostgresServer.start(bin);
         var database = new Database(ServerUrl.parse(server.url()))) {
