@@ -1,5 +1,4 @@
 # Right: a read of a table that an index's function writes keeps its order, also without row changes.
-# Cause: the catalog has no index's expression among the code that a write runs.
 # Takes: rare SQL: an index on a function that is declared IMMUTABLE, and writes through another.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
 servers "$(when '' "$ROWS")"

@@ -347,7 +347,9 @@ class FootprintIT {
                 plain.majorVersion(),
                 List.of(),
                 plain.signatures(),
-                plain.stableBuiltins()));
+                plain.stableBuiltins(),
+                List.of(),
+                List.of()));
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     call.statement = Statement.plain("SELECT FROM part WHERE sku = 'a'");
     var writer = new WritingTransaction(SurvivingRows.none(own), 0, false, List.of());

@@ -66,7 +66,8 @@ public final class Exchange {
               RecordCodecs.listOf(RecordCodecs.NATURAL),
               e -> e.versionColumns,
               (e, v) -> e.versionColumns = v)
-          .with(RecordCodecs.NATURAL, e -> e.leadMillis, (e, v) -> e.leadMillis = v);
+          .with(RecordCodecs.NATURAL, e -> e.leadMillis, (e, v) -> e.leadMillis = v)
+          .with(RecordCodecs.NATURAL, e -> e.commitMillis, (e, v) -> e.commitMillis = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -178,6 +179,9 @@ public final class Exchange {
 
   /** No later than when the server began to end the transaction or session that ends here. */
   public long closing;
+
+  /** The whole milliseconds from then until a commit with no COMMIT was answered. */
+  public int commitMillis;
 
   /** Every transaction of this stream that began before this time is in earlier records. */
   public long horizon;

@@ -1,4 +1,4 @@
--- An index's function writes to another table, which only the row changes show. Reads of that table keep their order.
+-- An index's function writes to another table. Reads of that table keep their order.
 \with row-changes
 \schema
 CREATE TABLE parcel (id int PRIMARY KEY, code text); CREATE TABLE seen (code text, n int);

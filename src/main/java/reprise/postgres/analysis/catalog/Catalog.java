@@ -23,6 +23,7 @@ import reprise.postgres.sql.text.Tokens;
  * @param majorVersion the server's, or null in a capture before format 4
  * @param indexes none in a capture before format 5
  * @param signatures none in a capture before format 10, which has no {@code stableBuiltins} either
+ * @param tableCode none in a capture before format 11, which has no {@code routineTypes} either
  */
 public record Catalog(
     String user,
@@ -36,7 +37,9 @@ public record Catalog(
     @Nullable Integer majorVersion,
     List<Index> indexes,
     List<Signatures.Signature> signatures,
-    List<String> stableBuiltins) {
+    List<String> stableBuiltins,
+    List<TableCode> tableCode,
+    List<RoutineTypes> routineTypes) {
   /** Lower OIDs are the same on every server. */
   public static final int FIRST_USER_OID = 16_384;
 
@@ -44,6 +47,8 @@ public record Catalog(
     indexes = Objects.requireNonNullElse(indexes, List.of());
     signatures = Objects.requireNonNullElse(signatures, List.of());
     stableBuiltins = Objects.requireNonNullElse(stableBuiltins, List.of());
+    tableCode = Objects.requireNonNullElse(tableCode, List.of());
+    routineTypes = Objects.requireNonNullElse(routineTypes, List.of());
   }
 
   /**
@@ -325,6 +330,22 @@ public record Catalog(
     }
   }
 
+  /**
+   * A routine that a table runs on its rows for an index, an exclusion constraint or its partition
+   * key: in an expression, a predicate or an operator class.
+   *
+   * @param onlySampled true if it is for extended statistics, so that only ANALYZE runs it
+   */
+  public record TableCode(String table, String routine, boolean onlySampled) {}
+
+  /**
+   * What a routine's types decide. One that returns no set and takes no float has none.
+   *
+   * @param floats the parameters that hold floats, by name and as {@code $1}, and such fields of
+   *     the others, as {@code row.field}
+   */
+  public record RoutineTypes(String name, boolean returnsSet, List<String> floats) {}
+
   /** One of the database's own types. {@code scalar} is false if its binary form holds OIDs. */
   public record Type(long oid, String qualified, boolean scalar) {}
 
@@ -364,7 +385,9 @@ public record Catalog(
         majorVersion,
         union(indexes, later.indexes),
         union(signatures, later.signatures),
-        stableBuiltins);
+        stableBuiltins,
+        union(tableCode, later.tableCode),
+        union(routineTypes, later.routineTypes));
   }
 
   /** Its routines, and its relations that have no parent. */
@@ -375,7 +398,11 @@ public record Catalog(
 
   /** With more definitions. */
   Catalog with(
-      List<Relation> moreRelations, List<Routine> moreRoutines, List<Sequence> moreSequences) {
+      List<Relation> moreRelations,
+      List<Routine> moreRoutines,
+      List<Sequence> moreSequences,
+      List<TableCode> moreCode,
+      List<RoutineTypes> moreTypes) {
     return union(
         new Catalog(
             user,
@@ -389,7 +416,9 @@ public record Catalog(
             majorVersion,
             List.of(),
             List.of(),
-            List.of()));
+            List.of(),
+            moreCode,
+            moreTypes));
   }
 
   /**

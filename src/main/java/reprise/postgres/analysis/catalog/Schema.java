@@ -50,6 +50,7 @@ public final class Schema {
 
   final Map<String, List<Catalog.Sequence>> sequences;
   public final List<Catalog.Index> approximateIndexes;
+  private final Map<String, List<Catalog.RoutineTypes>> routineTypes;
   private final Cache<String, Effects> cache =
       Caches.ofWeight(MAX_CACHED, shape -> 4096 + 16 * Math.min(shape.length(), 1 << 22));
 
@@ -81,6 +82,7 @@ public final class Schema {
     temporaryRoutines = shared.temporaryRoutines;
     sequences = shared.sequences;
     approximateIndexes = shared.approximateIndexes;
+    routineTypes = shared.routineTypes;
     parsed = shared.parsed;
   }
 
@@ -98,6 +100,8 @@ public final class Schema {
     routines = catalog.routines().stream().collect(Collectors.groupingBy(Catalog.Routine::name));
     approximateIndexes =
         catalog.indexes().stream().filter(it -> !it.approximateOperators().isEmpty()).toList();
+    routineTypes =
+        catalog.routineTypes().stream().collect(Collectors.groupingBy(Catalog.RoutineTypes::name));
     var versions = new LinkedHashMap<List<Object>, Catalog.Sequence>();
     for (Catalog.Sequence it : catalog.sequences()) {
       versions.merge(List.of(it.oid(), it.qualified()), it, (first, _) -> first.uncountable());
@@ -270,6 +274,24 @@ public final class Schema {
     return temporary.isEmpty()
         ? lasting
         : Stream.concat(lasting.stream(), temporary.stream()).toList();
+  }
+
+  /** Whether a routine of that name is declared to return a set. */
+  public boolean returnsSet(String name) {
+    return routineTypes.getOrDefault(name, List.of()).stream()
+        .anyMatch(Catalog.RoutineTypes::returnsSet);
+  }
+
+  /** The {@link Catalog.RoutineTypes#floats} of all routines of that name. */
+  public List<String> floatParameters(String name) {
+    return routineTypes.getOrDefault(name, List.of()).stream()
+        .flatMap(it -> it.floats().stream())
+        .toList();
+  }
+
+  /** Whether some table has the routine among its {@link Catalog.TableCode}. */
+  public boolean isTableCode(String routine) {
+    return catalog.tableCode().stream().anyMatch(it -> it.routine().equals(routine));
   }
 
   public List<Catalog.Sequence> sequences(String name) {

@@ -55,6 +55,8 @@ final class WindowCatalog {
   private final List<Catalog.Routine> routines = new ArrayList<>();
   private final List<Catalog.Sequence> sequences = new ArrayList<>();
   private final Map<String, Integer> versions = new HashMap<>();
+  private final List<Catalog.RoutineTypes> routineTypes = new ArrayList<>();
+  private final DefinedTableCode tableCode = new DefinedTableCode();
   private final KeyChanges keyChanges;
   private final UnspelledFills unspelled;
 
@@ -78,7 +80,9 @@ final class WindowCatalog {
   }
 
   Catalog catalog() {
-    return ends.with(relations, routines, sequences);
+    Stream<Catalog.Routine> all = Stream.concat(ends.routines().stream(), routines.stream());
+    return ends.with(
+        relations, routines, sequences, tableCode.beside(ends.tableCode(), all), routineTypes);
   }
 
   static boolean mayDefine(String code) {
@@ -157,6 +161,7 @@ final class WindowCatalog {
       learnTarget(step.command(), command);
       if (step.command() instanceof Command.Definition definition) {
         relations.addAll(keyChanges.of(definition));
+        tableCode.note(definition);
       }
     }
   }
@@ -168,8 +173,11 @@ final class WindowCatalog {
         return;
       }
       routines.add(routine(routine));
+      routineTypes.add(
+          new Catalog.RoutineTypes(routine.name(), routine.returnsSet(), routine.floats()));
       readBody(routines.getLast());
     }
+    tableCode.note(definition);
     relations.addAll(keyChanges.of(definition));
     if (!learned.add(SqlShape.key(sql.text())) || definition.tables().isEmpty()) {
       return;

@@ -18,6 +18,7 @@ import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.generated.WritingTransaction;
 import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.analysis.keys.Selection;
+import reprise.postgres.analysis.walk.TableRoutines;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowObstacle;
@@ -34,6 +35,7 @@ public final class RowObjects {
   private final RowKeys keys;
   private final Map<String, Table> byQualifiedName = new HashMap<>();
   private final SurvivingRows noSurvivors;
+  private final Set<String> writing;
 
   public RowObjects(Schema schema, RowKeys keys) {
     this.schema = schema;
@@ -42,6 +44,7 @@ public final class RowObjects {
         .distinct()
         .forEach(table -> table.parts.forEach(it -> byQualifiedName.put(it.qualified(), table)));
     noSurvivors = SurvivingRows.none(schema);
+    writing = TableRoutines.writingTables(schema);
   }
 
   /** Why these cannot be made again exactly. */
@@ -50,6 +53,9 @@ public final class RowObjects {
       Optional<RowObstacle> obstacle = keys.obstacle(change.table(), change.kind());
       if (obstacle.isPresent()) {
         return obstacle;
+      }
+      if (writing.contains(change.table())) {
+        return Optional.of(RowObstacle.Kind.WRITING_INDEX.on(change.table()));
       }
       if (!byQualifiedName.containsKey(change.table())) {
         return Optional.of(RowObstacle.Kind.NOT_IN_BASE.on(change.table()));

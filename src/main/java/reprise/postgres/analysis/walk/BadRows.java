@@ -129,6 +129,12 @@ public final class BadRows {
     noteFloatParameter(term, scope);
   }
 
+  /** Notes code that raises messages for as many rows as the server runs it on. */
+  void raisesOnSpareRows() {
+    all.mayFail(true);
+    shields = true;
+  }
+
   void shield() {
     shields = true;
   }

@@ -159,7 +159,8 @@ record Calls(Analysis analysis) {
         argumentsVary
             ? analysis.routines.call(name)
             : analysis.withSameArguments(() -> analysis.routines.call(name));
-    if (routines.stream().anyMatch(Catalog.Routine::mayReturnRows)) {
+    if (routines.stream().anyMatch(Catalog.Routine::mayReturnRows)
+        || analysis.schema.returnsSet(name)) {
       scope.returnsSet(trace.rows.order());
     } else if (Builtins.returnsRows(name)) {
       scope.returnsSet(ResultFacts.Order.FIXED);
@@ -167,13 +168,18 @@ record Calls(Analysis analysis) {
     if (routines.isEmpty()) {
       return trace;
     }
-    boolean hasEffects = trace.hasEffects();
+    var runs = Choices.Runs.of(trace);
+    if (argumentsVary && !scope.sources.isEmpty() && analysis.schema.isTableCode(name)) {
+      // A plan may take its values from an index.
+      analysis.choices.leaveToServer(runs);
+    }
     boolean inOrder = trace.dependsOnOrder() || (trace.overwrites && argumentsVary);
     boolean isVolatile = routines.stream().anyMatch(it -> it.volatility().equals("v"));
     for (Scope level : scope.levels()) {
       level.callsInOrder |= inOrder;
-      level.callsWithEffects |=
-          hasEffects && (level == scope || (scope.correlated & level.bits()) != 0);
+      if (level == scope || (scope.correlated & level.bits()) != 0) {
+        level.calls = level.calls.or(runs);
+      }
       level.draws |= trace.draws;
       level.readByCalls.addAll(isVolatile ? trace.reads() : List.of());
     }

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.walk.ValueType.Trait;
@@ -28,6 +29,21 @@ public record Choices(Effects effects, Schema schema) {
   /** Any other window function may tell rows that tie apart. */
   private static final Set<String> RANKS = Tokens.words("rank dense_rank percent_rank cume_dist");
 
+  /** What shows how often code runs, from the least to the most. */
+  enum Runs {
+    UNSEEN,
+    NOTICES,
+    WRITES;
+
+    static Runs of(CodeEffects code) {
+      return code.hasEffects() ? WRITES : code.raisesNotices ? NOTICES : UNSEEN;
+    }
+
+    Runs or(Runs other) {
+      return compareTo(other) < 0 ? other : this;
+    }
+  }
+
   /** Whether it is one of the server's own. */
   public static boolean isAggregate(String name) {
     return PICK_ONE.contains(name)
@@ -45,6 +61,14 @@ public record Choices(Effects effects, Schema schema) {
   void openUnless(boolean settled) {
     if (!settled) {
       effects.doubts.add(Doubt.ARBITRARY);
+    }
+  }
+
+  /** Notes code that runs as often as the plan, or the layout of rows, has it. */
+  void leaveToServer(Runs runs) {
+    openUnless(runs != Runs.WRITES);
+    if (runs == Runs.NOTICES) {
+      effects.badRows.raisesOnSpareRows();
     }
   }
 

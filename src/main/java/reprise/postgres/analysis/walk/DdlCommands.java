@@ -67,6 +67,9 @@ public final class DdlCommands {
     if (alters || sql.slice(0, 3).has("index")) {
       analysis.terms.all(definition.expressions(), scope);
     }
+    if (sql.is(0, "alter", "table")) {
+      new TableRoutines(analysis).onUpkeep(sql);
+    }
     Command query = definition.query();
     if (query != null && (!sql.slice(0, 6).has("view") || sql.is(1, "materialized"))) {
       analysis.run(query, scope, Command.Locking.NONE);
@@ -107,6 +110,9 @@ public final class DdlCommands {
     if (sql.is(0, "refresh")) {
       effects.locking.keepsDefinitions = !scope.context.nested();
       refresh(schema.table(sql.name(sql.find(0, Set.of("with")) - 1)));
+    }
+    if (Verb.of(sql) == Verb.MAINTENANCE) {
+      new TableRoutines(analysis).onUpkeep(sql);
     }
     if (sql.is(0, "notify")) {
       effects.channels.add(sql.name(1));

@@ -25,7 +25,7 @@ public record Names(Analysis analysis) {
       sources.forEach(source -> source.use(WHOLE_ROW, scope.picksRows()));
       List<Term> columns = sources.stream().map(it -> it.term(WHOLE_ROW)).toList();
       return columns.isEmpty()
-          ? variable(name)
+          ? variable(name, scope)
           : Term.of(name, "*", columns, ValueType.from(columns));
     }
     String column = parts.getLast();
@@ -47,7 +47,7 @@ public record Names(Analysis analysis) {
     }
     // It may be the name that the server gives a subquery's column with no label.
     scope.levels().forEach(level -> level.sources.forEach(Source::useAnyPlace));
-    return variable(name);
+    return variable(name, scope);
   }
 
   /** A variable may have the name too, and a table of another schema may have its table's. */
@@ -112,8 +112,13 @@ public record Names(Analysis analysis) {
         first.expr(), first.id(), List.of(), Term.sourcesOf(meant), first.field(), type);
   }
 
-  private static Term variable(Expr.Name name) {
+  private static Term variable(Expr.Name name, Scope scope) {
     boolean isTableId = name.parts().equals(List.of("tg_relid"));
-    return Term.fixed(name, name.toString(), isTableId ? VARIABLE.with(Trait.OBJECT_ID) : VARIABLE);
+    return Term.fixed(
+        name,
+        name.toString(),
+        isTableId
+            ? VARIABLE.with(Trait.OBJECT_ID)
+            : scope.context.floats().typeOf(name.parts(), VARIABLE));
   }
 }

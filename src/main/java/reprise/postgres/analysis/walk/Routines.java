@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Schema;
@@ -64,7 +65,7 @@ public final class Routines {
   void block(Command.Block block) {
     effects.code.manySnapshots = true;
     if (block.language().equals("plpgsql")) {
-      follow(block.body(), schema.parser.plPgSql(block.body()), null, false);
+      follow(block.body(), schema.parser.plPgSql(block.body()), null, false, List.of());
     } else {
       analysis.unreadable(false);
     }
@@ -75,7 +76,8 @@ public final class Routines {
     if (!text.isEmpty()) {
       once(
           List.of("sql", text, triggeredBy == null ? "" : triggeredBy),
-          () -> ResultFacts.unlisted(follow(text, schema.sql(text), triggeredBy, false)));
+          () ->
+              ResultFacts.unlisted(follow(text, schema.sql(text), triggeredBy, false, List.of())));
     }
   }
 
@@ -136,7 +138,7 @@ public final class Routines {
                       .skip(first)
                       .forEach(it -> analysis.run(it.command(), scope, Locking.NONE)));
       // The plan decides on which rows a policy is tested.
-      analysis.choices.openUnless(!conditions.hasEffects());
+      analysis.choices.leaveToServer(Choices.Runs.of(conditions));
     }
     effects.badRows.conclude(scope);
     usedByPolicies.put(table, rows.used & ~Table.EXISTENCE);
@@ -177,7 +179,11 @@ public final class Routines {
               () ->
                   order[0] =
                       follow(
-                          routine.body(), schema.code(routine), triggeredBy, routine.firstRow()));
+                          routine.body(),
+                          schema.code(routine),
+                          triggeredBy,
+                          routine.firstRow(),
+                          schema.floatParameters(name)));
       boolean accesses = !trace.accesses.isEmpty();
       effects.code.manySnapshots |= isVolatile && (accesses || effects.code.opaque);
       effects.writing.indirect |= isVolatile && accesses && triggeredBy == null;
@@ -207,14 +213,17 @@ public final class Routines {
       effects.generation.erratic = true;
       effects.doubts.add(Doubt.VOLATILE);
     }
-    return Order.UNKNOWN;
+    // Its arguments decide such a one's rows, as they do a built-in's.
+    return immutable && schema.returnsSet(name) ? Order.FIXED : Order.UNKNOWN;
   }
 
   /**
    * @param firstRow true if only the first row of its result is taken
+   * @param floats its parameters that hold floats
    * @return the order of its result's rows
    */
-  private Order follow(String text, Code code, @Nullable Table triggeredBy, boolean firstRow) {
+  private Order follow(
+      String text, Code code, @Nullable Table triggeredBy, boolean firstRow, List<String> floats) {
     noteText(text);
     effects.handlers.maySubcommit |= code.catches();
     effects.locking.mayWaitWithoutKeeping |= code.catches();
@@ -223,7 +232,13 @@ public final class Routines {
     effects.handlers.catchesDeadlocks |=
         code.catches() && CaughtErrors.includeDeadlocks(Tokens.of(text));
     var order = new Order[1];
-    CodeEffects trace = analysis.trace(() -> order[0] = steps(code, triggeredBy, firstRow));
+    var context =
+        new Scope.Context(
+            true,
+            triggeredBy,
+            code.variables(),
+            new FloatVariables(schema, code, floats, triggeredBy));
+    CodeEffects trace = analysis.trace(() -> order[0] = steps(code, context, firstRow));
     if (!trace.writes.isEmpty()) {
       analysis.noteWatching(Tokens.of(text).hasAny(ROW_COUNTS), code.catches());
     }
@@ -240,14 +255,15 @@ public final class Routines {
     return order[0];
   }
 
-  private Order steps(Code code, @Nullable Table triggeredBy, boolean firstRow) {
-    var context = new Scope.Context(true, triggeredBy, code.variables());
+  private Order steps(Code code, Scope.Context context, boolean firstRow) {
     var results = new ArrayList<Order>();
     for (Code.Step step : code.steps()) {
-      Order order =
+      ResultFacts rows =
           step.command() instanceof Command.Dynamic dynamic
               ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
-              : analysis.run(step.command(), new Scope(context), Locking.NONE).order();
+              : analysis.run(step.command(), new Scope(context), Locking.NONE);
+      context.floats().assign(step.targets(), rows);
+      Order order = rows.order();
       boolean hasRows = WriteCommands.returnsRows(step.command());
       switch (step.use()) {
         case FIRST_ROW -> analysis.choices.openUnless(order == Order.FIXED);
@@ -279,29 +295,33 @@ public final class Routines {
   }
 
   /** {@code onlyQueries} tells whether a command that cannot be read looks like a plain query. */
-  Order execute(Command.Dynamic dynamic, Scope scope, BooleanSupplier onlyQueries) {
+  ResultFacts execute(Command.Dynamic dynamic, Scope scope, BooleanSupplier onlyQueries) {
     analysis.terms.of(dynamic.text(), scope);
-    analysis.terms.all(dynamic.arguments(), scope);
+    List<Term> arguments = analysis.terms.all(dynamic.arguments(), scope);
     if (DynamicSql.defines(dynamic.text()) && analysis.skipsDefinition()) {
-      return Order.FIXED;
+      return ResultFacts.unlisted(Order.FIXED);
     }
     String command =
         new DynamicSql(scope.context.triggeredBy()).commandOf(dynamic.text()).orElse(null);
     if (command == null) {
       analysis.unreadable(onlyQueries.getAsBoolean());
       // The doubt covers the order too.
-      return Order.FIXED;
+      return ResultFacts.unlisted(Order.FIXED);
     }
     // No stand-in reaches into a string.
     if (!Repeatable.rewrite(command).equals(command)) {
       effects.doubts.add(Doubt.VOLATILE);
     }
+    List<String> floats =
+        IntStream.range(0, arguments.size())
+            .filter(i -> arguments.get(i).type().holdsFloats())
+            .mapToObj(i -> "$" + (i + 1))
+            .toList();
     return once(
-            List.of("command", command),
+            List.of("command", command, floats),
             () ->
                 ResultFacts.unlisted(
-                    follow(command, schema.parser.statements(command), null, false)))
-        .rows
-        .order();
+                    follow(command, schema.parser.statements(command), null, false, floats)))
+        .rows;
   }
 }

@@ -21,8 +21,13 @@ public final class Scope {
    * @param triggeredBy the table whose trigger it is in
    * @param variables as in {@link reprise.postgres.sql.parse.Code}
    */
-  public record Context(boolean nested, @Nullable Table triggeredBy, Set<String> variables) {
+  public record Context(
+      boolean nested, @Nullable Table triggeredBy, Set<String> variables, FloatVariables floats) {
     public static final Context CLIENT = new Context(false, null, Set.of());
+
+    public Context(boolean nested, @Nullable Table triggeredBy, Set<String> variables) {
+      this(nested, triggeredBy, variables, FloatVariables.NONE);
+    }
   }
 
   /**
@@ -80,11 +85,11 @@ public final class Scope {
   /** Whether it calls code whose runs depend on each other. */
   boolean callsInOrder;
 
-  /** Whether it calls code that writes for its rows, in the clauses that have been read. */
-  boolean callsWithEffects;
+  /** What the code does that it calls for its rows, in the clauses that have been read. */
+  Choices.Runs calls = Choices.Runs.UNSEEN;
 
-  /** How many of its sources are functions that write, and run for the rows of others. */
-  int callingSources;
+  /** The same for each source that is such a function, and runs for the rows of others. */
+  final List<Choices.Runs> callingSources = new ArrayList<>(0);
 
   /** Whether it pairs the rows of several functions, of which one has no fixed order. */
   boolean zipsOpenSets;

@@ -47,17 +47,25 @@ public record Sources(Analysis analysis) {
    * it its rows.
    */
   private void checkCalls(Scope scope) {
-    if ((!scope.callsWithEffects && scope.callingSources == 0) || scope.sources.isEmpty()) {
-      return;
+    for (Choices.Runs runs : List.of(Choices.Runs.NOTICES, Choices.Runs.WRITES)) {
+      long functions = scope.callingSources.stream().filter(it -> it.compareTo(runs) >= 0).count();
+      if ((scope.calls.compareTo(runs) >= 0 || functions > 0)
+          && !scope.sources.isEmpty()
+          && !isOneScan(scope, functions)) {
+        analysis.choices.leaveToServer(runs);
+      }
     }
+  }
+
+  /** Leaves that many of its sources aside. */
+  private static boolean isOneScan(Scope scope, long functions) {
     Source scanned = scope.sources.getFirst();
     boolean mayBeJoin = scanned.table == null ? scanned.query != null : scanned.table.hasKind("v");
-    analysis.choices.openUnless(
-        scope.sources.stream().allMatch(it -> it.rows.listed() && it.rows.isOneRow())
-            || (scope.sources.size() - scope.callingSources == 1
-                && (!(mayBeJoin || scope.joinsSubquery || scope.mayStop)
-                    || new Proofs(scope, List.of(), List.of(scanned)).isOneRow()
-                    || (scanned.rows.listed() && !scope.joinsSubquery))));
+    return scope.sources.stream().allMatch(it -> it.rows.listed() && it.rows.isOneRow())
+        || (scope.sources.size() - functions == 1
+            && (!(mayBeJoin || scope.joinsSubquery || scope.mayStop)
+                || new Proofs(scope, List.of(), List.of(scanned)).isOneRow()
+                || (scanned.rows.listed() && !scope.joinsSubquery)));
   }
 
   /** A table or a view, with the code that any access to it runs. */
@@ -151,12 +159,14 @@ public record Sources(Analysis analysis) {
   /** They run once, unless their arguments come from other sources. */
   private Source functions(From.Functions item, Scope scope) {
     boolean calledInOrder = scope.callsInOrder;
-    boolean calledWithEffects = scope.callsWithEffects;
-    scope.callsWithEffects = false;
+    Choices.Runs called = scope.calls;
+    scope.calls = Choices.Runs.UNSEEN;
     List<Term> calls = analysis.terms.all(item.calls(), scope);
     long correlated = Term.sourcesOf(calls);
-    scope.callingSources += scope.callsWithEffects && (correlated & scope.bits()) != 0 ? 1 : 0;
-    scope.callsWithEffects = calledWithEffects;
+    if ((correlated & scope.bits()) != 0) {
+      scope.callingSources.add(scope.calls);
+    }
+    scope.calls = called;
     scope.callsInOrder &= calledInOrder || (correlated & scope.bits()) != 0;
     String name = item.calls().getFirst() instanceof Expr.Call call ? call.name() : "";
     ResultFacts.Order order = scope.sets;

@@ -82,7 +82,10 @@ public final class Terms {
   private Term parameter(Expr.Parameter parameter, Scope scope) {
     String spelling = "$" + parameter.number();
     if (scope.context.nested()) {
-      return Term.fixed(parameter, spelling, ValueType.PLAIN.with(Trait.VARIES));
+      return Term.fixed(
+          parameter,
+          spelling,
+          scope.context.floats().typeOf(List.of(spelling), ValueType.PLAIN.with(Trait.VARIES)));
     }
     effects.parameter(parameter.number()).uses().note();
     return Term.fixed(parameter, spelling, ValueType.PLAIN.with(Trait.ARGUMENT));

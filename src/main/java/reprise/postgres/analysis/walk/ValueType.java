@@ -131,6 +131,11 @@ public record ValueType(long oid, int traits) {
     return new ValueType(oid, traits | bit(trait));
   }
 
+  /** Whether it may be a float, or is an array of them. */
+  boolean holdsFloats() {
+    return is(Trait.FLOAT) || oid == 1021 || oid == 1022;
+  }
+
   public boolean isText() {
     return KeyValues.Family.TEXT.has(oid) || oid == 19;
   }

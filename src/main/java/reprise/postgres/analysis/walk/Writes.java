@@ -231,6 +231,7 @@ public final class Writes {
       }
       analysis.routines.sql(part.checks(), null);
     }
+    new TableRoutines(analysis).onWrite(table, event);
     for (Catalog.Trigger trigger : table.all(Catalog.Relation::triggers)) {
       if (trigger.is(event)) {
         fire(table, trigger);

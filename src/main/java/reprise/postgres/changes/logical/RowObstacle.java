@@ -9,6 +9,7 @@ public record RowObstacle(Kind kind, String table) {
     REFRESHED("refreshed the materialized view %s"),
     UNKNOWN_KEY("wrote to %s, which is new, was altered or has triggers that always fire"),
     NO_REPLICA_IDENTITY("changed rows of %s, which has no replica identity"),
+    WRITING_INDEX("wrote to %s, whose index or partition key runs code that would write again"),
     NOT_IN_BASE("wrote to %s, which the base lacks"),
     MISSING("wrote to the missing table %s");
 

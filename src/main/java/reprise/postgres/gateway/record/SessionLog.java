@@ -203,6 +203,7 @@ public final class SessionLog {
       boolean failed = last.outcome.failed();
       last.set(failed ? Exchange.Flag.ROLLS_BACK : Exchange.Flag.COMMITS, true);
       last.closing = Math.max(last.end, syncedAt);
+      last.commitMillis = Math.clamp((recording.now() - last.closing) / 1000, 0, Integer.MAX_VALUE);
       last.commitNotices = atSync;
       last.commitWarnings = warnedAtSync;
     }

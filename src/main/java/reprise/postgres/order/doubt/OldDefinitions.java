@@ -43,7 +43,7 @@ public final class OldDefinitions {
     Change(CapturedTransaction commit, long lastUnseen) {
       client = commit.client;
       sent = Math.max(commit.closing, lastUnseen);
-      over = commit.end == null ? sent + COMMIT_MICROS : commit.latestEnd;
+      over = Math.max(commit.end == null ? sent + COMMIT_MICROS : 0, commit.latestEnd);
     }
   }
 

@@ -45,6 +45,9 @@ public final class CapturedTransaction {
   public long xid;
   public long closing;
 
+  /** How long its commit took, if the client sent none. */
+  public int commitMillis;
+
   /** The latest that the server's clock can have read when its end was answered. */
   public long latestEnd;
 
@@ -199,7 +202,7 @@ public final class CapturedTransaction {
 
   /** About when its end was answered. */
   public long answered() {
-    return end == null ? closing : end.end;
+    return end == null ? closing + 1000L * commitMillis : end.end;
   }
 
   public void mayAlsoHold(List<Touch> more) {

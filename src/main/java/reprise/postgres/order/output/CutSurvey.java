@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
@@ -20,9 +21,11 @@ import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.SessionResidue;
+import reprise.postgres.analysis.walk.TableRoutines;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.changes.logical.RowKeys;
+import reprise.postgres.changes.logical.RowObstacle;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.doubt.SerializationFailures;
 import reprise.postgres.order.doubt.UnfollowedCode;
@@ -69,6 +72,8 @@ public final class CutSurvey {
   /** The decoded tables whose updates and deletes do not say which row they are of. */
   private final Set<String> keyless;
 
+  private final Set<String> writingTables;
+
   /** For each connected session that has cached a plan, where it first did. */
   private final TreeSet<Long> cachedPlans = new TreeSet<>();
 
@@ -102,6 +107,7 @@ public final class CutSurvey {
             .map(Catalog.Relation::qualified)
             .filter(it -> !keys.tables().containsKey(it))
             .collect(Collectors.toSet());
+    writingTables = TableRoutines.writingTables(schema);
     keyless =
         schema.catalog().relations().stream()
             .filter(
@@ -311,6 +317,14 @@ public final class CutSurvey {
         if (hasRows && redefining == null && !keyless.isEmpty()) {
           followKeyless(transaction);
         }
+        if (hasRows && redefining == null && !writingTables.isEmpty()) {
+          obstructAt(
+              transaction,
+              it ->
+                  Optional.of(it.table())
+                      .filter(writingTables::contains)
+                      .map(RowObstacle.Kind.WRITING_INDEX::on));
+        }
         if (redefining != null) {
           noteRedefinition(redefining, xid);
         }
@@ -338,12 +352,17 @@ public final class CutSurvey {
               .noneMatch(keyless::contains)) {
         return;
       }
+      obstructAt(transaction, it -> keys.obstacle(it.table(), it.kind()));
+    }
+
+    private void obstructAt(
+        CapturedTransaction transaction, Function<RowChange, Optional<RowObstacle>> obstacle) {
       rows.find(transaction.xid)
           .ifPresent(
               found ->
                   found.changes().stream()
                       .filter(it -> it.kind() != RowChange.Kind.TRUNCATE)
-                      .flatMap(it -> keys.obstacle(it.table(), it.kind()).stream())
+                      .flatMap(it -> obstacle.apply(it).stream())
                       .findFirst()
                       .ifPresent(
                           why ->

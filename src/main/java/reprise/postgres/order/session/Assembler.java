@@ -81,6 +81,7 @@ final class Assembler {
       transaction.committed = transaction.prepares != null && transaction.prepares.commits();
       last.end = transaction.prepares == null ? last.end : transaction.prepares.preparedAt();
     }
+    transaction.commitMillis = last.commitMillis;
     transaction.commitNotices = last.commitNotices;
     transaction.commitWarnings = last.commitWarnings;
     var statements = new ArrayList<Effects>(records.size());

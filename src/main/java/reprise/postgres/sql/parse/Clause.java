@@ -40,13 +40,17 @@ public sealed interface Clause {
   /** {@code timing} holds the keywords that say when it fires, such as before, insert and row. */
   record Trigger(String routine, List<String> timing) implements Clause {}
 
-  /** {@code volatility} is i, s or v. {@code parameters} has their names, among other words. */
+  /**
+   * {@code volatility} is i, s or v. {@code parameters} has their names, among other words, and
+   * {@code floats} the names and numbers of those that are declared as floats.
+   */
   record Routine(
       String name,
       String language,
       String volatility,
       boolean returnsSet,
       String body,
-      List<String> parameters)
+      List<String> parameters,
+      List<String> floats)
       implements Clause {}
 }

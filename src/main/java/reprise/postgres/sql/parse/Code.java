@@ -1,7 +1,9 @@
 package reprise.postgres.sql.parse;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import reprise.postgres.sql.text.Tokens;
 
 /**
  * A statement, or the statements of a routine in their written order. Any of them may run any
@@ -12,15 +14,21 @@ import java.util.Set;
  *     can decide. Each is also there behind each label and a dot.
  * @param leaves all its names and constants
  * @param guards the indexes of the steps whose results decide whether it raises an error
+ * @param types what follows each variable's name in its declarations, up to its value, in their
+ *     order
  */
 public record Code(
     List<Step> steps,
     boolean catches,
     Set<String> variables,
     List<Expr> leaves,
-    Set<Integer> guards) {
+    Set<Integer> guards,
+    List<Map.Entry<String, Tokens>> types) {
+  /** The words that name the floating-point types. */
+  public static final Set<String> FLOAT_TYPES = Tokens.words("real double float float4 float8");
+
   Code(List<Step> steps, List<Expr> leaves) {
-    this(steps, false, Set.of(), leaves, Set.of());
+    this(steps, false, Set.of(), leaves, Set.of(), List.of());
   }
 
   /**

@@ -247,6 +247,20 @@ final class DefinitionTrees {
     List<String> parameters =
         IntStream.range(head.find(0, Set.of("(")), head.size()).mapToObj(head::name).toList();
     clauses.add(
-        new Clause.Routine(name, language, volatility, returnsSet, code.toString(), parameters));
+        new Clause.Routine(
+            name, language, volatility, returnsSet, code.toString(), parameters, floats(head)));
+  }
+
+  private static List<String> floats(Tokens head) {
+    List<Tokens> parameters = head.inside(head.find(0, Set.of("("))).split(",");
+    var floats = new ArrayList<String>();
+    for (int i = 0; i < parameters.size(); i++) {
+      Tokens parameter = parameters.get(i);
+      int type = parameter.find(0, Code.FLOAT_TYPES);
+      if (type < parameter.size()) {
+        floats.addAll(List.of("$" + (i + 1), parameter.name(type - 1)));
+      }
+    }
+    return floats;
   }
 }

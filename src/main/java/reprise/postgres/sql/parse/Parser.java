@@ -50,7 +50,8 @@ public final class Parser {
         block.catches,
         block.variables(routine, parameters),
         statements.leaves(),
-        block.guards.ofErrors);
+        block.guards.ofErrors,
+        block.types);
   }
 
   private static List<Code.Step> pieces(String text, Statements statements) {

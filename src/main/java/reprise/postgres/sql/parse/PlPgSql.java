@@ -3,6 +3,7 @@ package reprise.postgres.sql.parse;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ final class PlPgSql {
 
   final List<Step> steps = new ArrayList<>();
   final Guards guards = new Guards();
+  final List<Map.Entry<String, Tokens>> types = new ArrayList<>();
   boolean catches;
 
   private final Set<String> declared = new HashSet<>(Tokens.words("found new old"));
@@ -126,6 +128,7 @@ final class PlPgSql {
   private void declaration(Tokens sql) {
     int query = sql.find(1, Set.of("for", "is")) + 1;
     declared.add(sql.name(0));
+    types.add(Map.entry(sql.name(0), sql.slice(1, sql.find(1, AFTER_TYPE))));
     if (sql.is(1, "alias", "for")) {
       steps.add(new Step(statements.expressions(sql.from(3)), Use.NONE, variables(sql.from(3))));
     } else if (sql.slice(1, Math.min(query, 4)).has("cursor") && query < sql.size()) {

@@ -52,7 +52,7 @@ WITH RECURSIVE spaces AS (
   WHERE (oid < 16384 OR pronamespace IN (SELECT oid FROM spaces))
     AND 'internal'::regtype <> ALL (proargtypes::oid[])
   UNION
-  SELECT oprname, array_remove(ARRAY[oprleft, oprright], 0), 0, false, oprresult, oid >= 16384
+  SELECT oprname, array_remove(ARRAY[oprleft, oprright], 0::oid), 0, false, oprresult, oid >= 16384
   FROM pg_operator WHERE oprresult <> 'bool'::regtype
   UNION
   SELECT '::' || typname, '{}', 0, false, oid, true FROM pg_type
@@ -187,6 +187,44 @@ WITH RECURSIVE spaces AS (
       ORDER BY 1) AS approximate_operators
   FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class c ON c.oid = indrelid
     JOIN spaces s ON s.oid = c.relnamespace
+), computing AS (
+  -- The objects that compute on a table's rows, and all that they depend on. A partition key's are its table's own.
+  SELECT host, only_sampled, refclassid, refobjid FROM (
+    SELECT indrelid, false, 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid >= 16384
+    UNION ALL SELECT partrelid, false, 'pg_class'::regclass, partrelid FROM pg_partitioned_table
+    UNION ALL SELECT stxrelid, true, 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext
+  ) AS objects (host, only_sampled, class, object)
+    JOIN pg_depend ON (classid, objid, objsubid) = (class, object, 0) AND refobjid >= 16384
+  UNION ALL
+  SELECT conrelid, false, 'pg_operator'::regclass, unnest(conexclop) FROM pg_constraint WHERE contype = 'x'
+), table_code AS (
+  SELECT DISTINCT relname AS table, routine, only_sampled FROM (
+    SELECT host, only_sampled, proname::text FROM (
+      SELECT host, only_sampled, refobjid FROM computing WHERE refclassid = 'pg_proc'::regclass
+      UNION ALL
+      SELECT host, only_sampled, oprcode FROM computing JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
+      UNION ALL
+      SELECT host, only_sampled, amproc FROM computing JOIN pg_opclass k ON (k.tableoid, k.oid) = (refclassid, refobjid)
+        JOIN pg_amproc ON amprocfamily = opcfamily
+    ) AS called (host, only_sampled, callee) JOIN pg_proc p ON p.oid = callee
+    WHERE prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))
+    UNION ALL
+    SELECT host, only_sampled, '::' || typname FROM computing
+      JOIN pg_type t ON (t.tableoid, t.oid) = (refclassid, refobjid) AND typtype = 'd'
+  ) AS code (host, only_sampled, routine) JOIN pg_class c ON c.oid = host JOIN spaces s ON s.oid = relnamespace
+), floats AS (
+  SELECT based AS float_type FROM bases WHERE base IN (700, 701, 1021, 1022)
+), routine_types AS (
+  SELECT * FROM (
+    SELECT proname AS name, proretset AS returns_set, ARRAY(
+      SELECT word || field FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames)
+          WITH ORDINALITY AS parameters (type, parameter, place),
+        LATERAL (VALUES (parameter), ('$' || place)) AS words (word),
+        LATERAL (SELECT '', type UNION ALL SELECT '.' || attname, atttypid
+          FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE t.oid = type AND type >= 16384) AS fields (field, held)
+      WHERE word <> '' AND held IN (TABLE floats) AND lanname IN ('sql', 'plpgsql') ORDER BY 1) AS floats
+    FROM pg_proc JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang) typed
+  WHERE returns_set OR floats <> '{}'
 ), types AS (
   SELECT t.oid::bigint AS oid, format('%I.%I', nspname, t.typname) AS qualified,
          t.typtype <> 'c' AND t.typelem = 0 AS scalar
@@ -209,6 +247,8 @@ SELECT json_build_object(
   'routines', (SELECT coalesce(json_agg(routines), '[]') FROM routines),
   'sequences', (SELECT coalesce(json_agg(sequences), '[]') FROM sequences),
   'indexes', (SELECT coalesce(json_agg(indexes), '[]') FROM indexes),
+  'table_code', (SELECT coalesce(json_agg(table_code ORDER BY table_code), '[]') FROM table_code),
+  'routine_types', (SELECT coalesce(json_agg(routine_types ORDER BY routine_types), '[]') FROM routine_types),
   'types', (SELECT coalesce(json_agg(types ORDER BY oid), '[]') FROM types),
   'event_triggers', ARRAY(SELECT proname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
     WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$'),

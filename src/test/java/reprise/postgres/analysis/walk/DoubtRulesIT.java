@@ -48,6 +48,19 @@ final class DoubtRulesIT {
       CREATE FUNCTION tenant() RETURNS int LANGUAGE sql AS 'SELECT set_config(''a.t'', max(id)::text, true)::int FROM route';
       CREATE FUNCTION keep(int) RETURNS text LANGUAGE sql AS 'SELECT set_config(''a.t'', $1::text, true)';
       CREATE TABLE shift (starts timestamptz, ends timestamptz, seen timestamptz, CHECK (starts < ends));
+      CREATE EXTENSION hstore; CREATE TYPE leg AS (km real, stops int);
+      CREATE FUNCTION seen(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN see($1); END';
+      CREATE FUNCTION day(timestamptz) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1 || version()';
+      CREATE FUNCTION known(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n FROM public.log LIMIT 1';
+      CREATE FUNCTION seen_order(int, int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT seen($1)::int * btint4cmp($1, $2)';
+      CREATE OPERATOR CLASS seen_ops FOR TYPE int USING btree AS OPERATOR 1 <, OPERATOR 3 =, FUNCTION 1 seen_order(int, int);
+      CREATE TABLE indexed (id int PRIMARY KEY, n int); CREATE INDEX ON indexed (seen(n));
+      CREATE TABLE classed (id int PRIMARY KEY, n int); CREATE INDEX ON classed (n seen_ops);
+      CREATE TABLE sampled (id int PRIMARY KEY, n int); CREATE STATISTICS sample ON (seen(n)) FROM sampled;
+      CREATE TABLE dated (id int PRIMARY KEY, due timestamptz); CREATE INDEX ON dated (day(due), known(id));
+      CREATE FUNCTION by_field(l leg) RETURNS text LANGUAGE sql AS 'SELECT sum(n * l.km)::text FROM parcel';
+      CREATE FUNCTION by_count(l leg) RETURNS text LANGUAGE sql AS 'SELECT sum(n * l.stops)::text FROM parcel';
+      CREATE FUNCTION by_array(s share[], f real[]) RETURNS text LANGUAGE sql AS 'SELECT sum(f[n])::text FROM parcel';
       """;
 
   private static Catalog catalog;
@@ -89,6 +102,27 @@ final class DoubtRulesIT {
           doubt | SELECT sum(note) FROM parcel
           exact | SELECT sum(toll ^ 2), sum(n <-> 1), sum(pay / 2), sum(length(trim(note))) FROM parcel
           exact | SELECT sum(abs(n - 1) * 2), avg(-toll), sum(round(n)), max(price(n)) FROM parcel
+          doubt | SELECT by_field(NULL)
+          exact | SELECT by_count(NULL)
+          doubt | SELECT by_array(NULL, NULL)
+          doubt | DO 'DECLARE s share; BEGIN PERFORM sum(n * s) FROM parcel; END'
+          doubt | DO 'DECLARE s route.f%TYPE; t ALIAS FOR s; BEGIN PERFORM sum(n * t) FROM parcel; END'
+          exact | DO 'DECLARE s route.n%TYPE; BEGIN PERFORM sum(n * s) FROM parcel; END'
+          doubt | DO 'DECLARE r route%ROWTYPE; BEGIN PERFORM sum(n * r.f) FROM parcel; END'
+          doubt | DO 'DECLARE r record; BEGIN FOR r IN TABLE route ORDER BY id LOOP PERFORM sum(n * r.f) FROM parcel; END LOOP; END'
+          exact | DO 'DECLARE r record; BEGIN FOR r IN TABLE route ORDER BY id LOOP PERFORM sum(n * r.other) FROM parcel; END LOOP; END'
+          doubt | DO $$ DECLARE s real; BEGIN EXECUTE 'SELECT sum(n * $1) FROM parcel' USING s; END $$
+          exact | INSERT INTO indexed VALUES (1, 1)
+          doubt | UPDATE indexed SET n = 1 WHERE id = 1
+          exact | DELETE FROM indexed WHERE id = 1
+          doubt | SELECT FROM indexed WHERE seen(n)
+          doubt | REINDEX TABLE indexed
+          doubt | UPDATE classed SET n = 1 WHERE id = 1
+          exact | UPDATE sampled SET n = 1 WHERE id = 1
+          doubt | ANALYZE sampled
+          exact | ANALYZE dated
+          exact | UPDATE dated SET due = NULL WHERE id = 1
+          exact | SELECT skeys('a=>1'), generate_series(1, 9)
           doubt | SELECT version()
           exact | SELECT version(1)
           doubt | SELECT aclexplode('{}')
