@@ -124,7 +124,9 @@ public final class Directions {
     VERSION_HOLDS,
     VERSION_IS_STALE,
     /** It runs code that cannot be read, which may drop prepared statements. */
-    MAY_DEALLOCATE
+    MAY_DEALLOCATE,
+    /** Its last try is undone even if it succeeds: production's found nothing to do. */
+    NEVER_STAYS
   }
 
   /** What a step has to do with writes that raced with commits in production. */

@@ -81,11 +81,11 @@ record Definition(Loss loss, List<String> names) {
             first + (sql.isAny(first, GRANTED_BY_NAME) ? 1 : 0), sql.find(first, Set.of("from"))));
   }
 
-  private static List<String> namesIn(Tokens list) {
+  static List<String> namesIn(Tokens list) {
     return list.split(",").stream().map(Definition::nameOf).toList();
   }
 
-  private static String nameOf(Tokens qualified) {
+  static String nameOf(Tokens qualified) {
     int last = 0;
     while (qualified.is(last + 1, ".")) {
       last += 2;

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.session.CallArguments;
@@ -80,7 +81,7 @@ public final class LockTimeouts {
     if (action.verb == Verb.SCHEMA && sql.hasAny(ROUTINES)) {
       ofDefinitions = Math.min(ofDefinitions, setBy(call.statement.text()));
     }
-    if (action.verb == Verb.SAVEPOINT || !action.footprint.effects.maySubcommit()) {
+    if (action.verb == Verb.SAVEPOINT || !mayCatchErrors(action.footprint.effects)) {
       return false;
     }
     Exchange end = action.footprint.effects.defersCode() ? action.transaction.end : null;
@@ -88,6 +89,14 @@ public final class LockTimeouts {
     return millis >= client.shortestTimeouts.getOrDefault(setting, Long.MAX_VALUE)
         || action.footprint.effects.routines().stream().anyMatch(it -> millis >= ofClauses(it))
         || initial(client.state).map(LockTimeouts::limit).anyMatch(it -> millis >= it);
+  }
+
+  /** Code that only locks or defines is opaque too, but all that it runs has been read. */
+  private static boolean mayCatchErrors(Effects effects) {
+    return effects.handlers.maySubcommit
+        || (effects.isOpaque()
+            && (!effects.doubts.isEmpty()
+                || effects.code.definitions.stream().anyMatch(it -> it.has("cascade"))));
   }
 
   private long ofClauses(Catalog.Routine routine) {

@@ -98,6 +98,9 @@ public final class Action {
   /** Whether it raced, and a replay leaves production's rows whatever comes of that. */
   public boolean contained;
 
+  /** Whether it is a command that found nothing to do, perhaps before a commit that it ran beside. */
+  public boolean skippedItsWork;
+
   /** Whether its transaction had failed before it, so that it could do nothing. */
   public boolean tooLate;
 
@@ -385,7 +388,8 @@ public final class Action {
 
   /** Whether later statements find the same rows, whatever comes of it in a replay. */
   public boolean leavesRowsAlone() {
-    return (mayBeTried() && !insertedNothing)
+    return skippedItsWork
+        || (mayBeTried() && !insertedNothing)
         || (footprint.onlyUsesAdvisoryLocks() && !failed && !isSkipped());
   }
 

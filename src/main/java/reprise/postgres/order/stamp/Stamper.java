@@ -1,5 +1,6 @@
 package reprise.postgres.order.stamp;
 
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +9,7 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.Difference;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.footprint.Footprint;
@@ -16,10 +18,12 @@ import reprise.postgres.directions.Directions;
 import reprise.postgres.order.doubt.DeferredCode;
 import reprise.postgres.order.doubt.DoubledKeys;
 import reprise.postgres.order.doubt.Doubts;
+import reprise.postgres.order.doubt.ExistenceChecks;
 import reprise.postgres.order.doubt.LockTimeouts;
 import reprise.postgres.order.doubt.Mender;
 import reprise.postgres.order.doubt.OldDefinitions;
 import reprise.postgres.order.doubt.RaceRules;
+import reprise.postgres.order.doubt.RemadeIdentities;
 import reprise.postgres.order.doubt.SerializationFailures;
 import reprise.postgres.order.doubt.StalePlans;
 import reprise.postgres.order.doubt.UnreplayedCommands;
@@ -64,6 +68,8 @@ public final class Stamper {
   private final DoubledKeys doubledKeys = new DoubledKeys();
   private final StalePlans stalePlans = new StalePlans();
   private final OldDefinitions oldDefinitions = new OldDefinitions();
+  private final ExistenceChecks existenceChecks = new ExistenceChecks();
+  private final RemadeIdentities remadeIdentities;
   private final SerializationFailures serializationFailures = new SerializationFailures();
 
   public final TwoPhaseSteps phases = new TwoPhaseSteps();
@@ -71,6 +77,7 @@ public final class Stamper {
 
   /** {@code mender} is null without row changes. */
   public Stamper(
+      Catalog catalog,
       StepOutput output,
       Doubts doubts,
       LockTimeouts deadlockTimeouts,
@@ -83,6 +90,7 @@ public final class Stamper {
     this.deadlockTimeouts = deadlockTimeouts;
     this.recordedXids = recordedXids;
     this.horizons = horizons;
+    remadeIdentities = new RemadeIdentities(catalog);
     places = new Places(output, open, doubts.lockers);
     raceRules = new RaceRules(doubts, mender);
   }
@@ -94,6 +102,7 @@ public final class Stamper {
     lateCauses.observe(snapshot);
     stalePlans.observe(snapshot);
     oldDefinitions.observe(snapshot);
+    remadeIdentities.observe(snapshot);
     serializationFailures.observe(snapshot);
     recordedXids.observe(snapshot);
     horizons.observe(snapshot);
@@ -143,6 +152,8 @@ public final class Stamper {
     Placement placement = places.end(action);
     doubledKeys.follow(action);
     boolean early = action.endedUnderLock && isLockedByOthers(action);
+    action.skippedItsWork = existenceChecks.skippedBesideACommit(action);
+    action.transaction.block |= action.skippedItsWork;
     if (action.isForced()) {
       start.fill(forced(action));
     } else if (placement != null) {
@@ -274,6 +285,8 @@ public final class Stamper {
       lateCauses.committed(transaction);
       stalePlans.committed(transaction);
       oldDefinitions.committed(transaction);
+      remadeIdentities.committed(transaction);
+      existenceChecks.committed(transaction, schemaChanges);
     }
     if (transaction.committed
         && transaction.xid != 0
@@ -459,6 +472,9 @@ public final class Stamper {
             : undone ? Directions.Action.LAST_TRY : Directions.Action.RUN;
     PendingStep step =
         counted(action, action.step(action.isSkipped() ? Directions.Action.SKIP : how));
+    if (action.skippedItsWork) {
+      step.directions.flags.add(Directions.Flag.NEVER_STAYS);
+    }
     if (step.kind != Request.Kind.AUXILIARY) {
       doubts.judge(step, reasons, action.call.statement);
       doubts.confine(step, action, reasons);
@@ -524,7 +540,7 @@ public final class Stamper {
     if (action.recomputed && action.footprint.recomputesEffects()) {
       reasons.add(Doubt.RECOMPUTED);
     }
-    if (stalePlans.mayHaveRun(action) || serializationFailures.mayHaveMetOne(action)) {
+    if (action.skippedItsWork || stalePlans.mayHaveRun(action) || serializationFailures.mayHaveMetOne(action)) {
       reasons.add(Doubt.RACED);
     }
     if (oldDefinitions.mayHaveMet(
@@ -534,6 +550,10 @@ public final class Stamper {
             || action.behindFailure
             || action.transaction.runsAtItsCommit))) {
       reasons.add(Doubt.REDEFINED);
+    }
+    if (remadeIdentities.mayMiss(action) || existenceChecks.mayHaveSkipped(action)) {
+      Collections.addAll(reasons, Doubt.REDEFINED, Doubt.SCHEMA_CHANGE);
+      action.transaction.doubtful = true;
     }
     if (deadlockTimeouts.follow(action)
         && action.footprint.effects.catchesDeadlocks()

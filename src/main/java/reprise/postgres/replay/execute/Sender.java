@@ -228,7 +228,9 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
 
   /** Undoing a statement that succeeded would hide what changed code has begun to write. */
   private boolean mayStay(Step.Work work) {
-    return directions.action == Directions.Action.LAST_TRY && !work.expected().failed();
+    return directions.action == Directions.Action.LAST_TRY
+        && !work.expected().failed()
+        && !directions.is(Directions.Flag.NEVER_STAYS);
   }
 
   private boolean staysUnlessItFails(ReplayShape shape, Answer answer) {
