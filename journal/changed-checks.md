@@ -405,3 +405,11 @@ An independent model-run reading compared each changed test with its earlier for
 Afterwards the first case was made to try again until its pause is in time, the old form of the first `set_config` case came back as `reset-where-only-the-session-may-set-config`, and the four cases were taken in. The refusal stays: the changelog has always asked for runs to be finished before an upgrade.
 
 A second independent model-run reading found those two mended cases as strict or stricter. It also read `ordering/index-function-writes-unseen`, which stands for the variants of `index-expression-writes.sql` without row changes. That is **not as strict**: it lacks their second replay, in which a changed function must never be `consistent`.
+
+## Checks that were put back
+
+| Check | Now |
+|---|---|
+| `GeneratedWorkloadIT`, as it was before 5d6339ad | Seeds 2 and 3 are back. Every seed's planted change must give `regressions`, and all but seed 3 have under 5% undecidable. All but those two have no taint. |
+| Seeds 2 and 3 | That commit also changed the grammar, and they now have SQL that taints. Each may have only its one cause, which `ordering/trigger-adds-modulo` and `ordering/interleaved-keys-of-deleted-rows` show as expected failures. Seed 3 keeps the bound of 20%, since its lost keys gave from 0.5% to 3% by chance. |
+| `prepared-statements-stall-the-start` | A test in `ProxySessionTest` starts a capture on a real worker with 80 sessions of different names, and bounds the bytes that all threads allocate by five readings of their 500 statements. |

@@ -1,5 +1,7 @@
 package reprise.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -10,6 +12,8 @@ import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 import reprise.host.PostgresServer;
 
 /** One client of a {@link GeneratedWorkload}. */
@@ -18,6 +22,9 @@ final class GeneratedSession implements AutoCloseable {
 
   /** PostgreSQL 15 itself raises XX000 now and then when many sessions lock one row. */
   private static final Pattern EXPECTED = Pattern.compile("40...|23...|21000|55P03|XX000");
+
+  /** The later kinds also raise errors, lack rights, and find objects made, gone or unused. */
+  private static final Pattern REFUSED = Pattern.compile("P0001|42501|42P07|42P01|42710|55000");
 
   private enum Protocol {
     SIMPLE,
@@ -46,7 +53,10 @@ final class GeneratedSession implements AutoCloseable {
     options.put("socketTimeout", "180");
     options.put("preferQueryMode", protocol == Protocol.SIMPLE ? "simple" : "extended");
     options.put("prepareThreshold", protocol == Protocol.PREPARED ? "1" : "0");
-    String url = rig.cluster.url(number % 2 == 0 ? Rig.GATEWAY : Rig.OTHER_GATEWAY);
+    String url =
+        number < workload.bypassing()
+            ? rig.production.url()
+            : rig.cluster.url(number % 2 == 0 ? Rig.GATEWAY : Rig.OTHER_GATEWAY);
     connection = DriverManager.getConnection("jdbc:" + url.replaceFirst("//.*@", "//"), options);
     Rig.execute(connection, "SET default_transaction_isolation = '" + isolation() + "'");
     if (workload.inTurns()) {
@@ -58,7 +68,9 @@ final class GeneratedSession implements AutoCloseable {
   static boolean attempt(Connection connection, String sql, Object... arguments)
       throws SQLException {
     try {
-      if (arguments.length == 0) {
+      if (sql.startsWith("COPY")) {
+        copy(connection, sql, arguments);
+      } else if (arguments.length == 0) {
         Rig.execute(connection, sql);
       } else {
         Rig.run(connection, sql, arguments);
@@ -66,10 +78,19 @@ final class GeneratedSession implements AutoCloseable {
       return true;
     } catch (SQLException error) {
       if (!EXPECTED.matcher(error.getSQLState()).matches()) {
-        throw new SQLException(sql + ": " + error.getMessage(), error);
+        throw new SQLException(sql + ": " + error.getMessage(), error.getSQLState(), error);
       }
       return false;
     }
+  }
+
+  private static void copy(Connection connection, String sql, Object... lines) throws SQLException {
+    CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
+    for (Object line : lines) {
+      byte[] bytes = (line + "\n").getBytes(UTF_8);
+      copy.writeToCopy(bytes, 0, bytes.length);
+    }
+    copy.endCopy();
   }
 
   /** Sends one of these, or a command such as BEGIN. */
@@ -106,7 +127,9 @@ final class GeneratedSession implements AutoCloseable {
 
   private void runStatement(List<String> statements) throws SQLException {
     String sql = Grammar.any(statements, random);
-    if (protocol == Protocol.UNNAMED || protocol == Protocol.PREPARED) {
+    if (sql.startsWith("COPY")) {
+      send(sql, random.ints(3, 1, workload.keys() + 1).mapToObj(it -> it + "\t" + it).toArray());
+    } else if (protocol == Protocol.UNNAMED || protocol == Protocol.PREPARED) {
       send(
           ARGUMENT.matcher(sql).replaceAll("?"),
           ARGUMENT.matcher(sql).results().map(this::argument).toArray());
@@ -137,7 +160,15 @@ final class GeneratedSession implements AutoCloseable {
   }
 
   private void send(String sql, Object... arguments) throws SQLException {
-    failed = !attempt(connection, sql, arguments);
+    try {
+      failed = !attempt(connection, sql, arguments);
+    } catch (SQLException error) {
+      if (!WorkloadKind.of(workload.seed()).hasDoubtsInTurns()
+          || !REFUSED.matcher(error.getSQLState()).matches()) {
+        throw error;
+      }
+      failed = true;
+    }
   }
 
   @Override

@@ -11,16 +11,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import reprise.postgres.connection.Database;
 
 /**
- * What a seed makes of {@code workload-grammar.txt}.
+ * What a seed makes of the grammar of its {@link WorkloadKind}.
  *
  * @param statements for each table in play. They have arguments: {@code ?k} is a hot key, {@code
  *     ?n} one or NULL, {@code ?s} one as text, and {@code ?v} any number
  * @param keys how many keys are hot
+ * @param bypassing how many of the sessions pass no gateway
  * @param inTurns whether one statement runs at a time, and gives up if it meets a lock. Nothing
- *     races then, so all is compared. Otherwise the sessions run side by side.
+ *     races then. Otherwise the sessions run side by side.
+ * @param exact whether they take turns and leave out the SQL that may be in doubt
  */
 record GeneratedWorkload(
     long seed,
@@ -29,7 +30,9 @@ record GeneratedWorkload(
     List<String> isolations,
     int keys,
     int sessions,
+    int bypassing,
     boolean inTurns,
+    boolean exact,
     boolean rowChanges) {
   /** Alters a column that no condition reads, so that it adds no lock wait. */
   static final String PLANTED_CHANGE =
@@ -47,18 +50,6 @@ record GeneratedWorkload(
       END IF; END $$;
       """;
 
-  /** From this seed on there are more shapes, and seven in eight have row changes. */
-  private static final long FIRST_APPLICATION = 1000;
-
-  /** From this one up to the next there is also code that takes locks, and there are migrations. */
-  private static final long FIRST_WITH_CODE = 80_000;
-
-  /** From this one up to the queues there is also SQL that meets a replay's stand-ins. */
-  private static final long FIRST_WITH_STAND_INS = 90_000;
-
-  /** From this one on there are also queues, and READ COMMITTED alone. */
-  private static final long FIRST_QUEUE = 100_000;
-
   private static final int STEPS = 2400;
   private static final int STEPS_PER_EPISODE = 60;
   private static final List<List<String>> ISOLATIONS =
@@ -72,16 +63,17 @@ record GeneratedWorkload(
   /** Any four early seeds in a row have both schedules, with and without row changes. */
   static GeneratedWorkload of(long seed) {
     var random = new SplittableRandom(seed);
-    boolean application = seed >= FIRST_APPLICATION;
-    boolean standIns = seed >= FIRST_WITH_STAND_INS && seed < FIRST_QUEUE;
-    boolean code = seed >= FIRST_WITH_CODE && seed < FIRST_WITH_STAND_INS;
-    var grammar =
-        new Grammar(
-            rules("workload-grammar.txt")
-                + (application ? rules("workload-applications.txt") : "")
-                + (code ? rules("workload-code.txt") : "")
-                + (standIns ? rules("workload-stand-ins.txt") : "")
-                + (seed >= FIRST_QUEUE ? rules("workload-queues.txt") : ""));
+    WorkloadKind kind = WorkloadKind.of(seed);
+    boolean application = kind != WorkloadKind.PLAIN;
+    Grammar grammar = kind.grammar();
+    boolean inTurns = (seed & 1) == 0;
+    boolean exact = inTurns && !(kind.hasDoubtsInTurns() && (seed & 2) != 0);
+    if (inTurns) {
+      grammar.redefine("catching", List.of("<upsert>"));
+    }
+    if (exact) {
+      grammar.prefer("exact-");
+    }
     List<String> inPlay = List.of(grammar.expand("<in-play>", random).split(" ", 0));
     grammar.redefine("table", inPlay);
     List<String> children =
@@ -98,12 +90,6 @@ record GeneratedWorkload(
             .map(line -> grammar.expand(line, random) + ";\n")
             .filter(line -> !line.startsWith("--"))
             .collect(joining());
-    boolean inTurns = (seed & 1) == 0;
-    if (inTurns) {
-      grammar.redefine("catching", List.of("<upsert>"));
-      grammar.redefine("migration", List.of("<calling>"));
-      grammar.redefine("lossy", List.of("<handed-out>"));
-    }
     var statements = new ArrayList<List<String>>();
     for (String table : inPlay) {
       grammar.redefine("table", List.of(table));
@@ -111,19 +97,23 @@ record GeneratedWorkload(
       rules.addAll(Collections.nCopies(random.nextInt(4, 12), "<statement>"));
       statements.add(rules.stream().map(it -> grammar.expand(it, random)).toList());
     }
+    if (kind == WorkloadKind.UNIQUE_VALUES) {
+      List<String> isolations = List.of("READ COMMITTED", "REPEATABLE READ");
+      int bypassing = (seed & 2) == 0 ? 0 : 4;
+      return new GeneratedWorkload(
+          seed, schema, statements, isolations, 6, 24, bypassing, inTurns, exact, true);
+    }
     return new GeneratedWorkload(
         seed,
         schema,
         statements,
-        seed >= FIRST_QUEUE ? ISOLATIONS.getFirst() : Grammar.any(ISOLATIONS, random),
+        kind == WorkloadKind.QUEUES ? ISOLATIONS.getFirst() : Grammar.any(ISOLATIONS, random),
         random.nextInt(3, 12),
         random.nextInt(4, 11),
+        0,
         inTurns,
+        exact,
         application ? (seed & 14) != 14 : (seed & 2) == 0);
-  }
-
-  private static String rules(String file) {
-    return Database.script(GeneratedWorkload.class, file);
   }
 
   /** Sends it through the gateways. */

@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
  * Makes random text from rules. A rule is {@code name: one | other}, or has an indented line for
  * each alternative. {@code ()} is the empty one. {@code <name>} stands for any alternative, and
  * {@code <NAME>} for the same one throughout a text. Names may be made of others, as in {@code
- * <key-<TABLE>>}. A second rule of one name adds to the first.
+ * <key-<TABLE>>}. A second rule of one name adds to the first, or replaces it if its name ends in
+ * {@code !}.
  */
 final class Grammar {
   private static final Pattern NAME = Pattern.compile("<([\\w-]+)>");
@@ -28,7 +29,11 @@ final class Grammar {
         latest.add(line.strip());
       } else {
         List<String> parts = List.of(line.split(":( |$)| \\| ", 0));
-        latest = rules.computeIfAbsent(parts.getFirst(), _ -> new ArrayList<>());
+        String name = parts.getFirst();
+        latest = rules.computeIfAbsent(name.replace("!", ""), _ -> new ArrayList<>());
+        if (name.endsWith("!")) {
+          latest.clear();
+        }
         latest.addAll(parts.subList(1, parts.size()));
       }
     }
@@ -44,6 +49,15 @@ final class Grammar {
 
   void redefine(String name, List<String> alternatives) {
     rules.put(name, alternatives);
+  }
+
+  /** Each rule whose name has this prefix replaces the one without it. */
+  void prefer(String prefix) {
+    for (String name : List.copyOf(rules.keySet())) {
+      if (name.startsWith(prefix)) {
+        redefine(name.substring(prefix.length()), alternatives(name));
+      }
+    }
   }
 
   String expand(String text, RandomGenerator random) {

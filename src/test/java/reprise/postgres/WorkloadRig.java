@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.assertj.core.util.Throwables;
 import reprise.capture.Captures;
@@ -32,19 +35,19 @@ import tools.jackson.databind.JsonNode;
  * the planted change must be a regression.
  */
 final class WorkloadRig implements AutoCloseable {
-  /** Gets a folder for each seed that fails, or has undecidable requests. */
+  /** Gets a folder for each seed that fails, or has undecidable requests or a taint. */
   static final Path KEPT = Path.of("target/workloads");
 
   /**
    * What the replays of a seed that passed came to.
    *
-   * @param tainted whether its capture has a write that no replay can repeat exactly
+   * @param taints the first statement of each kind of write that no replay can repeat exactly
    * @param planted the verdict on the planted change
    */
   record Result(
       long requests,
       long undecidable,
-      boolean tainted,
+      List<String> taints,
       HostileReplay.Result hostile,
       String planted) {
     @Override
@@ -53,7 +56,7 @@ final class WorkloadRig implements AutoCloseable {
           .formatted(
               requests,
               undecidable,
-              tainted ? ", tainted" : "",
+              taints.isEmpty() ? "" : ", tainted by " + taints,
               hostile.early(),
               hostile.undecidable(),
               planted);
@@ -79,12 +82,22 @@ final class WorkloadRig implements AutoCloseable {
   private final Production source =
       new Production(loop.env(), rig.cluster.cluster(), new TappedVault(vault, (_, _, _) -> {}));
 
+  WorkloadRig() {
+    for (PostgresServer server : List.of(rig.production, rig.test)) {
+      try (Connection direct = server.connect()) {
+        Rig.execute(direct, "CREATE ROLE clerk");
+      } catch (SQLException error) {
+        throw new IllegalStateException(error);
+      }
+    }
+  }
+
   Result check(GeneratedWorkload workload) throws Exception {
     Manifest capture = capture(workload);
     try {
       assertThat(capture.gaps()).isEmpty();
       Result result = replay(workload, capture);
-      if (result.undecidable + result.hostile.undecidable() > 0) {
+      if (result.undecidable + result.hostile.undecidable() + result.taints.size() > 0) {
         keep(workload, capture, result + "\n" + result.hostile + "\n");
       }
       return result;
@@ -135,13 +148,17 @@ final class WorkloadRig implements AutoCloseable {
     Ran planted = rig.replayAfter(capture, GeneratedWorkload.PLANTED_CHANGE);
     String verdict = planted.json().get("verdict").asString();
     assertThat(verdict).as(() -> account("planted", planted)).isIn("regressions", "inconclusive");
-    boolean tainted = manifest.closing().caveats().stream().anyMatch(it -> !it.tables().isEmpty());
-    if (workload.inTurns() && !tainted) {
+    List<String> taints =
+        manifest.closing().caveats().stream()
+            .filter(it -> !it.tables().isEmpty())
+            .map(it -> it.example() + ", which " + it.reason())
+            .toList();
+    if (workload.exact() && taints.isEmpty()) {
       assertThat(replay.exitCode()).as(() -> account("in turns", replay)).isZero();
       assertThat(hostile.undecided()).as("undecidable in a hostile order").isEmpty();
       assertThat(verdict).as(() -> account("planted", planted)).isEqualTo("regressions");
     }
-    return new Result(requests, undecidable, tainted, hostile, verdict);
+    return new Result(requests, undecidable, taints, hostile, verdict);
   }
 
   private String account(String what, Ran replay) {

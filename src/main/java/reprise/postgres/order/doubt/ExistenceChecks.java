@@ -76,7 +76,8 @@ public final class ExistenceChecks {
     List<Commit> beside =
         commits.stream()
             .filter(it -> it.overlaps(action))
-            .filter(it -> it.commands.stream().flatMap(sql -> namesIn(sql)).anyMatch(names::contains))
+            .filter(
+                it -> it.commands.stream().flatMap(sql -> namesIn(sql)).anyMatch(names::contains))
             .toList();
     // A wait for the first of two commits gives an ID too.
     boolean surelyWorked =
@@ -85,7 +86,8 @@ public final class ExistenceChecks {
         || (!surelyWorked
             && beside.stream()
                 .flatMap(it -> it.commands.stream())
-                .flatMap(check.is(0, "create") ? ExistenceChecks::freedBy : ExistenceChecks::takenBy)
+                .flatMap(
+                    check.is(0, "create") ? ExistenceChecks::freedBy : ExistenceChecks::takenBy)
                 .anyMatch(names::contains));
   }
 

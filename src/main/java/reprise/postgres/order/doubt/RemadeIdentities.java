@@ -79,6 +79,8 @@ public final class RemadeIdentities {
   }
 
   private Stream<String> tablesWithIdentities(Tokens command) {
-    return IntStream.range(0, command.size()).mapToObj(command::name).filter(withIdentities::contains);
+    return IntStream.range(0, command.size())
+        .mapToObj(command::name)
+        .filter(withIdentities::contains);
   }
 }

@@ -167,7 +167,9 @@ public final class Ordering {
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
     var deadlockTimeouts =
         new LockTimeouts(LockTimeouts.Setting.DEADLOCK_TIMEOUT, schema.catalog(), serverDefaults);
-    stamper = new Stamper(schema.catalog(), output, doubts, deadlockTimeouts, recordedXids, horizons, mender);
+    stamper =
+        new Stamper(
+            schema.catalog(), output, doubts, deadlockTimeouts, recordedXids, horizons, mender);
     failures = new PendingFailures(stamper);
     departures =
         new Departures(

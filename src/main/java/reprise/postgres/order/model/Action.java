@@ -98,7 +98,9 @@ public final class Action {
   /** Whether it raced, and a replay leaves production's rows whatever comes of that. */
   public boolean contained;
 
-  /** Whether it is a command that found nothing to do, perhaps before a commit that it ran beside. */
+  /**
+   * Whether it is a command that found nothing to do, perhaps before a commit that it ran beside.
+   */
   public boolean skippedItsWork;
 
   /** Whether its transaction had failed before it, so that it could do nothing. */

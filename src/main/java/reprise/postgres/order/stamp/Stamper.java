@@ -540,7 +540,9 @@ public final class Stamper {
     if (action.recomputed && action.footprint.recomputesEffects()) {
       reasons.add(Doubt.RECOMPUTED);
     }
-    if (action.skippedItsWork || stalePlans.mayHaveRun(action) || serializationFailures.mayHaveMetOne(action)) {
+    if (action.skippedItsWork
+        || stalePlans.mayHaveRun(action)
+        || serializationFailures.mayHaveMetOne(action)) {
       reasons.add(Doubt.RACED);
     }
     if (oldDefinitions.mayHaveMet(

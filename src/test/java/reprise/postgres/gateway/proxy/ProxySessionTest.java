@@ -3,11 +3,16 @@ package reprise.postgres.gateway.proxy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +40,7 @@ import reprise.postgres.gateway.record.SessionMemory;
 import reprise.postgres.gateway.redact.PasswordExposures;
 import reprise.postgres.gateway.statement.Deallocation;
 import reprise.postgres.gateway.statement.StatementPool;
+import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.gateway.wire.MemoryBudget;
 import reprise.postgres.gateway.wire.OutgoingMessage;
 import reprise.postgres.raw.SessionState;
@@ -201,6 +207,64 @@ class ProxySessionTest {
     }
   }
 
+  /** Allocated bytes stand for work. A reading for each session would take 80 times as many. */
+  @Test
+  void sessionsOfDifferentNamesShareOneReadingOfTheirEarlierStatements(@TempDir Path folder) {
+    List<String> cache =
+        IntStream.range(0, 500)
+            .mapToObj(i -> "SELECT " + "t.v AS v, ".repeat(100) + i + " FROM t")
+            .toList();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    cache.forEach(new StatementShapes(ProxyTest.SURVEY)::read);
+    long oneReading = threads.getCurrentThreadAllocatedBytes() - before;
+    try (var hosts = new TestHosts()) {
+      Env env = hosts.loop(folder);
+      var worker = new Worker(env, URL, commons());
+      var clients = new ArrayList<Peer>();
+      var servers = new ArrayList<Peer>();
+      TestHosts.on(
+          env,
+          () -> {
+            for (int i = 0; i < 80; i++) {
+              var name = Map.of("application_name", "worker " + i);
+              var client = new Peer(true);
+              var server =
+                  connect(client, worker, new SessionState("", name, Map.of(), List.of(), false));
+              server.say(new Backend.Ready('I'));
+              for (int n = 0; n < cache.size(); n++) {
+                client.say(new Frontend.Parse("a" + n, cache.get(n), List.of()));
+                server.say(Backend.Signal.PARSE_COMPLETE);
+              }
+              client.say(Frontend.Signal.SYNC);
+              server.say(new Backend.Ready('I'));
+              server.heard.setLength(0);
+              clients.add(client);
+              servers.add(server);
+            }
+            return Futures.done();
+          });
+      before = threads.getTotalThreadAllocatedBytes();
+      TestHosts.on(
+          env,
+          () -> {
+            var writer = new RawWriter(env, new MemoryVault(), ProxyTest.START, "gateway.1");
+            worker.record(
+                new Recording.Shared(ProxyTest.SURVEY, writer.clock, new Seat(0)),
+                writer.newFeed());
+            worker.open(Set.of());
+            clients.forEach(it -> it.say(new Frontend.Query("SHOW work_mem")));
+            return Futures.repeat(
+                () ->
+                    Futures.sleep(env, Duration.ofMillis(20))
+                        .thenApply(
+                            _ -> servers.stream().filter(Peer::refusesAllButShow).count() > 0));
+          });
+      long spent = threads.getTotalThreadAllocatedBytes() - before;
+      assertThat(spent).isBetween(oneReading / 2, 5 * oneReading);
+    }
+  }
+
   private static Worker.Commons commons() {
     var veto = new ProbeVeto(_ -> Futures.done(), Futures::done);
     return new Worker.Commons(
@@ -249,6 +313,19 @@ class ProxySessionTest {
     void say(Message message) {
       Frame frame = OutgoingMessage.frameOf(message);
       input.received(frame.bytes(), frame.offset(), frame.length());
+    }
+
+    /** Answers a gateway's own questions with an error. False once it has heard the client's. */
+    boolean refusesAllButShow() {
+      if (heard.indexOf("SHOW work_mem") >= 0) {
+        return false;
+      }
+      if (!heard.isEmpty()) {
+        heard.setLength(0);
+        say(Backend.Report.error("42501", "permission denied"));
+        say(new Backend.Ready('I'));
+      }
+      return true;
     }
 
     @Override
