@@ -24,16 +24,18 @@ public final class Counters {
   /** Oldest first. No checkpoint holds them, so a start may keep a few counters too many. */
   private final ArrayDeque<Redefinition> redefinitions = new ArrayDeque<>();
 
+  /** When the table of each counter of row IDs was dropped, unless it has been used since. */
+  private final Map<String, Long> unusedSince = new HashMap<>();
+
   /**
    * A commit's change to what a name stands for. Any other transaction that had drawn a generation
    * for the name by then loses a conflict with it.
    *
    * @param generation that of the sequence which it defines, if any
    * @param generations how many had been drawn
-   * @param droppedRowIds how many row IDs the name had drawn if it is dropped, and otherwise -1
    */
   private record Redefinition(
-      long timestamp, String name, long generation, long generations, long droppedRowIds) {}
+      long timestamp, String name, long generation, long generations) {}
 
   public static String ofSequence(String name, long generation) {
     return name + "#" + generation;
@@ -54,6 +56,7 @@ public final class Counters {
 
   void advance(String counter, long value) {
     last.merge(counter, value, Math::max);
+    unusedSince.remove(counter);
   }
 
   void replaceAll(Map<String, Long> values) {
@@ -64,6 +67,7 @@ public final class Counters {
   /** For when the catalog is replaced by other means than commits. */
   void keepAll() {
     redefinitions.clear();
+    unusedSince.clear();
   }
 
   void noteCatalogWrites(WriteSet.TableWrites writes, long timestamp) {
@@ -75,8 +79,12 @@ public final class Counters {
               timestamp,
               name,
               definition == null ? NO_GENERATION : generationIn(definition),
-              last(GENERATIONS),
-              definition == null ? last(ofRowIds(name)) : -1));
+              last(GENERATIONS)));
+      if (definition == null) {
+        unusedSince.put(ofRowIds(name), timestamp);
+      } else {
+        unusedSince.remove(ofRowIds(name));
+      }
     }
   }
 
@@ -97,8 +105,9 @@ public final class Counters {
   }
 
   private void forgetReplaced(Redefinition by) {
-    // Not if a later table of that name has drawn from it.
-    last.remove(ofRowIds(by.name), by.droppedRowIds);
+    if (unusedSince.remove(ofRowIds(by.name), by.timestamp)) {
+      last.remove(ofRowIds(by.name));
+    }
     String prefix = by.name + "#";
     last.subMap(prefix + '0', prefix + (char) ('9' + 1))
         .keySet()

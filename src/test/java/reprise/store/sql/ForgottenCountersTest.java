@@ -64,6 +64,36 @@ class ForgottenCountersTest {
     assertThat(session.rows("select id from t")).containsExactly("1", "2");
   }
 
+  @Test
+  void aTableThatWasDroppedTwiceNeverGetsARowIdAgain() {
+    session.rows("create table log (note text)");
+    session.rows("insert into log values ('yesterday')");
+    StoreSession first = reader();
+    session.rows("drop table log");
+    StoreSession second = reader();
+    session.rows("create table log (note text)");
+    session.rows("drop table log");
+    reader();
+    session.rows("create table log (note text)");
+    first.rollback();
+    afterACollection();
+    var writer = new StoreSession(store);
+    writer.begin();
+    writer.rows("insert into log values ('one')");
+    second.rollback();
+    afterACollection();
+    writer.rows("insert into log values ('two')");
+    writer.commit();
+    assertThat(session.rows("select note from log")).containsExactly("one", "two");
+  }
+
+  private StoreSession reader() {
+    var reader = new StoreSession(store);
+    reader.begin();
+    reader.rows("select n from clock");
+    return reader;
+  }
+
   private Set<String> afterACollection() {
     for (int i = 0; i < 2100; i++) {
       session.rows("update clock set n = n + 1");
