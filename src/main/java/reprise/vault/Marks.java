@@ -32,6 +32,7 @@ final class Marks {
   private final Set<Long> known = new LinkedHashSet<>();
   private long mark;
   private boolean blank;
+  private boolean triedToCreate;
   private CompletableFuture<Boolean> turn = CompletableFuture.completedFuture(true);
 
   Marks(Env env) {
@@ -61,6 +62,7 @@ final class Marks {
   /** An empty disk gets the file before any data, or it would pass for an earlier release's. */
   void create() {
     if (blank) {
+      triedToCreate = true;
       try {
         env.disk().open(FILE).close();
       } catch (UncheckedIOException error) {
@@ -68,6 +70,10 @@ final class Marks {
       }
       blank = false;
     }
+  }
+
+  boolean couldNotCreate() {
+    return blank && triedToCreate;
   }
 
   Lineage lineage() {

@@ -51,6 +51,11 @@ final class Peers {
     return vouchedFor;
   }
 
+  /** Whether it meets no peer because its empty disk takes no file. */
+  boolean isHeldUpByDisk() {
+    return marks.couldNotCreate();
+  }
+
   boolean hasMet(Remote peer, long ofIncarnation) {
     Account account = met.get(peer);
     return account != null && account.incarnation() == ofIncarnation;

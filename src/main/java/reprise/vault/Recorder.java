@@ -101,7 +101,7 @@ public final class Recorder {
   }
 
   private String detail() {
-    if (!store.canWrite()) {
+    if (!store.canWrite() || peers.isHeldUpByDisk() || repair.isHeldUpByDisk()) {
       return "cannot write to its disk";
     }
     Status status = status();

@@ -1,5 +1,7 @@
 package reprise.vault;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -41,6 +43,10 @@ final class Repair {
   private final Peers peers;
   private final List<Follower> followers;
   private final Map<Name, CompletableFuture<Predicate<Remote>>> copying = new HashMap<>();
+
+  /** Blobs that a peer has, and that the disk did not take. */
+  private final Set<Name> unstored = new HashSet<>();
+
   private List<String> awaited;
   private long copies;
 
@@ -51,12 +57,13 @@ final class Repair {
     followers = peers.all.stream().map(Follower::new).toList();
     awaited = peers.all.stream().map(peer -> peer.name).toList();
     env.metrics()
-        .gauge("recorder_current", "1 once it has caught up", () -> awaited.isEmpty() ? 1 : 0);
+        .gauge("recorder_current", "1 once it has caught up", () -> awaited.isEmpty() && !isHeldUpByDisk() ? 1 : 0);
     env.metrics().counter("recorder_copied_blobs", "Blobs copied from peers", () -> copies);
   }
 
   void start() {
     Futures.every(env, RETRY_WANTED, store::retryDeletions);
+    Futures.every(env, RETRY_WANTED, () -> unstored.removeIf(store::isSettled));
     followers.forEach(follower -> forever(follower::step));
     forever(
         () ->
@@ -70,6 +77,11 @@ final class Repair {
   /** The peers that it has yet to copy from since it started. */
   List<String> awaited() {
     return awaited;
+  }
+
+  /** It then knows of all its peers' blobs, but is no copy of some. */
+  boolean isHeldUpByDisk() {
+    return !unstored.isEmpty();
   }
 
   /** Tries once to copy a blob from a peer, and tells which peers answered. */
@@ -89,6 +101,9 @@ final class Repair {
   private CompletableFuture<Predicate<Remote>> keep(Name name, Round<Copy> round) {
     List<Copy> answers = round.answers();
     if (answers.isEmpty() || !answers.getLast().holding().isGood()) {
+      if (answers.size() == peers.all.size()) {
+        unstored.remove(name);
+      }
       return completedFuture(round::heardFrom);
     }
     return store
@@ -97,11 +112,19 @@ final class Repair {
             (_, error) -> {
               if (error == null) {
                 copies++;
+                unstored.remove(name);
               } else {
-                store.want(name);
+                putOff(name);
               }
               return _ -> true;
             });
+  }
+
+  private void putOff(Name name) {
+    store.want(name);
+    if (!store.canWrite()) {
+      unstored.add(name);
+    }
   }
 
   private void forever(Supplier<CompletableFuture<?>> step) {
@@ -158,7 +181,7 @@ final class Repair {
         return Futures.done();
       }
       if (!store.canWrite()) {
-        store.want(name);
+        putOff(name);
         return Futures.done();
       }
       return copy(name)

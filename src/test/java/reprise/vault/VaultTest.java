@@ -203,6 +203,33 @@ class VaultTest {
     assertThat(IntStream.range(0, 3)).allMatch(recorder -> vault.holds(recorder, "f", "k"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWipedRecorderWithAFullDiskIsNotMendedUntilItHasItsCopies(boolean fullFromTheStart) {
+    Machine wiped = vault.recorder(0);
+    SimDisk.Image withOnlyItsMarks = wiped.disk().save();
+    sim.await(client.put("f", "k", BLOB));
+    vault.settle();
+    wiped.kill();
+    if (fullFromTheStart) {
+      wiped.disk().wipe();
+    } else {
+      wiped.disk().putBack(withOnlyItsMarks);
+    }
+    wiped.disk().setFull(true);
+    wiped.start();
+    sim.runFor(Duration.ofSeconds(5));
+    for (int look = 0; look < 100; look++) {
+      sim.runFor(Duration.ofMillis(70));
+      assertThat(SimVault.isCurrent(wiped)).isFalse();
+      assertThat(vault.detail(0)).contains("cannot write to its disk");
+    }
+    wiped.disk().setFull(false);
+    sim.runUntil(() -> SimVault.isCurrent(wiped), Duration.ofSeconds(10));
+    assertThat(vault.holds(0, "f", "k")).isTrue();
+    assertThat(vault.detail(0)).isEmpty();
+  }
+
   @Test
   void anAcknowledgementFromBeforeARestartDoesNotCount() {
     Machine writer = sim.machine("client");
