@@ -51,3 +51,5 @@ Two more runs, at over ten times the load that the machine has cores for, did no
 Old versions outgrow their share in two ways. It does not count the leaves' slack, and the leaves held 41 MiB of versions, probably because garbage waits for a leaf's next sweep.
 Those 15 MiB do not fill the heap, and no dump is of a failure. So nothing was changed, and the cause is still unknown.
 The commits of `_large-commits-meet-a-checkpoint` had come to be refused as too large. They now have 3,000 rows, which is just under the limit.
+
+[Dumps of a failure](bug-old-versions-outgrow-their-share.md) later led to a fix.

@@ -1,5 +1,6 @@
 package reprise.store.kv;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -87,6 +88,10 @@ final class Leaf {
 
   int bytes() {
     return used;
+  }
+
+  int capacity() {
+    return data.length;
   }
 
   /** Whether old versions have made it much larger than its rows need. */
@@ -244,10 +249,31 @@ final class Leaf {
     return pack(this, retention, extra, scratch);
   }
 
+  /** The first later horizon that would free an eighth of the leaf, or all that any can. */
+  long sweepDue(long horizon) {
+    // Each has how long after the horizon a version becomes garbage, and then its size.
+    var garbage = new LongArrayList();
+    for (int slot = 0; slot < rows; slot++) {
+      for (int at = newest[slot]; at != NONE && timestamp(at) > horizon; at = previous(at)) {
+        int freed = (previous(at) == NONE ? 0 : size(previous(at))) + (exists(at) ? 0 : size(at));
+        if (freed > 0) {
+          garbage.add(Math.min(timestamp(at) - horizon, Integer.MAX_VALUE) << 32 | freed);
+        }
+      }
+    }
+    garbage.unstableSort(null);
+    long due = horizon + 1;
+    for (int i = 0, freed = 0; i < garbage.size() && freed < used / 8; i++) {
+      due = horizon + (garbage.getLong(i) >>> 32);
+      freed += (int) garbage.getLong(i);
+    }
+    return due;
+  }
+
   /** Copies this leaf's live versions, which lie in {@code source}'s array, to its own. */
   private boolean pack(Leaf source, Retention retention, int extra, byte[] scratch) {
     boolean large = source.used > scratch.length;
-    byte[] packed = large ? new byte[withSlack(keptBytes(source, retention) + extra)] : scratch;
+    byte[] packed = large ? new byte[withSlack(keptBytes(source, retention) + extra, source.newestBytes)] : scratch;
     int size = 0;
     int keptRows = 0;
     newestBytes = 0;
@@ -275,7 +301,7 @@ final class Leaf {
       data = packed;
     } else {
       // The slack of a few rows would not hold another version.
-      int wanted = extra == 0 && keptRows < 4 ? needed : withSlack(needed);
+      int wanted = extra == 0 && keptRows < 4 ? needed : withSlack(needed, newestBytes + extra);
       if (data.length < Math.min(wanted, needed + needed / 8)
           || data.length / 2 > needed
           || (extra == 0 && data.length - SPARE_BYTES > wanted)) {
@@ -315,7 +341,12 @@ final class Leaf {
   }
 
   static int withSlack(int bytes) {
-    return Math.addExact(bytes, bytes / 4);
+    return withSlack(bytes, bytes);
+  }
+
+  /** The rows' share of the heap has room for slack, and that of old versions has not. */
+  private static int withSlack(int bytes, int ofLatestRows) {
+    return Math.addExact(bytes, Math.max(Math.min(bytes, ofLatestRows) / 4, bytes / 8));
   }
 
   private int keyLength(int version) {

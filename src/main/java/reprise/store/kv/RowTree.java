@@ -39,6 +39,11 @@ final class RowTree {
     return bytes;
   }
 
+  /** The same with the leaves' slack. */
+  long heapBytes() {
+    return leaves.stream().mapToLong(Leaf::capacity).sum();
+  }
+
   /** That of the latest rows, as {@link RowSizes} counts it. */
   long liveBytes() {
     return liveBytes;

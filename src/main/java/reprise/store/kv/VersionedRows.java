@@ -1,5 +1,8 @@
 package reprise.store.kv;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.ToLongFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +37,7 @@ public final class VersionedRows {
   private final Map<String, NavigableMap<Long, RowTree>> tables = new HashMap<>();
 
   private final NavigableSet<String> names = new TreeSet<>();
-  private final ArrayDeque<Sweep> sweeps = new ArrayDeque<>();
+  private final PriorityQueue<Sweep> sweeps = new PriorityQueue<>(Comparator.comparingLong(Sweep::due));
   private final ArrayDeque<Clearing> clearings = new ArrayDeque<>();
   private final Drops drops = new Drops();
   private final byte[] scratch = new byte[2 * RowTree.LEAF_BYTES];
@@ -81,10 +84,19 @@ public final class VersionedRows {
 
   /** The size of all versions that it holds. */
   public long bytes() {
+    return sum(RowTree::bytes);
+  }
+
+  /** The same with the leaves' slack. It visits every leaf. */
+  long heapBytes() {
+    return sum(RowTree::heapBytes);
+  }
+
+  private long sum(ToLongFunction<RowTree> size) {
     long bytes = 0;
     for (NavigableMap<Long, RowTree> trees : tables.values()) {
       for (RowTree tree : trees.values()) {
-        bytes += tree.bytes();
+        bytes += size.applyAsLong(tree);
       }
     }
     return bytes;
@@ -200,7 +212,7 @@ public final class VersionedRows {
       giveUpBelow(writtenAt);
       Leaf leaf = tree.put(key, timestamp, Leaf.Value.of(null), retention, scratch).leaf();
       if (!leaf.queued) {
-        sweepLater(tree, leaf);
+        sweepLater(tree, leaf, timestamp);
       }
     }
   }
@@ -411,7 +423,7 @@ public final class VersionedRows {
   }
 
   private void sweepLater(RowTree tree, Leaf leaf) {
-    sweepLater(tree, leaf, timestamp);
+    sweepLater(tree, leaf, Math.min(timestamp, leaf.sweepDue(horizon())));
   }
 
   private void sweepLater(RowTree tree, Leaf leaf, long due) {
@@ -471,12 +483,12 @@ public final class VersionedRows {
     // Sweeping keeps up with writing, however fast that is.
     long budget = Math.min((long) mostSweeps + newSweeps, sweeps.size());
     newSweeps = 0;
-    while (budget-- > 0 && sweeps.getFirst().due() <= next.horizon()) {
+    while (budget-- > 0 && sweeps.element().due() <= next.horizon()) {
       Sweep sweep = sweeps.remove();
       Leaf leaf = sweep.leaf();
       leaf.queued = sweep.tree().collect(leaf, next, 0, scratch);
       if (leaf.queued) {
-        sweeps.add(new Sweep(sweep.tree(), leaf, timestamp));
+        sweeps.add(new Sweep(sweep.tree(), leaf, leaf.sweepDue(next.horizon())));
       } else {
         sweep.tree().shrink(leaf);
       }
