@@ -61,11 +61,7 @@ final class Feed {
   }
 
   void pump() {
-    while (!stopped
-        && reachable
-        && !reading
-        && bytesInFlight < windowBytes
-        && position() <= limit.getAsLong()) {
+    while (!stopped && reachable && !reading && position() <= limit.getAsLong() && hasRoom()) {
       CompletableFuture<List<Entry>> read = log.read(next, limit.getAsLong());
       if (read.isDone()) {
         send(read.join());
@@ -74,6 +70,11 @@ final class Feed {
         Futures.detach(env, read.thenAccept(this::sendRead));
       }
     }
+  }
+
+  /** A large entry travels alone, since the peer has room for the copies of only one. */
+  private boolean hasRoom() {
+    return bytesInFlight == 0 || bytesInFlight + log.bytesOf(next) <= windowBytes;
   }
 
   private void sendRead(List<Entry> entries) {

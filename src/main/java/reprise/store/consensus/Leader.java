@@ -146,6 +146,11 @@ public final class Leader {
     return ++silentTicks < SILENT_TICKS_TO_RESIGN;
   }
 
+  /** Whether both followers have synced more of the log than this node. */
+  boolean isOvertaken() {
+    return followers.stream().allMatch(it -> it.feed.matched() > log.syncedIndex());
+  }
+
   boolean followerCouldServe() {
     return followers.stream().anyMatch(it -> it.pulse != null && it.pulse.couldServe());
   }

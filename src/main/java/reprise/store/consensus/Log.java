@@ -1,5 +1,6 @@
 package reprise.store.consensus;
 
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -33,6 +34,9 @@ public final class Log {
 
   private static final int READ_BYTES = 1 << 20;
 
+  /** Well within the time for which a client's commit is repeated. */
+  private static final Duration LONGEST_SYNC = Duration.ofSeconds(10);
+
   private final Env env;
   private final Sizes sizes;
   private final LongConsumer onDamage;
@@ -46,6 +50,8 @@ public final class Log {
 
   /** Counts removals, so that a read or sync that overlapped one is not believed. */
   private long removals;
+
+  private long syncBeganNanos;
 
   private CompletableFuture<Done> syncing = Futures.done();
   private @Nullable CompletableFuture<Done> nextSync;
@@ -137,6 +143,10 @@ public final class Log {
     return segments.values().stream().mapToLong(LogSegment::bytes).sum();
   }
 
+  int bytesOf(long index) {
+    return segmentOf(index).bytesOf(index, index);
+  }
+
   long syncedIndex() {
     return syncedIndex;
   }
@@ -147,6 +157,11 @@ public final class Log {
 
   boolean congested() {
     return cachedBytes > sizes.congestedBytes();
+  }
+
+  /** Whether one sync has taken so long that the disk is taken to hang. */
+  boolean hangs() {
+    return !syncing.isDone() && env.nanoTime() - syncBeganNanos > LONGEST_SYNC.toNanos();
   }
 
   long lastTerm() {
@@ -193,6 +208,7 @@ public final class Log {
 
   private void startSync(CompletableFuture<Done> synced) {
     syncing = synced;
+    syncBeganNanos = env.nanoTime();
     nextSync = null;
     long covered = lastIndex;
     long removalsBefore = removals;

@@ -86,6 +86,9 @@ public final class Voter {
   /** For how long a follower could have served clients, and this leader could not. */
   private int strandedTicks;
 
+  /** For how long only this leader's disk has hung. After a pause, its sync needs time to end. */
+  private int hungTicks;
+
   private @Nullable Election election;
   private @Nullable Leader leader;
 
@@ -174,6 +177,8 @@ public final class Voter {
     if (!informed) {
       String obstacle = meeting.obstacle();
       return "waiting to hear from both other voters" + (obstacle.isEmpty() ? "" : ": " + obstacle);
+    } else if (log.hangs()) {
+      return "its disk hangs";
     } else if (leader != null) {
       return "taking over";
     } else if (!promised()) {
@@ -270,6 +275,7 @@ public final class Voter {
         leader != null && !inTouch && !patient && leader.followerCouldServe()
             ? strandedTicks + 1
             : 0;
+    hungTicks = leader != null && !patient && log.hangs() && leader.isOvertaken() ? hungTicks + 1 : 0;
     if (leader != null) {
       lossCheck.heard(leader.commitIndex());
       if (!leader.tick() && !patient) {
@@ -277,8 +283,11 @@ public final class Voter {
       } else if (strandedTicks > TICKS_TO_GIVE_WAY) {
         resign("the gateways reach another voter, and not this one");
         campaignAfter(3 * Timeouts.LONGEST);
+      } else if (hungTicks > Timeouts.LONGEST) {
+        resign("its disk hangs");
+        handedOver = term;
       }
-    } else if (informed && --ticksToCampaign <= 0 && !promised() && !patient) {
+    } else if (informed && --ticksToCampaign <= 0 && !promised() && !patient && !log.hangs()) {
       campaignAfter(TICKS_TO_RETRY);
       // A candidate waits for slow disks, and a trial for nobody.
       if (election == null || election.candidacy.trial()) {

@@ -60,6 +60,26 @@ class LargeCommitsTest {
   }
 
   @Test
+  void aFollowerThatCatchesUpGetsOneAtATime() {
+    restart(32 << 20);
+    Machine follower =
+        store.voters.stream().filter(it -> it != store.sequencer()).findFirst().orElseThrow();
+    sim.network().isolate(follower);
+    sim.await(rewrite(0, 4), Duration.ofMinutes(1));
+    long end = store.sequencer().metric("store_log_index");
+    sim.healAll();
+    follower.disk().setDelay(Duration.ofMillis(100));
+    var peak = new LongAccumulator(Math::max, 0);
+    sim.runUntil(
+        () -> {
+          peak.accumulate(follower.metric("store_log_cached_bytes"));
+          return follower.metric("store_log_index") >= end;
+        },
+        Duration.ofMinutes(1));
+    assertThat(peak.get()).isBetween((long) ROWS * ROW_BYTES, 2L * ROWS * ROW_BYTES);
+  }
+
+  @Test
   void oneThatTookItsOwnRoomIsNotRefusedWhenItsAnswerIsLost() {
     restart(32 << 20);
     WriteSet writes = put("t", 0, "x".repeat(2_700_000));
