@@ -36,7 +36,7 @@ sixteen. The simulation fails at seed 1 for each. For the last two it is the rep
 A fault that strikes one row once can still be missed, if that read was served by the cache. It would not have reached a client of that cache either.
 
 Sending every read to the shards was tried later. On four busy cores, 300,000 requests of `hot-row` took 6.1 and 6.6 s in place of 5.5 and 5.2, and a cluster's first replay 12 and 15 s in place of 10 and 8. There the cores were the limit.
-On idle cores it puts a round trip into each read of the critical path, which is what the cache is for, and that was not measured. So the sample stays, and the bug is open. Checking every hit in the background would close it, and has not been built.
+On idle cores it puts a round trip into each read of the critical path, which is what the cache is for, and that was not measured. So the sample stays, and the bug is open. [Checking every hit in the background](bug-cache-hides-one-wrong-read.md) later closed it.
 
 ## A wrong captured row
 

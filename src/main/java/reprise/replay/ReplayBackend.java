@@ -1,5 +1,6 @@
 package reprise.replay;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +128,14 @@ public interface ReplayBackend {
      */
     default boolean sendAhead(long position, Step.Work work) {
       return false;
+    }
+
+    /**
+     * Called as each request has finished. If the database is still checking what it read, this
+     * gives the outcome that counts. Only the result waits for that, and no later step.
+     */
+    default @Nullable CompletableFuture<Outcome> confirm(long position, Outcome outcome) {
+      return null;
     }
 
     /** Called after the session's last step. */

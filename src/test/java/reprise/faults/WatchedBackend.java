@@ -109,6 +109,11 @@ public record WatchedBackend(ReplayBackend real, Observer observer) implements R
       return watch(position, () -> real.apply(position, rows));
     }
 
+    @Override
+    public CompletableFuture<Outcome> confirm(long position, Outcome outcome) {
+      return real.confirm(position, outcome);
+    }
+
     private CompletableFuture<Outcome> watch(
         long position, Supplier<CompletableFuture<Outcome>> request) {
       observer.record(new Fact.Started(attempt, position, observer.now()));

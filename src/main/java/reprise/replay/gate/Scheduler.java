@@ -213,7 +213,7 @@ final class Scheduler {
 
   String describeWait(long id) {
     HeldSession session = sessions.get(id);
-    if (session.sent) {
+    if (session == null || session.sent) {
       return "the test database";
     }
     return !unordered && session.unmet < session.predecessors().length
@@ -411,12 +411,7 @@ final class Scheduler {
     now = env.nanoTime();
     movedNanos = now;
     if (error != null && !closed) {
-      Broken earlier = broken;
-      Broken by = Broken.by(error, session.steps.element().step.position());
-      if (earlier == null) {
-        noteError(Failure.unwrap(error));
-      }
-      broken = earlier == null ? by : earlier.and(by);
+      breakAt(session.steps.element(), error);
     }
     if (!isLive()) {
       return false;
@@ -426,6 +421,15 @@ final class Scheduler {
       onReplayed.run();
     }
     return finish(session, outcome);
+  }
+
+  private void breakAt(HeldStep held, Throwable error) {
+    Broken earlier = broken;
+    Broken by = Broken.by(error, held.step.position());
+    if (earlier == null) {
+      noteError(Failure.unwrap(error));
+    }
+    broken = earlier == null ? by : earlier.and(by);
   }
 
   private void noteError(Throwable error) {
@@ -446,6 +450,10 @@ final class Scheduler {
     long rank = Step.rank(held.step.position());
     session.counter.advance(rank, now);
     peers.announce(session.id, rank);
+    CompletableFuture<Outcome> confirmed =
+        outcome == null || session.connection == null || work == null || work.kind() == Request.Kind.AUXILIARY
+            ? null
+            : session.connection.confirm(held.step.position(), outcome);
     // Otherwise a step that the lane admits below is its first, and is queued as that.
     boolean hasNext = !session.steps.isEmpty();
     if (hasNext) {
@@ -457,11 +465,36 @@ final class Scheduler {
         session.connection.close();
       }
     }
+    if (confirmed == null) {
+      report(held, outcome);
+    } else {
+      reportOnce(confirmed, held);
+    }
+    return hasNext;
+  }
+
+  private void reportOnce(CompletableFuture<Outcome> confirmed, HeldStep held) {
+    running++;
+    Futures.detach(
+        env,
+        confirmed.handle(
+            (outcome, error) -> {
+              running--;
+              now = env.nanoTime();
+              if (error != null && !closed) {
+                breakAt(held, error);
+              } else if (isLive()) {
+                report(held, outcome);
+              }
+              return Done.DONE;
+            }));
+  }
+
+  private void report(HeldStep held, @Nullable Outcome outcome) {
     if (held.lane.finished(held, outcome, now)) {
       toRefill.add(held.lane);
       drainSoon();
     }
-    return hasNext;
   }
 
   private static long later(long nanos, long otherNanos) {

@@ -114,6 +114,11 @@ final class SliceSessions extends ForwardingSessions {
           : completedFuture(Outcome.ELSEWHERE);
     }
 
+    @Override
+    public @Nullable CompletableFuture<Outcome> confirm(long position, Outcome outcome) {
+      return connection.confirm(position, outcome);
+    }
+
     private boolean isOwn(long position, Step.Work work) {
       if (work.opens()) {
         own = position <= slice.until();

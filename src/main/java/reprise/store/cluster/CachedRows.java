@@ -40,6 +40,7 @@ final class CachedRows {
   private final Env env;
   private final RowCache cache;
   private final ShardClient shards;
+  private final Hits hits;
   private Batch batch = new Batch();
 
   /** The batch that fetches each key, by the key's hash. */
@@ -51,6 +52,12 @@ final class CachedRows {
 
   @SuppressWarnings("UnusedVariable") // See RowCache.warm.
   private long warmed;
+
+  /** Hears of each read that the cache answers, before its reader does. */
+  interface Hits {
+    void answered(
+        StoreSnapshot snapshot, String table, List<byte[]> keys, List<byte @Nullable []> values);
+  }
 
   private record Wanted(RowCache.Table rows, String table, byte[] key, long hash) {
     Wanted(RowCache.Table rows, String table, byte[] key) {
@@ -64,7 +71,8 @@ final class CachedRows {
     boolean urgent;
   }
 
-  CachedRows(Env env, RowCache cache, ShardClient shards) {
+  CachedRows(Env env, RowCache cache, ShardClient shards, Hits hits) {
+    this.hits = hits;
     this.env = env;
     this.cache = cache;
     this.shards = shards;
@@ -132,6 +140,7 @@ final class CachedRows {
       }
       values.add(value);
     }
+    hits.answered(snapshot, table, keys, values);
     return values;
   }
 

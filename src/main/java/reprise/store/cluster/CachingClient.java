@@ -85,7 +85,7 @@ public final class CachingClient implements Storage {
   private void beginAfter(long timestamp) {
     applied = timestamp;
     cache = new RowCache(timestamp, env.cacheBytes());
-    rows = new CachedRows(env, cache, store.shards);
+    rows = new CachedRows(env, cache, store.shards, (_, _, _, _) -> {});
   }
 
   private boolean isRecent(StoreSnapshot snapshot) {

@@ -23,7 +23,7 @@ import reprise.store.kv.WriteSet;
 
 /**
  * The store, for one replay loop in the sequencer's own process and for one attempt. Snapshots and
- * most reads take no message, so only a durable commit waits for the network.
+ * most reads wait for no message, so only a durable commit waits for the network.
  */
 public final class LocalStore implements ReplayStorage {
   private static final Duration FLOOR_PAUSE = Duration.ofMillis(100);
@@ -34,7 +34,7 @@ public final class LocalStore implements ReplayStorage {
   private final ShardClient shards;
   private final SequencerClient voters;
   private final CachedRows rows;
-  private final ShardSample sample = new ShardSample();
+  private final ShardChecks checks;
   private final OpenSnapshots open = new OpenSnapshots();
   private final AtomicLong floor;
   private boolean closed;
@@ -53,7 +53,8 @@ public final class LocalStore implements ReplayStorage {
     this.shared = shared;
     this.shards = shards;
     this.asyncCommit = asyncCommit;
-    rows = new CachedRows(loop, shared.cache, shards);
+    checks = new ShardChecks(loop, shards, open);
+    rows = new CachedRows(loop, shared.cache, shards, checks);
     floor = shared.addFloor();
     raiseFloor();
   }
@@ -117,7 +118,7 @@ public final class LocalStore implements ReplayStorage {
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
       StoreSnapshot snapshot, String table, List<byte[]> keys) {
-    return sample.takesNext() ? shards.get(snapshot, table, keys) : rows.get(snapshot, table, keys);
+    return checks.canCheck(snapshot) ? rows.get(snapshot, table, keys) : shards.get(snapshot, table, keys);
   }
 
   @Override
@@ -135,9 +136,9 @@ public final class LocalStore implements ReplayStorage {
   @Override
   public CompletableFuture<List<Row>> scanIntegers(
       StoreSnapshot snapshot, String table, byte[] from, byte @Nullable [] to, int limit) {
-    return sample.takesNext()
-        ? scanPage(snapshot, table, from, to, limit)
-        : rows.scanIntegers(snapshot, table, from, to, limit);
+    return checks.canCheck(snapshot)
+        ? rows.scanIntegers(snapshot, table, from, to, limit)
+        : scanPage(snapshot, table, from, to, limit);
   }
 
   @Override

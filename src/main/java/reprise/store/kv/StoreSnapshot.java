@@ -10,10 +10,20 @@ import org.jspecify.annotations.Nullable;
  *     never used again, even after a reset
  * @param window the capture window that it falls in
  * @param fault what a replay has planted in the reads under it
+ * @param checks where a replay's cache leaves the checks of those reads. Without it, it serves none.
  */
 public record StoreSnapshot(
-    long timestamp, long schemaTimestamp, @Nullable Window window, @Nullable PlantedFault fault) {
+    long timestamp, long schemaTimestamp, @Nullable Window window, @Nullable PlantedFault fault, @Nullable ReadChecks checks) {
+  public StoreSnapshot(
+      long timestamp, long schemaTimestamp, @Nullable Window window, @Nullable PlantedFault fault) {
+    this(timestamp, schemaTimestamp, window, fault, null);
+  }
+
   public StoreSnapshot(long timestamp, long schemaTimestamp, @Nullable Window window) {
     this(timestamp, schemaTimestamp, window, null);
+  }
+
+  public StoreSnapshot checkedIn(ReadChecks gathered) {
+    return new StoreSnapshot(timestamp, schemaTimestamp, window, fault, gathered);
   }
 }

@@ -1,5 +1,8 @@
 package reprise.store.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import reprise.store.kv.ReadChecks;
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
@@ -94,7 +97,17 @@ final class ReplayLoop implements ReplayStorage {
   @Override
   public CompletableFuture<List<byte[]>> get(
       StoreSnapshot snapshot, String table, List<byte[]> keys) {
-    return call(it -> it.get(snapshot, table, keys));
+    var checks = new ReadChecks();
+    return call(
+        it ->
+            it.get(snapshot.checkedIn(checks), table, keys)
+                .thenCompose(values -> checked(checks).thenApply(_ -> values)));
+  }
+
+  /** As in a gate, a read's result counts only once it is checked. */
+  private static CompletableFuture<?> checked(ReadChecks checks) {
+    CompletableFuture<Optional<String>> check = checks.take();
+    return check == null ? Futures.done() : check.thenAccept(wrong -> assertThat(wrong).isEmpty());
   }
 
   @Override

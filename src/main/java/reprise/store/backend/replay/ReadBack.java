@@ -15,7 +15,8 @@ import reprise.store.kv.WriteSet;
 
 /** Compares what a store holds right after a commit with what production's commit wrote. */
 final class ReadBack {
-  private static final String DATA_CORRUPTED = "XX001";
+  static final String DATA_CORRUPTED = "XX001";
+
   private static final int KEYS_AT_ONCE = 64;
 
   private final RowSource storage;

@@ -1,5 +1,7 @@
 package reprise.store.backend.replay;
 
+import reprise.store.kv.ReadChecks;
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -150,6 +152,7 @@ public final class StoreReplay {
   private final class Replayed implements ReplayBackend.Session {
     private final Attempt attempt;
     private final CapturedInputs inputs = new CapturedInputs();
+    private final ReadChecks checks = new ReadChecks();
 
     private @Nullable OpenTransaction transaction;
     private @Nullable ByteWriter rowChanges;
@@ -198,6 +201,28 @@ public final class StoreReplay {
               ? Futures.done()
               : attempt.admission.await(position))
           .thenCompose(_ -> commitRows(KvCodecs.WRITES.decode(rows), position, APPLIED));
+    }
+
+    @Override
+    public @Nullable CompletableFuture<Outcome> confirm(long position, Outcome outcome) {
+      CompletableFuture<Optional<String>> checked = checks.take();
+      return checked == null
+          ? null
+          : checked.handle(
+              (table, error) -> {
+                if (error == null) {
+                  return table.map(it -> Outcomes.of(wrongRow(it), outcome.micros())).orElse(outcome);
+                } else if (isPastRepeating(position, error)) {
+                  return outcome;
+                }
+                throw new CompletionException(Failure.unwrap(error));
+              });
+    }
+
+    private static SqlError wrongRow(String table) {
+      return new SqlError(
+          ReadBack.DATA_CORRUPTED,
+          "read a row of " + table + " that a shard and the sequencer's cache hold differently");
     }
 
     private CompletableFuture<Outcome> run(long position, Step.Work work) {
@@ -315,13 +340,17 @@ public final class StoreReplay {
      * production either, so its requests with saved results need not be repeated.
      */
     private CompletableFuture<Outcome> skipIfSaved(long position, Step.Work work, Throwable error) {
-      if (!SnapshotTooOld.is(error) || !attempt.admission.isSaved(position)) {
+      if (!isPastRepeating(position, error)) {
         return failedFuture(error);
       }
       if (work.kind() != Request.Kind.READ) {
         writeLost = error;
       }
       return completedFuture(ended(work, work.expected()));
+    }
+
+    private boolean isPastRepeating(long position, Throwable error) {
+      return SnapshotTooOld.is(error) && attempt.admission.isSaved(position);
     }
 
     /**
@@ -392,13 +421,13 @@ public final class StoreReplay {
       Runnable tell = onSnapshot;
       CompletableFuture<StoreSnapshot> taking =
           ticket == null ? storage.snapshot() : storage.snapshot(ticket);
-      return tell == null
-          ? taking
-          : taking.thenApply(
-              taken -> {
-                tell.run();
-                return taken;
-              });
+      return taking.thenApply(
+          taken -> {
+            if (tell != null) {
+              tell.run();
+            }
+            return taken.checkedIn(checks);
+          });
     }
 
     private Outcome ended(Step.Work work, Outcome outcome) {

@@ -3,7 +3,6 @@ package reprise.store.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reprise.store.kv.FaultInjector;
 import reprise.store.kv.Model;
@@ -12,25 +11,17 @@ import reprise.store.kv.Ticket;
 import reprise.store.kv.WriteSet;
 
 /** The mutants of tools/mutants show that a replay then catches real faults in the shards. */
-class ShardSampleTest {
+class ShardChecksTest {
   private static final int READS = 400;
 
   @Test
-  void rowsThatTheCacheHoldsAreStillReadFromTheShards() {
-    assertThat(shardReads("")).isBetween(READS / 16L, READS / 4L);
+  void everyReadThatTheCacheAnswersAlsoReachesAShard() {
+    assertThat(shardReads("")).isGreaterThanOrEqualTo(READS);
   }
 
   @Test
   void aPlantedFaultChangesTheWayOfNoRead() {
     assertThat(shardReads("phantom")).isEqualTo(shardReads(""));
-  }
-
-  @Test
-  void theSampleThinsOutAndNeverEnds() {
-    var sample = new ShardSample();
-    IntStream.range(0, 1_000_000).forEach(_ -> sample.takesNext());
-    assertThat(IntStream.range(0, 1_024_000).filter(_ -> sample.takesNext()).count())
-        .isBetween(900L, 1100L);
   }
 
   /** Of a row that the replay has written, and that is in its cache from then on. */
