@@ -1,5 +1,6 @@
 package reprise.host;
 
+import java.security.PublicKey;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -56,7 +57,7 @@ public final class Authority {
               .anyMatch(Files::exists);
       PrivateKey authority = issuedBefore ? existing(files) : create(files);
       for (String host : hosts) {
-        KeyPair keys = newKeys();
+        KeyPair keys = keysOf(files, host);
         boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
         var name = new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host);
         var certificate =
@@ -92,17 +93,35 @@ public final class Authority {
               + certificateFile
               + ": copy it from any node, or empty that folder to begin a new authority");
     }
-    var proof = Signature.getInstance(SIGNATURE);
-    proof.initSign(key);
-    byte[] signed = proof.sign();
-    try (var in = Files.newInputStream(certificateFile)) {
-      proof.initVerify(
-          CertificateFactory.getInstance("X.509").generateCertificate(in).getPublicKey());
-    }
-    if (!proof.verify(signed)) {
+    if (!isPair(new KeyPair(readPublicKey(certificateFile), key))) {
       throw Failure.badInput(keyFile + " is not the key of " + certificateFile);
     }
     return key;
+  }
+
+  /** A host keeps its key, so that its two files match wherever a renewal is cut off. */
+  private static KeyPair keysOf(Certificates files, String host) throws GeneralSecurityException {
+    try {
+      var held = new KeyPair(readPublicKey(files.certificate(host)), readKey(files.key(host)));
+      return isPair(held) ? held : newKeys();
+    } catch (IOException | GeneralSecurityException | Failure _) {
+      return newKeys();
+    }
+  }
+
+  private static boolean isPair(KeyPair keys) throws GeneralSecurityException {
+    var proof = Signature.getInstance(SIGNATURE);
+    proof.initSign(keys.getPrivate());
+    byte[] signed = proof.sign();
+    proof.initVerify(keys.getPublic());
+    return proof.verify(signed);
+  }
+
+  private static PublicKey readPublicKey(Path certificate)
+      throws IOException, GeneralSecurityException {
+    try (var in = Files.newInputStream(certificate)) {
+      return CertificateFactory.getInstance("X.509").generateCertificate(in).getPublicKey();
+    }
   }
 
   private static PrivateKey readKey(Path file) throws IOException {
