@@ -105,13 +105,19 @@ final class StatusCommand extends BaseCommand {
       return completedFuture(line(deployment, node, State.STOPPED, null, dir, ""));
     }
     boolean runs = pid != null && !NodeProcesses.isPaused(pid);
-    Duration patience = runs ? BUSY_PATIENCE : PATIENCE;
+    Duration patience = runs || pid == null ? BUSY_PATIENCE : PATIENCE;
     var client = new RpcClient(env, node.control());
     // The longer wait outlasts a handshake's limit.
     var answer =
         runs
             ? client.callPatiently(NodeStatus.METHOD, Done.DONE, patience)
-            : client.call(NodeStatus.METHOD, Done.DONE, patience);
+            : client
+                .call(NodeStatus.METHOD, Done.DONE, PATIENCE)
+                .exceptionallyCompose(
+                    error ->
+                        pid == null && RpcClient.isSilence(error)
+                            ? askAgainIfListening(env, client, node, error)
+                            : CompletableFuture.failedFuture(error));
     return answer
         .thenCompose(
             status ->
@@ -134,6 +140,18 @@ final class StatusCommand extends BaseCommand {
               return line(deployment, node, state, pid, dir, Failure.describe(error));
             })
         .whenComplete((_, _) -> client.close());
+  }
+
+  /** A busy node's machine still takes connections, and a lost one does not. */
+  private static CompletableFuture<NodeStatus> askAgainIfListening(
+      Env env, RpcClient client, Node node, Throwable silence) {
+    return env.offload(() -> NodeProcesses.takesConnections(node))
+        .thenCompose(
+            yes ->
+                yes
+                    ? client.callPatiently(
+                        NodeStatus.METHOD, Done.DONE, BUSY_PATIENCE.minus(PATIENCE))
+                    : CompletableFuture.failedFuture(silence));
   }
 
   private static CompletableFuture<String> detail(RpcClient client, Duration patience) {

@@ -113,11 +113,20 @@ public record NodeProcesses(ClusterFolder folder, Settings settings) {
 
   /** Whether anything may be listening on the port of a node of this machine. */
   public static boolean isListening(Node node) {
+    return connects(node, true);
+  }
+
+  /** Whether something surely listens on the node's port, on any machine. */
+  public static boolean takesConnections(Node node) {
+    return connects(node, false);
+  }
+
+  private static boolean connects(Node node, boolean ifSilent) {
     try (var socket = new Socket()) {
       socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
       return true;
     } catch (IOException error) {
-      return error instanceof SocketTimeoutException;
+      return ifSilent && error instanceof SocketTimeoutException;
     }
   }
 
