@@ -1,5 +1,7 @@
 package reprise.store.backend;
 
+import reprise.model.Failure;
+import reprise.runtime.Futures;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -59,6 +61,7 @@ public final class StoreBackend {
         Math.clamp(HeapShare.CAPTURED_REQUESTS.of(env), 4 << 20, StreamWriter.BUFFER_BYTES);
     CompletableFuture<Vault> vault =
         CompletableFuture.supplyAsync(() -> Vaults.connect(writer, cluster), writer);
+    StoreSource source = source(env, cluster, store);
     control.answer(Incarnation.METHOD, _ -> incarnation.name());
     return new StoreGateway(
             env,
@@ -66,14 +69,15 @@ public final class StoreBackend {
             Memory.ofHeap(),
             incarnation,
             cluster.password(),
-            folder ->
-                new CrossLoopSink(
+            folder -> {
+                endForgottenWindow(env, source);
+                return new CrossLoopSink(
                     env,
                     writer,
                     () ->
                         RequestSink.of(
                             new StreamWriter(
-                                writer, vault.join(), folder, incarnation.name(), requestBuffer))))
+                                writer, vault.join(), folder, incarnation.name(), requestBuffer)));})
         .open(
             node,
             control,
@@ -82,6 +86,20 @@ public final class StoreBackend {
                 node.side() == Node.Side.TEST
                     ? CompletableFuture.completedFuture(List.of())
                     : openCaptures(env, cluster, store));
+  }
+
+  /** Or a store that was put back from a backup would be recorded into a stopped capture. */
+  private static void endForgottenWindow(Env env, StoreSource source) {
+    Futures.detach(
+        env,
+        source
+            .endForgottenWindow()
+            .exceptionally(
+                error -> {
+                  Failure.expect(error);
+                  env.schedule(StoreSource.PATIENCE, () -> endForgottenWindow(env, source));
+                  return Done.DONE;
+                }));
   }
 
   /** Only the recorders know of a window that has closed and is not sealed yet. */
@@ -94,10 +112,14 @@ public final class StoreBackend {
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {
+    return source(env, cluster, new StoreClient(env, cluster, Node.Side.PRODUCTION, ""));
+  }
+
+  private static StoreSource source(Env env, Cluster cluster, StoreClient store) {
     Vault vault = Vaults.connect(env, cluster);
     return new StoreSource(
         env,
-        new StoreClient(env, cluster, Node.Side.PRODUCTION, ""),
+        store,
         vault,
         Clock.of(env),
         new RemoteGateways(env, cluster, vault));

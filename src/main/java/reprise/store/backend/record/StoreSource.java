@@ -116,7 +116,7 @@ public final class StoreSource implements CaptureSource {
    * A start makes its folder first, so a window without one outlived the recorders' data. That of a
    * stopped capture has come back with a backup of the store.
    */
-  private CompletableFuture<Done> endForgottenWindow() {
+  public CompletableFuture<Done> endForgottenWindow() {
     return admin
         .openFolder()
         .thenCompose(
