@@ -1,5 +1,6 @@
 package reprise.cli;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -69,6 +70,9 @@ final class ReplayCommand extends ClusterCommand {
   boolean onlyTimed;
 
   private CompletableFuture<?> planStored = Futures.done();
+
+  /** Null until there is a run that could wind down. */
+  private @Nullable Runnable windDown;
 
   @Override
   CompletableFuture<Reply> run(Context context) {
@@ -148,9 +152,11 @@ final class ReplayCommand extends ClusterCommand {
                             .requireComplete(name)
                             .thenCompose(
                                 _ ->
-                                    work.apply(
-                                        new Session(
-                                            context, vault, capture, replays, fleet, held))));
+                                    unlessCancelled(
+                                        held,
+                                        work.apply(
+                                            new Session(
+                                                context, vault, capture, replays, fleet, held)))));
     if (options.resume) {
       return replays
           .resumable(capture)
@@ -160,6 +166,21 @@ final class ReplayCommand extends ClusterCommand {
     Instant now = Instant.ofEpochMilli(context.env().wallMicros() / 1000);
     String run = new Runs(context.env(), vault).newName(now);
     return reserved.apply(run, in -> begin(in, run, now));
+  }
+
+  /** A cancel that no gateway can pass on acts as Ctrl-C does. */
+  private CompletableFuture<Reply> unlessCancelled(
+      Reservation held, CompletableFuture<Reply> work) {
+    var left = new CompletableFuture<Reply>();
+    held.whenCancelled(
+        () -> {
+          if (windDown == null) {
+            left.completeExceptionally(Failure.failed("cancelled before its first request"));
+          } else {
+            windDown.run();
+          }
+        });
+    return work.applyToEither(left, Function.identity());
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now) {
@@ -263,8 +284,13 @@ final class ReplayCommand extends ClusterCommand {
         .thenCompose(result -> checkAndReport(in, info.run(), result));
   }
 
-  private static void windDownOnInterrupt(Session in, boolean sliced) {
-    in.context.onInterrupt(sliced ? in.fleet::interrupt : in.replays::interrupt);
+  private void windDownOnInterrupt(Session in, boolean sliced) {
+    onInterrupt(in, sliced ? in.fleet::interrupt : in.replays::interrupt);
+  }
+
+  private void onInterrupt(Session in, Runnable task) {
+    windDown = task;
+    in.context.onInterrupt(task);
   }
 
   /** A slice judges the transactions that begin in it, so it starts where the request's does. */
@@ -311,7 +337,7 @@ final class ReplayCommand extends ClusterCommand {
         .filter(_ -> !onlyTimed)
         .map(
             control -> {
-              in.context.onInterrupt(control::interrupt);
+              onInterrupt(in, control::interrupt);
               return control.check(in.capture, run, result, in.replays);
             })
         .orElseGet(

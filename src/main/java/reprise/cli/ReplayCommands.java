@@ -175,11 +175,24 @@ final class ReplayCommands {
 
   @Command(
       name = "cancel",
-      description = "End the running or stopped replay, and close its sessions.")
+      description = "End the replay, running or not, and close its sessions.")
   static final class Cancel extends ClusterCommand {
     @Override
     CompletableFuture<Reply> run(Context context) {
-      return gateways(context).cancel().thenApply(run -> did("Cancelled", run));
+      return gateways(context)
+          .cancel(() -> endCommand(context))
+          .thenApply(run -> did("Cancelled", run));
+    }
+
+    /** A stopped run's sessions can be closed without the recorders. */
+    private static CompletableFuture<Optional<String>> endCommand(Context context) {
+      Vault vault = Vaults.connect(context.env(), context.cluster());
+      return Reservation.cancelReplay(context.env(), vault)
+          .exceptionallyCompose(
+              error ->
+                  Failure.is(Failure.Kind.UNREACHABLE, error)
+                      ? CompletableFuture.completedFuture(Optional.empty())
+                      : CompletableFuture.failedFuture(error));
     }
   }
 

@@ -33,8 +33,8 @@ public final class Reservation {
   private static final String GRANTED = "granted";
   private static final String FREED = "freed/";
   private static final String BEATS = "beat/";
-  private static final String HOW_TO_STOP =
-      ", interrupt its command, or `reprise cancel` it once it replays";
+  private static final String CANCELLED = "cancelled";
+  private static final String HOW_TO_STOP = ", or `reprise cancel` it";
   private static final Duration BEAT = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration TO_RELEASE = Duration.ofSeconds(3);
@@ -42,6 +42,8 @@ public final class Reservation {
 
   /** The first beat that a rival is seen to add may be the last of a command that was killed. */
   private static final int BEATS_OF_THE_LIVING = 2;
+
+  private static final int BEATS_TO_WIND_DOWN = 60;
 
   private static final Codec<Wants> CODEC = Codec.json(Wants.class);
 
@@ -133,6 +135,68 @@ public final class Reservation {
         .thenApply(blob -> blob.map(CODEC::decode));
   }
 
+  /** Runs the task once {@link #cancelReplay} has asked this command to end. */
+  public void whenCancelled(Runnable task) {
+    env.schedule(
+        BEAT,
+        () ->
+            vault
+                .keys(folder, CANCELLED)
+                .whenComplete(
+                    (keys, error) -> {
+                      if (!over && error == null && !keys.isEmpty()) {
+                        task.run();
+                      } else if (!over) {
+                        whenCancelled(task);
+                      }
+                    }));
+  }
+
+  /**
+   * Asks each replay's command to end, and waits until it has let go of the test database. Gives
+   * the run of one that did so, and none for those that were dead already.
+   */
+  public static CompletableFuture<Optional<String>> cancelReplay(Env env, Vault vault) {
+    return vault
+        .folders(ROOT)
+        .thenCompose(all -> Futures.all(all.stream().map(it -> cancel(env, vault, it)).toList()))
+        .thenApply(runs -> runs.stream().flatMap(Optional::stream).findFirst());
+  }
+
+  private static CompletableFuture<Optional<String>> cancel(Env env, Vault vault, String folder) {
+    return wantsOf(vault, folder)
+        .thenCombine(
+            vault.keys(folder, ""),
+            (its, keys) -> its.map(Wants::run).filter(_ -> holdsTestDatabase(keys)))
+        .thenCompose(
+            run ->
+                run.isEmpty()
+                    ? completedFuture(run)
+                    : Refusals.orElse(vault.put(folder, CANCELLED, new byte[0]), Done.DONE)
+                        .thenCompose(_ -> letsGo(env, vault, folder, new Pulse()))
+                        .thenApply(did -> run.filter(_ -> did)));
+  }
+
+  private static CompletableFuture<Boolean> letsGo(
+      Env env, Vault vault, String folder, Pulse pulse) {
+    return vault
+        .keys(folder, "")
+        .thenCompose(
+            keys -> {
+              pulse.take(keys);
+              if (!holdsTestDatabase(keys) || pulse.hasStopped()) {
+                return completedFuture(!holdsTestDatabase(keys));
+              } else if (pulse.newBeats() > BEATS_TO_WIND_DOWN) {
+                throw Failure.failed("the replay's command was asked to end, and has not yet");
+              }
+              return Futures.sleep(env, POLL).thenCompose(_ -> letsGo(env, vault, folder, pulse));
+            });
+  }
+
+  private static boolean holdsTestDatabase(List<String> keys) {
+    return !keys.isEmpty() && !keys.contains(FREED + TEST_DATABASE);
+  }
+
   /** Lets go of one thing early. If that fails, the thing is only held for longer. */
   public CompletableFuture<Done> free(String thing) {
     return vault.put(folder, FREED + thing, new byte[0]).exceptionally(_ -> Done.DONE);
@@ -191,13 +255,33 @@ public final class Reservation {
         .applyToEither(Futures.sleep(env, TO_RELEASE), done -> done);
   }
 
+  /** Another command's beats, as seen in one listing of its keys after another. */
+  private static final class Pulse {
+    private long firstCount = -1;
+    private long lastCount;
+    private int quietPolls;
+
+    void take(List<String> keys) {
+      long count = keys.stream().filter(key -> key.startsWith(BEATS)).count();
+      firstCount = firstCount < 0 ? count : firstCount;
+      quietPolls = count > lastCount ? 0 : quietPolls + 1;
+      lastCount = Math.max(lastCount, count);
+    }
+
+    long newBeats() {
+      return lastCount - firstCount;
+    }
+
+    boolean hasStopped() {
+      return quietPolls > QUIET_POLLS;
+    }
+  }
+
   /** Another command's reservation, while it is watched. */
   private final class Rival {
     final Wants its;
     private final String path;
-    private long firstCount = -1;
-    private long lastCount;
-    private int quietPolls;
+    private final Pulse pulse = new Pulse();
 
     Rival(String path, Wants its) {
       this.path = path;
@@ -217,18 +301,15 @@ public final class Reservation {
       if (over || keys.isEmpty() || contested.isEmpty()) {
         return completedFuture(false);
       }
-      long count = keys.stream().filter(key -> key.startsWith(BEATS)).count();
-      firstCount = firstCount < 0 ? count : firstCount;
-      quietPolls = count > lastCount ? 0 : quietPolls + 1;
-      lastCount = Math.max(lastCount, count);
+      pulse.take(keys);
       // Of two that wait for each other, the one whose folder sorts first goes on.
-      if (count - firstCount >= BEATS_OF_THE_LIVING
+      if (pulse.newBeats() >= BEATS_OF_THE_LIVING
           && (keys.contains(GRANTED) || path.compareTo(folder) < 0)) {
         throw Failure.refused(
             "%s is using %s; wait for it%s"
                 .formatted(its.holder, contested.get(), its.run == null ? "" : HOW_TO_STOP));
       }
-      return quietPolls > QUIET_POLLS
+      return pulse.hasStopped()
           ? vault.delete(path).thenApply(_ -> false)
           : Futures.sleep(env, POLL).thenApply(_ -> true);
     }

@@ -297,7 +297,7 @@ class ReplayTest {
     replay.await();
     assertThat(replay.sim.await(replay.steering.cancel())).isEqualTo("run");
     assertThatThrownBy(() -> replay.sim.await(replay.steering.cancel()))
-        .hasMessageContainingAll("no replay is running", "interrupt its command");
+        .hasMessageContainingAll("no replay is running", "--resume");
   }
 
   @Test

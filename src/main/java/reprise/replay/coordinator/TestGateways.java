@@ -94,14 +94,7 @@ public final class TestGateways {
   }
 
   private CompletableFuture<RunStatus> wish(Wish wish, SortedMap<String, Holding> holdings) {
-    RunStatus status =
-        statusIn(holdings)
-            .orElseThrow(
-                () ->
-                    Failure.badInput(
-                        "no replay is running requests. To end one that still plans or restores,"
-                            + " interrupt its command; `reprise replay NAME --resume` takes up one"
-                            + " that has stopped"));
+    RunStatus status = statusIn(holdings).orElseThrow(TestGateways::noneRuns);
     var driven = new TreeMap<>(holdings);
     driven.values().removeIf(holding -> holding.status() == null);
     return Futures.retry(
@@ -159,18 +152,34 @@ public final class TestGateways {
 
   /** Ends the running replay, or closes the sessions that a stopped one left. Returns its name. */
   public CompletableFuture<String> cancel() {
+    return cancel(() -> completedFuture(Optional.empty()));
+  }
+
+  /** {@code endCommand} ends one that runs no requests, as while it plans, and gives its name. */
+  public CompletableFuture<String> cancel(
+      Supplier<CompletableFuture<Optional<String>>> endCommand) {
     return inquirePatiently()
         .thenCompose(
-            holdings -> {
-              Optional<Holding> stopped =
-                  holdings.values().stream()
-                      .filter(holding -> !holding.attempt().isEmpty())
-                      .findFirst();
-              return stopped.isPresent()
-                      && holdings.values().stream().allMatch(holding -> holding.status() == null)
-                  ? clear().thenApply(_ -> stopped.get().claim().run())
-                  : wish(Wish.CANCEL, holdings).thenApply(RunStatus::run);
-            });
+            holdings ->
+                statusIn(holdings).isPresent()
+                    ? wish(Wish.CANCEL, holdings).thenApply(RunStatus::run)
+                    : endCommand
+                        .get()
+                        .thenApply(ended -> ended.or(() -> stoppedRunIn(holdings)))
+                        .thenApply(run -> run.orElseThrow(TestGateways::noneRuns))
+                        .thenCompose(run -> clear().thenApply(_ -> run)));
+  }
+
+  private static Optional<String> stoppedRunIn(SortedMap<String, Holding> holdings) {
+    return holdings.values().stream()
+        .filter(holding -> !holding.attempt().isEmpty())
+        .map(holding -> holding.claim().run())
+        .findFirst();
+  }
+
+  private static Failure noneRuns() {
+    return Failure.badInput(
+        "no replay is running requests; `reprise replay NAME --resume` takes up one that has stopped");
   }
 
   /** Drops whatever an abandoned run left in the gateways. */
