@@ -173,9 +173,7 @@ final class ReplayCommands {
     }
   }
 
-  @Command(
-      name = "cancel",
-      description = "End the replay, running or not, and close its sessions.")
+  @Command(name = "cancel", description = "End the replay, running or not, and close its sessions.")
   static final class Cancel extends ClusterCommand {
     @Override
     CompletableFuture<Reply> run(Context context) {

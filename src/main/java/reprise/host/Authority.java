@@ -1,6 +1,5 @@
 package reprise.host;
 
-import java.security.PublicKey;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -11,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.spec.ECGenParameterSpec;

@@ -1,10 +1,10 @@
 package reprise.replay;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.ChangeWriter;
 import reprise.model.Failure;
 import reprise.model.Outcome;

@@ -1,14 +1,14 @@
 package reprise.vault;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -57,7 +57,10 @@ final class Repair {
     followers = peers.all.stream().map(Follower::new).toList();
     awaited = peers.all.stream().map(peer -> peer.name).toList();
     env.metrics()
-        .gauge("recorder_current", "1 once it has caught up", () -> awaited.isEmpty() && !isHeldUpByDisk() ? 1 : 0);
+        .gauge(
+            "recorder_current",
+            "1 once it has caught up",
+            () -> awaited.isEmpty() && !isHeldUpByDisk() ? 1 : 0);
     env.metrics().counter("recorder_copied_blobs", "Blobs copied from peers", () -> copies);
   }
 

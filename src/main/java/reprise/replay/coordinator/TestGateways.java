@@ -179,7 +179,8 @@ public final class TestGateways {
 
   private static Failure noneRuns() {
     return Failure.badInput(
-        "no replay is running requests; `reprise replay NAME --resume` takes up one that has stopped");
+        "no replay is running requests; `reprise replay NAME --resume` takes up one that has"
+            + " stopped");
   }
 
   /** Drops whatever an abandoned run left in the gateways. */

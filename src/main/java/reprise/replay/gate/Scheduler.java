@@ -451,7 +451,10 @@ final class Scheduler {
     session.counter.advance(rank, now);
     peers.announce(session.id, rank);
     CompletableFuture<Outcome> confirmed =
-        outcome == null || session.connection == null || work == null || work.kind() == Request.Kind.AUXILIARY
+        outcome == null
+                || session.connection == null
+                || work == null
+                || work.kind() == Request.Kind.AUXILIARY
             ? null
             : session.connection.confirm(held.step.position(), outcome);
     // Otherwise a step that the lane admits below is its first, and is queued as that.

@@ -1,7 +1,5 @@
 package reprise.store.backend;
 
-import reprise.model.Failure;
-import reprise.runtime.Futures;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -12,10 +10,12 @@ import reprise.capture.StreamWriter;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.Incarnation;
 import reprise.model.Done;
+import reprise.model.Failure;
 import reprise.replay.ReplayBackend;
 import reprise.replay.TestDatabase;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.HeapShare;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
@@ -70,14 +70,15 @@ public final class StoreBackend {
             incarnation,
             cluster.password(),
             folder -> {
-                endForgottenWindow(env, source);
-                return new CrossLoopSink(
-                    env,
-                    writer,
-                    () ->
-                        RequestSink.of(
-                            new StreamWriter(
-                                writer, vault.join(), folder, incarnation.name(), requestBuffer)));})
+              endForgottenWindow(env, source);
+              return new CrossLoopSink(
+                  env,
+                  writer,
+                  () ->
+                      RequestSink.of(
+                          new StreamWriter(
+                              writer, vault.join(), folder, incarnation.name(), requestBuffer)));
+            })
         .open(
             node,
             control,
@@ -118,11 +119,7 @@ public final class StoreBackend {
   private static StoreSource source(Env env, Cluster cluster, StoreClient store) {
     Vault vault = Vaults.connect(env, cluster);
     return new StoreSource(
-        env,
-        store,
-        vault,
-        Clock.of(env),
-        new RemoteGateways(env, cluster, vault));
+        env, store, vault, Clock.of(env), new RemoteGateways(env, cluster, vault));
   }
 
   public static TestDatabase testDatabase(Env env, Cluster cluster) {

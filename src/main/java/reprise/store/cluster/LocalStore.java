@@ -118,7 +118,9 @@ public final class LocalStore implements ReplayStorage {
   @Override
   public CompletableFuture<List<byte @Nullable []>> get(
       StoreSnapshot snapshot, String table, List<byte[]> keys) {
-    return checks.canCheck(snapshot) ? rows.get(snapshot, table, keys) : shards.get(snapshot, table, keys);
+    return checks.canCheck(snapshot)
+        ? rows.get(snapshot, table, keys)
+        : shards.get(snapshot, table, keys);
   }
 
   @Override

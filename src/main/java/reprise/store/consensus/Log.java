@@ -1,10 +1,10 @@
 package reprise.store.consensus;
 
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -275,7 +275,8 @@ public final class Voter {
         leader != null && !inTouch && !patient && leader.followerCouldServe()
             ? strandedTicks + 1
             : 0;
-    hungTicks = leader != null && !patient && log.hangs() && leader.isOvertaken() ? hungTicks + 1 : 0;
+    hungTicks =
+        leader != null && !patient && log.hangs() && leader.isOvertaken() ? hungTicks + 1 : 0;
     if (leader != null) {
       lossCheck.heard(leader.commitIndex());
       if (!leader.tick() && !patient) {

@@ -34,8 +34,7 @@ public final class Counters {
    * @param generation that of the sequence which it defines, if any
    * @param generations how many had been drawn
    */
-  private record Redefinition(
-      long timestamp, String name, long generation, long generations) {}
+  private record Redefinition(long timestamp, String name, long generation, long generations) {}
 
   public static String ofSequence(String name, long generation) {
     return name + "#" + generation;

@@ -273,7 +273,10 @@ final class Leaf {
   /** Copies this leaf's live versions, which lie in {@code source}'s array, to its own. */
   private boolean pack(Leaf source, Retention retention, int extra, byte[] scratch) {
     boolean large = source.used > scratch.length;
-    byte[] packed = large ? new byte[withSlack(keptBytes(source, retention) + extra, source.newestBytes)] : scratch;
+    byte[] packed =
+        large
+            ? new byte[withSlack(keptBytes(source, retention) + extra, source.newestBytes)]
+            : scratch;
     int size = 0;
     int keptRows = 0;
     newestBytes = 0;

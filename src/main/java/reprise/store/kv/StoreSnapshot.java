@@ -10,10 +10,15 @@ import org.jspecify.annotations.Nullable;
  *     never used again, even after a reset
  * @param window the capture window that it falls in
  * @param fault what a replay has planted in the reads under it
- * @param checks where a replay's cache leaves the checks of those reads. Without it, it serves none.
+ * @param checks where a replay's cache leaves the checks of those reads. Without it, it serves
+ *     none.
  */
 public record StoreSnapshot(
-    long timestamp, long schemaTimestamp, @Nullable Window window, @Nullable PlantedFault fault, @Nullable ReadChecks checks) {
+    long timestamp,
+    long schemaTimestamp,
+    @Nullable Window window,
+    @Nullable PlantedFault fault,
+    @Nullable ReadChecks checks) {
   public StoreSnapshot(
       long timestamp, long schemaTimestamp, @Nullable Window window, @Nullable PlantedFault fault) {
     this(timestamp, schemaTimestamp, window, fault, null);

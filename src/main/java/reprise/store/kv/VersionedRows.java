@@ -1,21 +1,21 @@
 package reprise.store.kv;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.function.ToLongFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteWriter;
 import reprise.model.TableDigests.Digest;
@@ -37,7 +37,8 @@ public final class VersionedRows {
   private final Map<String, NavigableMap<Long, RowTree>> tables = new HashMap<>();
 
   private final NavigableSet<String> names = new TreeSet<>();
-  private final PriorityQueue<Sweep> sweeps = new PriorityQueue<>(Comparator.comparingLong(Sweep::due));
+  private final PriorityQueue<Sweep> sweeps =
+      new PriorityQueue<>(Comparator.comparingLong(Sweep::due));
   private final ArrayDeque<Clearing> clearings = new ArrayDeque<>();
   private final Drops drops = new Drops();
   private final byte[] scratch = new byte[2 * RowTree.LEAF_BYTES];

@@ -1,12 +1,11 @@
 package reprise.store.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import reprise.store.kv.ReadChecks;
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import reprise.model.Failure;
@@ -15,6 +14,7 @@ import reprise.runtime.Futures;
 import reprise.sim.Machine;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.LastWrite;
+import reprise.store.kv.ReadChecks;
 import reprise.store.kv.ReplayAllowance;
 import reprise.store.kv.ReplayStorage;
 import reprise.store.kv.Row;

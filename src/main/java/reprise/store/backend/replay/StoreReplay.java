@@ -1,7 +1,5 @@
 package reprise.store.backend.replay;
 
-import reprise.store.kv.ReadChecks;
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -9,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -37,6 +36,7 @@ import reprise.store.backend.request.Witness;
 import reprise.store.kv.CommitResult;
 import reprise.store.kv.FaultInjector;
 import reprise.store.kv.KvCodecs;
+import reprise.store.kv.ReadChecks;
 import reprise.store.kv.ReplayStorage;
 import reprise.store.kv.RowHashes;
 import reprise.store.kv.SnapshotTooOld;
@@ -211,7 +211,9 @@ public final class StoreReplay {
           : checked.handle(
               (table, error) -> {
                 if (error == null) {
-                  return table.map(it -> Outcomes.of(wrongRow(it), outcome.micros())).orElse(outcome);
+                  return table
+                      .map(it -> Outcomes.of(wrongRow(it), outcome.micros()))
+                      .orElse(outcome);
                 } else if (isPastRepeating(position, error)) {
                   return outcome;
                 }
