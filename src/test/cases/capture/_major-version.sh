@@ -5,6 +5,7 @@
 works_on() {
   [ -n "${CONTROL:-}" ] || OLD=${TMPDIR:-/tmp}/reprise-postgresql-$1/bin NEW=$OLD PATH=$OLD:$PATH
   servers '-c wal_level=logical -c max_slot_wal_keep_size=256MB'
+  for url in "$DIRECT" "$SERVER"; do q "$url" -c 'CREATE ROLE tally'; done
   setup <<'SQL'
 CREATE TYPE state AS ENUM ('open', 'sent');
 CREATE DOMAIN kilos AS numeric CHECK (VALUE > 0);
@@ -17,6 +18,7 @@ CREATE FUNCTION counted() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE de
 CREATE TRIGGER counted AFTER INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION counted();
 CREATE VIEW bill AS SELECT id, price(kg) FROM parcel;
 CREATE INDEX ON depot (lower(name));
+GRANT USAGE ON SEQUENCE depot_id_seq TO tally;
 INSERT INTO depot (name) VALUES ('north'), ('south');
 INSERT INTO parcel (depot, kg) VALUES (1, 1);
 SQL
@@ -25,6 +27,7 @@ SQL
   { repeat 10 'INSERT INTO parcel (depot, kg) VALUES (1 + @ % 2, @) RETURNING *'
     echo "INSERT INTO depot (name) VALUES ('north') ON CONFLICT (name) DO UPDATE SET parcels = 0; INSERT INTO parcel (kg) VALUES (-1);"
     echo "ALTER TABLE depot ADD town text; BEGIN; SAVEPOINT s; DELETE FROM parcel; ROLLBACK TO s; UPDATE parcel SET state = 'sent'; COMMIT;"
+    echo "SET ROLE tally; SELECT nextval('depot_id_seq'); RESET ROLE;"
     repeat 10 'SELECT * FROM bill JOIN parcel USING (id) JOIN depot ON depot.id = depot WHERE bill.id = @'
   } | q "$GW" >"$W/client.out" 2>&1
   stop

@@ -10,6 +10,7 @@ import reprise.postgres.sql.text.DatabaseName;
 import reprise.postgres.sql.text.Repeatable;
 import reprise.postgres.state.base.LiftedChecks;
 import reprise.postgres.state.base.RestoredCode;
+import reprise.postgres.state.describe.HiddenOperators;
 
 /**
  * Makes a restored database's own code take clocks and generated values from the replay. It runs
@@ -48,10 +49,12 @@ public final class StandIns {
 
   private final Database database;
   private final DatabaseName name;
+  private final HiddenOperators operators;
 
   private StandIns(Database database) {
     this.database = database;
     name = nameOf(database);
+    operators = HiddenOperators.of(database);
   }
 
   public static DatabaseName nameOf(Database database) {
@@ -127,7 +130,7 @@ public final class StandIns {
   private void domains() {
     rewrite(
         """
-        SELECT format('ALTER DOMAIN %s SET DEFAULT %s', t.oid::regtype, pg_get_expr(typdefaultbin, 0))
+        SELECT t.oid, format('ALTER DOMAIN %s SET DEFAULT %s', t.oid::regtype, pg_get_expr(typdefaultbin, 0))
         FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
         WHERE typtype = 'd' AND typdefaultbin IS NOT NULL AND pg_has_role(typowner, 'USAGE') AND
         """
@@ -137,7 +140,7 @@ public final class StandIns {
   private void code() {
     rewrite(
         """
-        SELECT pg_get_functiondef(p.oid)
+        SELECT p.oid, pg_get_functiondef(p.oid)
         FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
           JOIN pg_language l ON l.oid = prolang
         WHERE lanname IN ('sql', 'plpgsql', 'plperl') AND prokind IN ('f', 'p')
@@ -146,7 +149,7 @@ public final class StandIns {
             + OURS);
     rewrite(
         """
-        SELECT format('CREATE OR REPLACE VIEW %s %s AS %s', c.oid::regclass,
+        SELECT c.oid, format('CREATE OR REPLACE VIEW %s %s AS %s', c.oid::regclass,
           'WITH (' || array_to_string(reloptions, ',') || ')', pg_get_viewdef(c.oid))
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v' AND
         """
@@ -156,7 +159,7 @@ public final class StandIns {
   private void policies() {
     rewrite(
         """
-        SELECT format('ALTER POLICY %I ON %s %s %s', polname, polrelid::regclass,
+        SELECT oid, format('ALTER POLICY %I ON %s %s %s', polname, polrelid::regclass,
           'USING (' || pg_get_expr(polqual, polrelid) || ')',
           'WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
         FROM pg_policy
@@ -166,7 +169,7 @@ public final class StandIns {
   private void triggers() {
     rewrite(
         """
-        SELECT format('DROP TRIGGER %I ON %s; %s', tgname, tgrelid::regclass, pg_get_triggerdef(g.oid))
+        SELECT g.oid, format('DROP TRIGGER %I ON %s; %s', tgname, tgrelid::regclass, pg_get_triggerdef(g.oid))
           || (SELECT string_agg(format('; ALTER TABLE %s %s TRIGGER %I', part.tgrelid::regclass,
                 CASE part.tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA'
                   WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE' END, part.tgname), '' ORDER BY level)
@@ -177,12 +180,13 @@ public final class StandIns {
         """);
   }
 
-  /** Runs those of a query's definitions that need a stand-in. */
+  /** Runs those of a query's definitions, each behind its OID, that need a stand-in. */
   private void rewrite(String query) {
-    for (String definition : database.column(query)) {
+    for (List<String> row : database.rows(query)) {
+      String definition = row.getLast();
       String rewritten = Repeatable.rewrite(definition, name);
       if (!rewritten.equals(definition)) {
-        database.execute(rewritten);
+        database.execute(operators.defining(Long.parseLong(row.getFirst()), rewritten));
       }
     }
   }

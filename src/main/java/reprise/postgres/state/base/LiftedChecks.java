@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
+import reprise.postgres.state.describe.HiddenOperators;
 import reprise.postgres.state.scan.SearchPaths;
 
 /** CHECK constraints that have been dropped for a while. */
@@ -19,7 +20,7 @@ public final class LiftedChecks {
       """
       SELECT format('ALTER %s %s', kind, target), quote_ident(conname), pg_get_constraintdef(k.oid),
         format('COMMENT ON CONSTRAINT %I ON %s %s IS %L', conname, nullif(kind, 'TABLE'), target,
-          obj_description(k.oid, 'pg_constraint')), target, pg_get_userbyid(owner)
+          obj_description(k.oid, 'pg_constraint')), target, pg_get_userbyid(owner), k.oid
       FROM pg_constraint k, LATERAL (
           SELECT 'TABLE', conrelid::regclass::text, relowner FROM pg_class WHERE oid = conrelid
           UNION ALL
@@ -37,19 +38,21 @@ public final class LiftedChecks {
       """;
 
   private record Check(
-      String alter, String name, String definition, String comment, String target, String owner) {}
+      String alter, String name, String definition, String comment, String target, String owner, long oid) {}
 
   private final Database database;
+  private final HiddenOperators operators;
   private final List<Check> lifted = new ArrayList<>();
 
   /** An heir's own copy of a check can go only once its parent's has. */
   private LiftedChecks(Database database, String query, Predicate<String> definitions) {
     this.database = database;
+    operators = HiddenOperators.of(database);
     for (int before = -1; before < lifted.size(); ) {
       before = lifted.size();
       for (List<String> row : database.rows(query)) {
         var check =
-            new Check(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4), row.get(5));
+            new Check(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4), row.get(5), Long.parseLong(row.get(6)));
         if (definitions.test(check.definition)) {
           database.execute(check.alter + " DROP CONSTRAINT " + check.name);
           lifted.add(check);
@@ -116,9 +119,10 @@ public final class LiftedChecks {
   /** They are NOT VALID, which treats new rows the same. */
   void putBack(UnaryOperator<String> rewrite) {
     for (Check check : lifted.reversed()) {
-      database.execute(
+      String add =
           "%s ADD CONSTRAINT %s %s NOT VALID; %s"
-              .formatted(check.alter, check.name, rewrite.apply(check.definition), check.comment));
+              .formatted(check.alter, check.name, rewrite.apply(check.definition), check.comment);
+      database.execute(operators.defining(check.oid, add));
     }
   }
 

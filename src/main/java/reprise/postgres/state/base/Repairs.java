@@ -18,6 +18,12 @@ final class Repairs {
   /** How long a concurrent build may wait, which must outlast autovacuum's giving way at last. */
   private static final List<String> PATIENCE = List.of("100ms", "3s");
 
+  private static final String SAME_BODY =
+      """
+      SELECT FROM pg_proc WHERE oid = to_regprocedure(?)
+        AND (hashtext(prosrc) = ?::int OR oid IN (SELECT to_regprocedure(routine) FROM reprise.cut_off))
+      """;
+
   private final Database database;
   private final Supplement wanted;
   private final List<Map.Entry<String, String>> edits;
@@ -105,6 +111,38 @@ final class Repairs {
     List<String> extensions = DatabaseProperties.extensionsOf(database);
     edits.removeIf(it -> !it.getValue().isEmpty() && !extensions.contains(it.getValue()));
     attemptAll(edits, it -> attempt("SET LOCAL check_function_bodies = off; " + it.getKey()));
+  }
+
+  /** Gives extensions' routines their settings. Returns, in words, those that stay different. */
+  List<String> repeatSettings() {
+    var differing = new ArrayList<String>();
+    for (Supplement.ExtensionRoutine it : routinesOfTheSameVersions()) {
+      String settings = "nullif(%s, '')::text[]".formatted(Database.literal(it.settings()));
+      String row =
+          "oid = to_regprocedure(%s) AND proconfig IS DISTINCT FROM %s"
+              .formatted(Database.literal(it.routine()), settings);
+      if (!database.rows("SELECT FROM pg_proc WHERE " + row).isEmpty()
+          && !attempt("UPDATE pg_proc SET proconfig = %s WHERE %s".formatted(settings, row))) {
+        differing.add("the settings of the routine " + it.routine());
+      }
+    }
+    return differing;
+  }
+
+  /** In words, the extensions' routines that are missing or have another source. */
+  List<String> otherBodies() {
+    return routinesOfTheSameVersions().stream()
+        .filter(it -> database.rows(SAME_BODY, it.routine(), it.body()).isEmpty())
+        .map(it -> "the routine " + it.routine())
+        .toList();
+  }
+
+  /** Another version of an extension is a change under test. */
+  private List<Supplement.ExtensionRoutine> routinesOfTheSameVersions() {
+    List<String> extensions = DatabaseProperties.extensionsOf(database);
+    return wanted.extensionRoutines().stream()
+        .filter(it -> extensions.contains(it.extension()))
+        .toList();
   }
 
   /** From version 18 on, no command lifts an inherited NOT NULL. */

@@ -2,6 +2,7 @@ package reprise.postgres.state.base;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -162,8 +163,12 @@ public final class Restore {
       refresh(entries);
       Statistics.gather(database);
       paths.takeBack();
+      leftOut.addAll(repairs.repeatSettings());
+      entries.stream()
+          .filter(it -> parts.supplement().operators().areLostIn(it.oid()) && !it.is(DATA))
+          .forEach(it -> leftOut.add("the operators in " + it.description()));
       restore(only(entries, EVENT_TRIGGER), List.of(), _ -> false);
-      leftOut.addAll(differences(database));
+      leftOut.addAll(differences(database, repairs));
       leftOut.addAll(repairs.wrongOwners());
       leftOut.addAll(EventTriggers.mute(database));
       isRepeatable &= !repairs.metFault();
@@ -175,12 +180,15 @@ public final class Restore {
   }
 
   /** In words, the first few objects that are not as on production. */
-  private List<String> differences(Database database) {
+  private List<String> differences(Database database, Repairs repairs) {
     if (fingerprint == null) {
       return List.of();
     }
-    List<String> all =
-        fingerprint.differencesIn(database, "SELECT to_regprocedure(routine) FROM reprise.cut_off");
+    var all = new ArrayList<>(
+        fingerprint.differencesIn(database, "SELECT to_regprocedure(routine) FROM reprise.cut_off"));
+    if (fingerprint.version() != database.number("SHOW server_version_num") / 10_000) {
+      all.addAll(repairs.otherBodies());
+    }
     var named = new ArrayList<>(all.stream().limit(MOST_NAMED).toList());
     if (all.size() > MOST_NAMED) {
       named.add(all.size() - MOST_NAMED + " more objects");
@@ -432,7 +440,27 @@ public final class Restore {
       List<String> sections,
       Predicate<TocEntry> mayFail,
       String... settings) {
-    return restore(archive, entries, sections, mayFail, settings);
+    var problems = new LinkedHashMap<TocEntry, RestoreErrors.Problem>();
+    for (int from = 0, to = 0; from < entries.size(); from = to) {
+      Optional<String> path = pathOf(entries.get(from));
+      while (to < entries.size() && pathOf(entries.get(to)).equals(path)) {
+        to++;
+      }
+      var session = new ArrayList<>(List.of(settings));
+      path.ifPresent(it -> session.add("-c search_path=" + it.replaceAll("[\\\\\\s]", "\\\\$0")));
+      problems.putAll(
+          restore(
+              path.isEmpty() ? archive : archive.keepingThePath(),
+              entries.subList(from, to),
+              sections,
+              mayFail,
+              session.toArray(String[]::new)));
+    }
+    return problems;
+  }
+
+  private Optional<String> pathOf(TocEntry entry) {
+    return entry.is(DATA) ? Optional.empty() : parts.supplement().operators().pathOf(entry.oid());
   }
 
   private Map<TocEntry, RestoreErrors.Problem> restore(

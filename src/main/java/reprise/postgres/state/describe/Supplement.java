@@ -2,6 +2,7 @@ package reprise.postgres.state.describe;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import reprise.postgres.connection.Database;
 import reprise.postgres.sql.text.PasswordMask;
 
@@ -15,6 +16,8 @@ import reprise.postgres.sql.text.PasswordMask;
  *     has its extension and that one's version, or else is empty.
  * @param nullable each an heir and a column that may be null there, though not in an ancestor
  * @param keyNames as {@link #keyNamesOf} gives them
+ * @param operators none before format 11
+ * @param extensionRoutines those that a site may have edited or added. There are none before format 11.
  */
 public record Supplement(
     List<Extension> extensions,
@@ -22,9 +25,23 @@ public record Supplement(
     Map<String, String> edits,
     List<List<String>> nullable,
     Map<String, String> keyNames,
-    List<InvalidIndex> invalidIndexes) {
+    List<InvalidIndex> invalidIndexes,
+    HiddenOperators operators,
+    List<ExtensionRoutine> extensionRoutines) {
   public static final Supplement NONE =
-      new Supplement(List.of(), List.of(), Map.of(), List.of(), Map.of(), List.of());
+      new Supplement(List.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), HiddenOperators.NONE, List.of());
+
+  public Supplement {
+    operators = Objects.requireNonNullElse(operators, HiddenOperators.NONE);
+    extensionRoutines = Objects.requireNonNullElse(extensionRoutines, List.of());
+  }
+
+  /**
+   * @param extension its name and version
+   * @param settings as the text of an array, or empty for none
+   * @param body a hash of its source
+   */
+  public record ExtensionRoutine(String routine, String extension, String settings, String body) {}
 
   /**
    * @param heldBack its version, or empty if that is its server's default
@@ -88,6 +105,13 @@ public record Supplement(
       ORDER BY c.oid
       """;
 
+  private static final String EXTENSION_ROUTINES =
+      """
+      SELECT p.oid::regprocedure, extname || ' ' || extversion, proconfig, hashtext(prosrc)
+      FROM pg_proc p JOIN pg_depend d ON (classid, objid) = (p.tableoid, p.oid) JOIN pg_extension e ON e.oid = refobjid
+      WHERE deptype = 'e' AND e.oid >= 16384 AND prokind IN ('f', 'p') AND (proconfig IS NOT NULL OR NOT (p.xmin = d.xmin AND d.xmin = e.xmin))
+      """;
+
   /** Names are quoted in full, since another version has other keywords. */
   public static Supplement of(Database database) {
     database.execute("SET quote_all_identifiers = on");
@@ -111,6 +135,11 @@ public record Supplement(
                     it ->
                         new InvalidIndex(
                             it.get(0), it.get(1), it.get(2), Boolean.parseBoolean(it.get(3))))
+                .toList(),
+            HiddenOperators.of(database),
+            database.rows(EXTENSION_ROUTINES).stream()
+                .filter(it -> !PasswordMask.areIn(it.get(2)))
+                .map(it -> new ExtensionRoutine(it.get(0), it.get(1), it.get(2), it.get(3)))
                 .toList());
     database.execute("SET quote_all_identifiers = off");
     return supplement;

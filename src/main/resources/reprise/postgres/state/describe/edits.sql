@@ -35,6 +35,18 @@ SELECT format('CREATE AGGREGATE pg_catalog.%I(%s) (%s)', proname, coalesce(nulli
     'INITCOND = ' || quote_literal(agginitval))), ''
 FROM site p JOIN pg_aggregate ON aggfnoid = p.oid WHERE aggkind = 'n'
 UNION ALL
+-- A new domain copies its base's default, which the base may have got only later.
+SELECT format('ALTER DOMAIN %s DROP DEFAULT', heir), '' FROM (
+  WITH RECURSIVE heirs (heir) AS (
+    SELECT oid FROM pg_type WHERE typdefault IS NOT NULL UNION SELECT oid FROM heirs JOIN pg_type ON typbasetype = heir)
+  SELECT heir::regtype FROM heirs JOIN pg_type ON oid = heir WHERE typdefault IS NULL) AS it
+UNION ALL
+-- The last releases of pg_dump 13 and 14 omit the grants on an identity's sequence if its table has none.
+SELECT format('GRANT %s ON SEQUENCE %s TO %s%s', privilege_type, s.oid::regclass, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
+  CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), ''
+FROM pg_class s JOIN pg_depend ON (classid, objid, deptype) = (s.tableoid, s.oid, 'i') JOIN pg_class t ON t.oid = refobjid, aclexplode(s.relacl)
+WHERE s.relkind = 'S' AND t.relacl IS NULL AND grantee <> s.relowner AND current_setting('server_version_num')::int < 150000
+UNION ALL
 SELECT format('UPDATE pg_cast SET castcontext = %L WHERE castsource = %L::regtype AND casttarget = %L::regtype',
   castcontext, castsource::regtype, casttarget::regtype), extension
 FROM pg_cast JOIN edited ON (catalog, id) = (tableoid, oid)
