@@ -1,4 +1,4 @@
-# An untouched clone is adopted after pg_upgrade, although the new version prints its definitions otherwise.
+# An untouched clone is adopted after pg_upgrade, although the new version prints its definitions otherwise and drops an invalid index.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_clones.sh"
 archiving_servers; accounts
 setup <<'SQL'
@@ -29,7 +29,9 @@ CREATE TRIGGER pass BEFORE UPDATE ON sale FOR EACH ROW WHEN (new.kind IN ('a', '
 CREATE AGGREGATE total (int) (sfunc = int4pl, stype = int);
 CREATE PUBLICATION accounts FOR TABLE account;
 ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC;
+CREATE TABLE parcel (code int); INSERT INTO parcel VALUES (7), (7);
 SQL
+! q "$DIRECT" -c 'CREATE UNIQUE INDEX CONCURRENTLY ON shop.parcel (code)' 2>/dev/null || fail "set-up: the index is valid"
 backup; start_without_copy; work; stop
 recover lsn "$(recover_to lsn)"
 upgrade; adopt

@@ -87,7 +87,7 @@ public final class Exchange {
   public enum Flag {
     /** Its text is not UTF-8. */
     FOREIGN_TEXT,
-    /** The client prepared it under a name. */
+    /** The client prepared it under a name, or it failed as one whose result has changed since. */
     PREPARED,
     /** It ran under REPEATABLE READ or SERIALIZABLE. */
     ONE_SNAPSHOT,

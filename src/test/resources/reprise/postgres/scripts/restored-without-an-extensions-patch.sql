@@ -5,5 +5,6 @@ CREATE FUNCTION slug(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)'; ALTE
 \clients 1 1
 SELECT slug('A')
 \expect inconclusive
+\counts mismatches=1
 \says
 slug

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.pgwire.Fields;
+import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.connection.Pipe;
@@ -617,6 +618,7 @@ public final class ProbedExecution {
   }
 
   private Pipe.Listener results(OutgoingMessage piece, boolean probed) {
+    recorder.sqlMade.follow(tokens());
     if (!sessionLog.transaction.isAborted() && recorder.namesWhatMessagesMade(tokens())) {
       recorder.sessionLog.gap(
           "a client's SQL named a statement or portal that it had made with Parse or Bind");
@@ -723,6 +725,9 @@ public final class ProbedExecution {
       exchange.set(Exchange.Flag.ABANDONED, true);
     }
     Outcome outcome = ResultDigest.failure(error, micros());
+    transcript.stale =
+        outcome.sqlState().equals("0A000")
+            && "RevalidateCachedQuery".equals(((Backend.Report) Backend.parse(error)).fields().get('R'));
     if (bound && executed && shape.mayCommit() && !sessionLog.inBlock) {
       // The server skips the probe that would tell.
       requireSameTransaction(outcome.sqlState().equals(MAY_NOT_COMMIT));

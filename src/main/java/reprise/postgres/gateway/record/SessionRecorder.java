@@ -114,6 +114,8 @@ public final class SessionRecorder {
   private long process;
   private boolean flushed;
 
+  final SqlMadeNames sqlMade = new SqlMadeNames();
+
   private boolean timeoutKnown;
   private boolean sawTheEnd;
 
@@ -244,7 +246,9 @@ public final class SessionRecorder {
   }
 
   void notePrepare(String text) {
-    sequenceResets.prepared(Tokens.of(text));
+    Tokens sql = Tokens.of(text);
+    sequenceResets.prepared(sql);
+    sqlMade.follow(sql);
     preparedIsQuoted |= SimpleQuery.mayBeQuotedAtCommit(text, recording.hazards);
     preparedAnswers |= SimpleQuery.mayWriteTo(text, recording.hazards.answering());
   }
@@ -689,6 +693,10 @@ public final class SessionRecorder {
   }
 
   private void close(OutgoingMessage piece, Frontend.Close close) {
+    boolean ofAMessage = close.portal() ? isPortal(close.name()) : statement(close.name()) != null;
+    if (!ofAMessage && sqlMade.has(close)) {
+      sessionLog.gap("a client's message closed what it had made with DECLARE or PREPARE");
+    }
     if (!close.portal()) {
       probes.closed(close.name());
     }

@@ -42,6 +42,9 @@ public final class Transcript {
   private @Nullable CopyIn copied;
   private @Nullable PortalNames portals;
 
+  /** Whether the server refused it because its result had changed since it was prepared. */
+  boolean stale;
+
   public Transcript(ParsedStatement prepared, StatementShapes.Shape shape) {
     this.prepared = prepared;
     this.shape = shape;
@@ -131,7 +134,7 @@ public final class Transcript {
             ? OutcomeBuilder.failed(outcome.sqlState(), "", outcome.micros())
             : outcome;
     exchange.set(Exchange.Flag.FOREIGN_TEXT, prepared.sql.foreign());
-    exchange.set(Exchange.Flag.PREPARED, prepared.named);
+    exchange.set(Exchange.Flag.PREPARED, prepared.named || stale);
     exchange.set(Exchange.Flag.NEWLY_PREPARED, prepared.named && !prepared.recorded);
     exchange.set(
         Exchange.Flag.EXTENDED,

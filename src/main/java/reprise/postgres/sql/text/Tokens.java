@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reprise.sqltext.Lexer;
 import reprise.sqltext.StringLiterals;
@@ -17,6 +18,12 @@ public record Tokens(List<Token> list) {
   public static final Set<String> BEFORE_COMMAND = words("; begin then else loop");
 
   private static final Set<String> AFTER_EXPRESSION = words("; loop");
+
+  /** The built-in functions and schemas that are looked for. No keyword is among them. */
+  private static final Pattern QUOTABLE =
+      Pattern.compile(
+          "now|(next|set|curr|last)val|format|current_setting|(pg|lo|has|set)_\\w+");
+
   private static final int MAX_NAME = 63;
   private static final int MAX_WRAPS = 64;
 
@@ -66,14 +73,27 @@ public record Tokens(List<Token> list) {
   /** Whether these keywords or symbols start at the index. */
   public boolean is(int index, String... words) {
     for (int i = 0; i < words.length; i++) {
-      if (index < 0 || index + i >= size() || !get(index + i).is(words[i])) {
+      if (index < 0 || index + i >= size() || !spells(get(index + i), words[i])) {
         return false;
       }
     }
     return true;
   }
 
+  /** Quotes change nothing about a name that is no keyword. */
+  private static boolean spells(Token token, String word) {
+    return token.is(word)
+        || (token.kind() == Token.Kind.QUOTED_NAME
+            && token.end() - token.start() == word.length() + 2
+            && token.name().equals(word)
+            && QUOTABLE.matcher(word).matches());
+  }
+
   public boolean isAny(int index, Set<String> words) {
+    if (is(index, Token.Kind.QUOTED_NAME)) {
+      String name = get(index).name();
+      return words.contains(name) && QUOTABLE.matcher(name).matches();
+    }
     return (is(index, Token.Kind.WORD) || is(index, Token.Kind.SYMBOL))
         && words.contains(get(index).name());
   }

@@ -1,5 +1,7 @@
 package reprise.postgres.state.advance;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +45,17 @@ final class ReprintedDefinitions {
 
   /** In words, the first object that both have, and define otherwise. */
   static Optional<String> difference(Catalog production, Database clone) {
+    Catalog cloned = Catalog.read(clone);
     Map<String, List<String>> there = of(production);
-    Map<String, List<String>> here = of(Catalog.read(clone));
+    Map<String, List<String>> here = of(cloned);
+    // pg_upgrade drops invalid indexes. The outline shows the loss of any other.
+    Map<String, List<String>> uniques = uniquesOf(production);
+    uniquesOf(cloned)
+        .forEach(
+            (table, own) -> {
+              own.removeAll(uniques.getOrDefault(table, List.of()));
+              requireNonNull(here.get(table)).addAll(own);
+            });
     clone.column(OF_EXTENSIONS).forEach(name -> here.remove(History.unquoted(name)));
     return here.keySet().stream()
         .filter(name -> there.containsKey(name) && !there.get(name).equals(here.get(name)))
@@ -56,7 +67,6 @@ final class ReprintedDefinitions {
     var all = new TreeMap<String, List<String>>();
     for (Catalog.Relation table : catalog.relations()) {
       var parts = new ArrayList<>(List.of(table.onAccess(), table.checks(), "KEY " + table.key()));
-      parts.addAll(table.uniques());
       // Versions differ in which of these a partition shows as its own.
       if (table.ancestors().isEmpty()) {
         table.triggers().forEach(it -> parts.add(it.definition()));
@@ -78,6 +88,12 @@ final class ReprintedDefinitions {
       add(all, "the sequence " + it.qualified(), Stream.of(it.increment() + " " + it.cached()));
     }
     all.values().forEach(parts -> parts.sort(null));
+    return all;
+  }
+
+  private static Map<String, List<String>> uniquesOf(Catalog catalog) {
+    var all = new TreeMap<String, List<String>>();
+    catalog.relations().forEach(it -> add(all, "the table " + it.qualified(), it.uniques().stream()));
     return all;
   }
 
