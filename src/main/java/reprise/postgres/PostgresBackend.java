@@ -8,7 +8,6 @@ import reprise.capture.CaptureSource;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.GatewayPeers;
 import reprise.gateway.Incarnation;
-import reprise.gateway.Seat;
 import reprise.postgres.capture.lifecycle.Production;
 import reprise.postgres.capture.production.Target;
 import reprise.postgres.capture.roster.Enrolment;
@@ -45,8 +44,6 @@ public final class PostgresBackend {
       Env env, Cluster cluster, Node node, RpcServer control) {
     Node.Side side = Objects.requireNonNull(node.side());
     ServerUrl url = ServerUrl.of(cluster, side);
-    // A life that joins a capture later takes another.
-    var seat = new Seat(cluster.nodes(Node.Role.GATEWAY, side).indexOf(node));
     boolean production = side == Node.Side.PRODUCTION;
     Vault vault = Vaults.connect(env, cluster);
     Incarnation incarnation = Incarnation.begin(env, node);
@@ -56,7 +53,6 @@ public final class PostgresBackend {
             production ? workerLoops(env) : List.of(env),
             url,
             incarnation,
-            seat,
             vault,
             () ->
                 production

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import reprise.gateway.Seat;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.pgwire.Startup;
@@ -141,8 +142,19 @@ public final class GatewayControl {
   /** {@code values} are by their sequence's OID. */
   public record Drawn(String folder, Map<Long, Long> values) {}
 
-  /** {@code rehearsal} is like the start that will follow. */
-  public record Survey(Hints hints, Hazards hazards, Start rehearsal) {}
+  /**
+   * @param rehearsal like the start that will follow
+   * @param seat the gateway's in that capture. Its own cluster.toml may be older than the others'.
+   */
+  public record Survey(Hints hints, Hazards hazards, Start rehearsal, Seat seat) {
+    public Survey(Hints hints, Hazards hazards, Start rehearsal) {
+      this(hints, hazards, rehearsal, new Seat(0));
+    }
+
+    public Survey forSeat(int number) {
+      return new Survey(hints, hazards, rehearsal, new Seat(number));
+    }
+  }
 
   /**
    * @param clock a reading of the server's, from before this was sent

@@ -158,23 +158,24 @@ final class BypassCheck {
 
   private void judgeUnlogged(boolean madeAny) {
     // Another access method has records of its own, which the trail passes over.
+    List<List<String>> now =
+        database.rows(
+            """
+            SELECT format('%I.%I', nspname, relname), c.oid, relpersistence
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE relkind = 'r' AND relpersistence <> 't' AND (relpersistence = 'u'
+              OR relam <> (SELECT oid FROM pg_am WHERE amname = 'heap'))
+            """);
     List<ContentDigests.Source> unlogged =
-        database
-            .rows(
-                """
-                SELECT format('%I.%I', nspname, relname), c.oid
-                FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                WHERE relkind = 'r' AND relpersistence <> 't' AND (relpersistence = 'u'
-                  OR relam <> (SELECT oid FROM pg_am WHERE amname = 'heap'))
-                """)
-            .stream()
+        now.stream()
             .map(
                 row ->
                     new ContentDigests.Source(row.get(0), row.get(0), Long.parseLong(row.get(1))))
             .toList();
-    Stream<String> names =
-        Stream.concat(
-            unlogged.stream().map(ContentDigests.Source::name), surroundings.unlogged().stream());
+    // A table that is unlogged only now is from after the window.
+    List<String> others =
+        now.stream().filter(it -> !it.getLast().equals("u")).map(List::getFirst).toList();
+    Stream<String> names = Stream.concat(others.stream(), surroundings.unlogged().stream());
     String name = names.findFirst().orElse(madeAny ? "an unlogged table that is gone" : null);
     if (name != null) {
       // The log does not tell an autovacuum's analysis from a transaction that did more.
@@ -182,8 +183,7 @@ final class BypassCheck {
         traceless.or(analyses);
       }
       // The order has followed only the tables that were unlogged at the capture's ends.
-      boolean followed =
-          !madeAny && unlogged.stream().allMatch(it -> surroundings.unlogged().contains(it.name()));
+      boolean followed = !madeAny && others.isEmpty();
       search(
           traceless,
           unlogged,

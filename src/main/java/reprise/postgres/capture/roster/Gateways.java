@@ -148,7 +148,11 @@ public final class Gateways {
 
   /** Returns once the gateways have asked their sessions, or have taken too long over it. */
   public void survey(GatewayControl.Survey survey) {
-    all(GatewayControl.SURVEY, survey);
+    List<String> names = List.copyOf(clients.keySet());
+    all(
+        (name, client) ->
+            client.callPatiently(
+                GatewayControl.SURVEY, survey.forSeat(names.indexOf(name)), patience));
     long began = System.nanoTime();
     while (all(GatewayControl.UNSURVEYED, Done.DONE).stream().anyMatch(left -> left > 0)
         && System.nanoTime() - began < SURVEY.toNanos()) {

@@ -63,7 +63,6 @@ public final class Proxy implements FrontDoor.Service {
   private final ServerUrl url;
   private final Dialer dialer;
   private final Incarnation incarnation;
-  private final Seat seat;
   private final Vault vault;
   private final CapturedDatabase captured;
   private final Supplier<CompletableFuture<String>> database;
@@ -112,13 +111,11 @@ public final class Proxy implements FrontDoor.Service {
       List<Env> loops,
       ServerUrl url,
       Incarnation incarnation,
-      Seat seat,
       Vault vault,
       Supplier<CompletableFuture<String>> database) {
     this.env = env;
     this.url = url;
     this.incarnation = incarnation;
-    this.seat = seat;
     this.vault = vault;
     this.database = database;
     dialer = new Dialer(env, url);
@@ -311,7 +308,7 @@ public final class Proxy implements FrontDoor.Service {
   private void rehearse(GatewayControl.Survey next) {
     var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");
     writer.discard();
-    shareOut(new Recording.Shared(next, writer.clock, seat), writer, Worker::survey);
+    shareOut(new Recording.Shared(next, writer.clock, next.seat()), writer, Worker::survey);
   }
 
   private CompletableFuture<Long> unsurveyed() {
@@ -420,10 +417,11 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private Done recordEarly(GatewayControl.Start start) {
-    return begin(start, seat);
+    return begin(start, null);
   }
 
-  private Done begin(GatewayControl.Start start, Seat taken) {
+  /** {@code taken} is null for the seat that the start has given it. */
+  private Done begin(GatewayControl.Start start, @Nullable Seat taken) {
     requireNoOther(start.folder());
     if (survey == null) {
       throw Failure.failed(Failure.Code.HOLD_FAILED, GatewayControl.LAPSED);
@@ -431,7 +429,9 @@ public final class Proxy implements FrontDoor.Service {
     if (recording == null) {
       LOG.info("recording into {}", start.folder());
       recording = new RawWriter(env, vault, start, stream(start.folder()));
-      shared = new Recording.Shared(survey, recording.clock, taken);
+      shared =
+          new Recording.Shared(
+              survey, recording.clock, Objects.requireNonNullElse(taken, survey.seat()));
       shareOut(shared, recording, Worker::record);
       keepTellingDraws(recording);
       watchForMissedStop(recording, new Lease(env, vault, start.folder()));

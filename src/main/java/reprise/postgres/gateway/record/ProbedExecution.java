@@ -5,8 +5,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
-import reprise.pgwire.Fields;
 import reprise.pgwire.Backend;
+import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.connection.Pipe;
@@ -727,7 +727,8 @@ public final class ProbedExecution {
     Outcome outcome = ResultDigest.failure(error, micros());
     transcript.stale =
         outcome.sqlState().equals("0A000")
-            && "RevalidateCachedQuery".equals(((Backend.Report) Backend.parse(error)).fields().get('R'));
+            && "RevalidateCachedQuery"
+                .equals(((Backend.Report) Backend.parse(error)).fields().get('R'));
     if (bound && executed && shape.mayCommit() && !sessionLog.inBlock) {
       // The server skips the probe that would tell.
       requireSameTransaction(outcome.sqlState().equals(MAY_NOT_COMMIT));

@@ -5,7 +5,9 @@ import java.util.SequencedSet;
 import reprise.pgwire.Frontend;
 import reprise.postgres.sql.text.Tokens;
 
-/** A session's latest names from DECLARE and PREPARE. A replay repeats no message that closes one. */
+/**
+ * A session's latest names from DECLARE and PREPARE. A replay repeats no message that closes one.
+ */
 final class SqlMadeNames {
   private static final int MOST = 256;
 

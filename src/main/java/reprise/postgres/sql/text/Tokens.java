@@ -21,8 +21,7 @@ public record Tokens(List<Token> list) {
 
   /** The built-in functions and schemas that are looked for. No keyword is among them. */
   private static final Pattern QUOTABLE =
-      Pattern.compile(
-          "now|(next|set|curr|last)val|format|current_setting|(pg|lo|has|set)_\\w+");
+      Pattern.compile("now|(next|set|curr|last)val|format|current_setting|(pg|lo|has|set)_\\w+");
 
   private static final int MAX_NAME = 63;
   private static final int MAX_WRAPS = 64;

@@ -93,7 +93,9 @@ final class ReprintedDefinitions {
 
   private static Map<String, List<String>> uniquesOf(Catalog catalog) {
     var all = new TreeMap<String, List<String>>();
-    catalog.relations().forEach(it -> add(all, "the table " + it.qualified(), it.uniques().stream()));
+    catalog
+        .relations()
+        .forEach(it -> add(all, "the table " + it.qualified(), it.uniques().stream()));
     return all;
   }
 

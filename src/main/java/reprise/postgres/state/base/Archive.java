@@ -94,13 +94,15 @@ public record Archive(int count, IntFunction<byte[]> parts) {
 
   /** The same dump, whose restore keeps the search path that its session begins with. */
   Archive keepingThePath() {
-    return new Archive(count, part -> part > 0 ? parts.apply(part) : keepingThePath(parts.apply(0)));
+    return new Archive(
+        count, part -> part > 0 ? parts.apply(part) : keepingThePath(parts.apply(0)));
   }
 
   /** The command is among the dump's first entries, and its length is stored. */
   private static byte[] keepingThePath(byte[] first) {
     String emptying = "SELECT pg_catalog.set_config('search_path', '', false);";
-    String padded = "RESET search_path;".concat(" ".repeat(emptying.length())).substring(0, emptying.length());
+    String padded =
+        "RESET search_path;".concat(" ".repeat(emptying.length())).substring(0, emptying.length());
     return new String(first, ISO_8859_1)
         .replaceFirst(Pattern.quote(emptying), padded)
         .getBytes(ISO_8859_1);

@@ -38,7 +38,13 @@ public final class LiftedChecks {
       """;
 
   private record Check(
-      String alter, String name, String definition, String comment, String target, String owner, long oid) {}
+      String alter,
+      String name,
+      String definition,
+      String comment,
+      String target,
+      String owner,
+      long oid) {}
 
   private final Database database;
   private final HiddenOperators operators;
@@ -52,7 +58,14 @@ public final class LiftedChecks {
       before = lifted.size();
       for (List<String> row : database.rows(query)) {
         var check =
-            new Check(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4), row.get(5), Long.parseLong(row.get(6)));
+            new Check(
+                row.get(0),
+                row.get(1),
+                row.get(2),
+                row.get(3),
+                row.get(4),
+                row.get(5),
+                Long.parseLong(row.get(6)));
         if (definitions.test(check.definition)) {
           database.execute(check.alter + " DROP CONSTRAINT " + check.name);
           lifted.add(check);

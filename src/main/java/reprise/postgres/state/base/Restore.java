@@ -184,8 +184,10 @@ public final class Restore {
     if (fingerprint == null) {
       return List.of();
     }
-    var all = new ArrayList<>(
-        fingerprint.differencesIn(database, "SELECT to_regprocedure(routine) FROM reprise.cut_off"));
+    var all =
+        new ArrayList<>(
+            fingerprint.differencesIn(
+                database, "SELECT to_regprocedure(routine) FROM reprise.cut_off"));
     if (fingerprint.version() != database.number("SHOW server_version_num") / 10_000) {
       all.addAll(repairs.otherBodies());
     }

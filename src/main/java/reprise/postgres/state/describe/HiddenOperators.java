@@ -12,7 +12,8 @@ import reprise.postgres.connection.Database;
  * path they fail to parse, or take another operator, such as text's for citext.
  *
  * @param schemas by OID. They are empty where one has a lesser user's overload of a built-in
- *     operator or of a routine that it calls, which would then run with the rights of the definition's owner.
+ *     operator or of a routine that it calls, which would then run with the rights of the
+ *     definition's owner.
  */
 public record HiddenOperators(Map<Long, String> schemas) {
   static final HiddenOperators NONE = new HiddenOperators(Map.of());

@@ -17,7 +17,8 @@ import reprise.postgres.sql.text.PasswordMask;
  * @param nullable each an heir and a column that may be null there, though not in an ancestor
  * @param keyNames as {@link #keyNamesOf} gives them
  * @param operators none before format 11
- * @param extensionRoutines those that a site may have edited or added. There are none before format 11.
+ * @param extensionRoutines those that a site may have edited or added. There are none before format
+ *     11.
  */
 public record Supplement(
     List<Extension> extensions,
@@ -29,7 +30,15 @@ public record Supplement(
     HiddenOperators operators,
     List<ExtensionRoutine> extensionRoutines) {
   public static final Supplement NONE =
-      new Supplement(List.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), HiddenOperators.NONE, List.of());
+      new Supplement(
+          List.of(),
+          List.of(),
+          Map.of(),
+          List.of(),
+          Map.of(),
+          List.of(),
+          HiddenOperators.NONE,
+          List.of());
 
   public Supplement {
     operators = Objects.requireNonNullElse(operators, HiddenOperators.NONE);

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import reprise.capture.StreamWriter;
 import reprise.gateway.GatewayPeers;
 import reprise.gateway.Incarnation;
-import reprise.gateway.Seat;
 import reprise.host.TestHosts;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.raw.GatewayControl;
@@ -75,8 +74,7 @@ public class ProxyTest {
           () -> {
             var control = new RpcServer(env);
             var url = ServerUrl.parse("postgresql://localhost");
-            new Proxy(
-                    env, List.of(env), url, new Incarnation("gateway.1"), new Seat(0), vault, null)
+            new Proxy(env, List.of(env), url, new Incarnation("gateway.1"), vault, null)
                 .answer(
                     control,
                     new GatewayPeers(
