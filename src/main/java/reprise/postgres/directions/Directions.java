@@ -126,7 +126,11 @@ public final class Directions {
     /** It runs code that cannot be read, which may drop prepared statements. */
     MAY_DEALLOCATE,
     /** Its last try is undone even if it succeeds: production's found nothing to do. */
-    NEVER_STAYS
+    NEVER_STAYS,
+    /**
+     * Its failure frees a sequence's lock, which a failure behind the {@link #GUARD} would keep.
+     */
+    FREES_SEQUENCES
   }
 
   /** What a step has to do with writes that raced with commits in production. */

@@ -499,6 +499,9 @@ public final class Action {
     if (footprint.effects.isOpaque()) {
       directions.flags.add(Directions.Flag.MAY_DEALLOCATE);
     }
+    if (freesSequences()) {
+      directions.flags.add(Directions.Flag.FREES_SEQUENCES);
+    }
     if (hasAgedTypes()) {
       directions.flags.add(Directions.Flag.AGED_TYPES);
     }
@@ -537,6 +540,22 @@ public final class Action {
     step.arguments = secret ? blankArguments() : call.arguments;
     step.outcome = call.outcome;
     step.reads = footprint.actual.reads;
+  }
+
+  /** A sequence's lock belongs to the whole transaction, whatever savepoint it was taken under. */
+  private boolean freesSequences() {
+    return failed
+        && !tooLate
+        && transaction.doomed
+        && transaction.block
+        && savepoint.equals(Directions.GUARD)
+        && transaction.actions.stream()
+            .map(it -> it.footprint.effects)
+            .anyMatch(
+                it ->
+                    it.isOpaque()
+                        || it.generation.peeksAtSequences
+                        || it.generation.values.stream().anyMatch(v -> !v.sequence().isEmpty()));
   }
 
   private boolean hasAgedTypes() {

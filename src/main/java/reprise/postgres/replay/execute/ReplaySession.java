@@ -433,6 +433,11 @@ final class ReplaySession implements ReplayBackend.Session {
         outcome = matched != null ? matched : outcome;
         boolean more = directions.action == Directions.Action.TRY;
         matched = more && outcome.sameResultAs(expected) ? outcome : null;
+        if (matched != null && directions.is(Directions.Flag.FREES_SEQUENCES)) {
+          // No further try needs its snapshot.
+          Outcome found = matched;
+          return setUp(link, List.of(Sender.FREE_ALL)).thenApply(_ -> found);
+        }
       }
       case APPLY -> RowFunctions.requireSuccess(outcome);
       case SKIP -> outcome = Untested.because("this statement is not replayed");

@@ -31,6 +31,9 @@ import reprise.postgres.sql.text.Verb;
 public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions directions) {
   private static final Pipe.Listener UNHEARD = _ -> {};
 
+  /** Frees all of a transaction's locks, and leaves the session in a block. */
+  static final String FREE_ALL = "ROLLBACK AND CHAIN";
+
   private static final String SAVEPOINT = "SAVEPOINT reprise_try";
   private static final String RELEASE = "RELEASE reprise_try";
 
@@ -199,6 +202,10 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
           default -> false;
         };
     if (concludes && work.expected().failed()) {
+      if (directions.is(Directions.Flag.FREES_SEQUENCES)) {
+        link.sync(UNHEARD);
+        link.send(FREE_ALL, List.of(), UNHEARD);
+      }
       link.send(FAIL, List.of(), directions.action == Directions.Action.FAIL ? answer : UNHEARD);
     }
   }
