@@ -8,8 +8,8 @@
 
 **Fix.** It also records them as a session's records end. They are ordered ahead of the open transaction, which is rolled back anyway, since nothing after the last snapshot is replayed. An idle session is greeted after the start, if it has a statement that no session in its state has spoken for.
 
-**Left.** An idle session that may hold advisory locks is not greeted, since that would put other sessions' locks in doubt.
+**Advisory locks.** The greeting of an idle session that may hold some would put other sessions' locks in doubt, so its statements at first stayed unchecked. They are now recorded under another ID, as a session with the same settings and no locks that leaves at once.
 
 **Cost.** A replay connects those idle sessions too, which for a pool is about one for each of a gateway's loops.
 
-**Test.** `judging/unrun-statement-of-a-session-that-stalls`.
+**Tests.** `judging/unrun-statement-of-a-session-that-stalls` and `judging/unrun-statement-of-an-idle-lock-holder`.

@@ -101,8 +101,6 @@ class ResumingIT {
     JsonNode result = rig.expectConsistent(rig.replay(mixed, "--resume"));
 
     assertThat(result.get("attempts").asInt()).isEqualTo(3);
-    assertThat(result.get("reason").asString())
-        .containsPattern("requests 1 to \\d+ wrote were never compared");
     for (String count : List.of("requests", "reads_compared", "undecidable", "final_state")) {
       assertThat(result.get(count)).as(count).isEqualTo(undisturbed.get(count));
     }
@@ -227,6 +225,35 @@ class ResumingIT {
 
     assertThat(rig.replay(capture, "--resume").expect(4).json().get("reason").asString())
         .contains("other rows than production's in public.t:");
+  }
+
+  /** The lost attempt has written the row before the cut, and again behind it. */
+  @Test
+  void rowsThatCannotBeComparedAreWrittenAgain() throws Exception {
+    rig.reset(
+        "CREATE TABLE marker (); CREATE TABLE log (n int); CREATE TABLE t (id int PRIMARY KEY, n"
+            + " int)");
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect();
+                  Connection open = rig.connect()) {
+                Rig.execute(client, "INSERT INTO t VALUES (1, 1)");
+                Rig.execute(open, "BEGIN");
+                Rig.execute(open, "INSERT INTO log VALUES (1)");
+                Rig.execute(client, "UPDATE t SET n = n + 1");
+                Rig.execute(client, "TABLE marker");
+                Rig.execute(open, "COMMIT");
+              }
+            });
+    replayUpToMarker(capture);
+    rig.test.crash();
+    rig.test.startAgain();
+
+    JsonNode result = rig.expectConsistent(rig.replay(capture, "--resume"));
+
+    assertThat(result.get("attempts").asInt()).isEqualTo(2);
+    assertThat(result.get("reason").asString()).doesNotContain("went on from production's rows");
   }
 
   private static void replayUpToMarker(String capture) {

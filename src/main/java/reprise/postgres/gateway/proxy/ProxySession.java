@@ -531,7 +531,15 @@ final class ProxySession {
   private void speakForStatements(Recording recording) {
     if (login != null
         && isIdleOutside(recording)
-        && SessionOpening.hasNewStatements(recording, known, login, handshake.process(), memory)) {
+        && SessionOpening.hasNewStatements(recording, known, login, memory)
+        && !SessionOpening.speakByProxy(
+            recording,
+            known,
+            login,
+            handshake.process(),
+            recording.seat.mark(client.session()),
+            memory,
+            worker.earlier())) {
       greet(recording, login);
     }
   }

@@ -23,6 +23,9 @@ public final class SessionOpening {
   /** A cancel or a timeout may fail the question. */
   private static final int MAX_TRIES = 5;
 
+  /** Marks the ID under which an idle session's statements are recorded without it. */
+  private static final long PROXY = Exchange.EARLY_SESSION >> 2;
+
   private final SessionRecorder recorder;
   private final KnownState known;
   private final SessionState login;
@@ -88,24 +91,51 @@ public final class SessionOpening {
     record(KnownState.AT_LOGIN);
   }
 
-  /**
-   * Whether an idle session has prepared statements that no other has spoken for. One that may hold
-   * advisory locks is left out, since its greeting would put others' in doubt.
-   */
+  /** Whether an idle session has prepared statements that no other has spoken for. */
   public static boolean hasNewStatements(
-      Recording recording,
-      KnownState known,
-      SessionState login,
-      int process,
-      SessionMemory memory) {
+      Recording recording, KnownState known, SessionState login, SessionMemory memory) {
     Probes.Held held = known.held();
     return held != null
         && !held.hidden()
-        && !recording.advisoryLockers.contains(process)
         && UnrunStatements.hasNew(
             recording,
             memory.namedStatements(),
             UnrunStatements.hashOf(login.user(), startupOf(login, held), held.settings()));
+  }
+
+  /**
+   * The greeting of a session that may hold advisory locks would put others' in doubt. So a proxy
+   * with its settings and no locks speaks for its statements, and leaves at once.
+   *
+   * @return false if it holds none, and can speak for itself
+   */
+  public static boolean speakByProxy(
+      Recording recording,
+      KnownState known,
+      SessionState login,
+      int process,
+      long session,
+      SessionMemory memory,
+      EarlierStatements earlier) {
+    Probes.Held held = known.held();
+    if (held == null || !recording.advisoryLockers.contains(process)) {
+      return false;
+    }
+    var state =
+        new SessionState(login.user(), startupOf(login, held), held.settings(), List.of(), false);
+    List<ParsedStatement> statements = List.copyOf(memory.namedStatements());
+    Runnable speak =
+        () -> {
+          var log = new SessionLog(recording, session | PROXY, () -> null);
+          Exchange greeting = log.newExchange(Exchange.Type.HELLO);
+          greeting.arguments = List.of(SessionState.CODEC.encode(state));
+          log.append(greeting);
+          log.unrun.addEarlier(statements, state, earlier);
+          log.terminating();
+          log.close(true);
+        };
+    Futures.detach(recording.env, earlier.read(statements).thenRunAsync(speak, recording.env));
+    return true;
   }
 
   private static Map<String, String> startupOf(SessionState login, Probes.Held held) {

@@ -71,7 +71,7 @@ public final class DefaultSettings {
     this.test = test;
     production = beginning.moment().catalog();
     testServer = ServerSettings.of(database.url());
-    custom = CustomSettings.of(database, production);
+    custom = CustomSettings.of(database, production, beginning.shell().extensionSettings());
     boolean superuser = database.isSuperuser();
     restricted = superuser ? List.of() : database.column(RESTRICTED);
     borrows = role -> !superuser && !role.equals(test.user()) && database.mayActAs(role);

@@ -25,28 +25,51 @@ public record ResultReach(Set<String> names, @Nullable String dynamic) {
 
   private static final String KINDS = "routine|operator|rule|policy|row security|cast|text search";
 
+  /** The words of code that asks about rights, or that may catch a denial. */
+  private static final Set<String> OF_RIGHTS =
+      Tokens.words(
+          "pg_has_role has_table_privilege has_column_privilege has_any_column_privilege"
+              + " has_sequence_privilege has_function_privilege has_schema_privilege"
+              + " has_database_privilege insufficient_privilege 42501 others");
+
   static ResultReach of(AsRestored restored) {
     return of(
         restored, ChangeReach.changes(restored).filter(ResultReach::shapes).map(Definition::name));
   }
 
   /**
-   * The same for what is no code: types, inheritance, and whom row security holds to what.
+   * The same for what is no code: types, inheritance, and who may see or do what.
    *
    * @param otherUsers whether the capture's users differ from production's
    */
   static ResultReach ofData(AsRestored restored, boolean otherUsers) {
     Set<String> retyped =
         restored.replaced().only("type").all().stream().map(Definition::name).collect(toSet());
+    boolean otherRights = otherUsers || hasOtherRoles(restored);
     Stream<Definition> changes =
         Stream.of(
                 restored.replaced().only("column|type|parent").all().stream(),
                 restored.changed().only("parent").all().stream(),
                 restored.definitions.only("column").all().stream().filter(it -> it.mayUse(retyped)),
-                restored.definitions.only("row security").all().stream()
-                    .filter(_ -> otherUsers || hasOtherRoles(restored)))
+                restored.definitions.all().stream()
+                    .filter(
+                        it ->
+                            it.kind().equals("row security")
+                                || (shapes(it) && it.mayUse(OF_RIGHTS)))
+                    .filter(_ -> otherRights))
             .flatMap(it -> it);
     return of(restored, changes.flatMap(ChangeReach::leads).map(Definition::name));
+  }
+
+  /** What leads to SQL that is not analysed: dynamic SQL, and rules other than views'. */
+  static ResultReach ofUnreadable(AsRestored restored) {
+    return of(
+        restored,
+        Stream.concat(
+            Stream.of(ChangeReach.EXECUTE),
+            restored.definitions.only("rule").all().stream()
+                .filter(it -> !it.id().endsWith(".\"_RETURN\""))
+                .map(Definition::name)));
   }
 
   /** A view is read as its owner, and a table's owner passes its policies. */

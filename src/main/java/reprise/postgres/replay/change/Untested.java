@@ -45,6 +45,7 @@ public record Untested(
     boolean demotesUser,
     ResultReach results,
     ResultReach data,
+    ResultReach unreadable,
     List<String> settings,
     ComputedColumns computedColumns,
     @Nullable UpgradeReach upgrade,
@@ -60,6 +61,7 @@ public record Untested(
           false,
           ResultReach.NONE,
           ResultReach.NONE,
+          ResultReach.NONE,
           List.of(),
           ComputedColumns.NONE,
           null,
@@ -72,6 +74,7 @@ public record Untested(
   public Untested {
     results = Objects.requireNonNullElse(results, new ResultReach(computing, null));
     data = Objects.requireNonNullElse(data, ResultReach.NONE);
+    unreadable = Objects.requireNonNullElse(unreadable, ResultReach.NONE);
     defining = Objects.requireNonNullElse(defining, DefiningCode.NONE);
     edition = Objects.requireNonNullElse(edition, "");
     settings = Objects.requireNonNullElse(settings, List.of());
@@ -104,6 +107,7 @@ public record Untested(
             restored,
             changes.stream().anyMatch(it -> it.kind() == Deviation.Kind.RIGHTS)
                 || !users.changedRoles(List.copyOf(users.names)).isEmpty()),
+        ResultReach.ofUnreadable(restored),
         changes.stream().filter(Deviation::altersResults).map(Deviation::detail).toList(),
         ComputedColumns.of(
             restored.definitions.only("rule").all().stream()
@@ -147,6 +151,11 @@ public record Untested(
   /** A change of types, inheritance or roles that may shape a statement's result. */
   public Optional<String> dataBehindResult(String statement) {
     return data.from(statement).map(this::meets);
+  }
+
+  /** Whether a statement's result may come from dynamic SQL or a rule. */
+  public boolean runsUnreadableSql(String statement) {
+    return unreadable.from(statement).isPresent();
   }
 
   /** The versions and settings that may shape a statement's result. */

@@ -139,6 +139,11 @@ public final class Users {
   public List<Deviation> differences() {
     var differences = new ArrayList<Deviation>();
     for (Role now : Role.all(server)) {
+      for (String role : gainedRoles(now)) {
+        differences.add(
+            new Deviation(
+                Deviation.Kind.RIGHTS, now.name(), now.name() + " is a member of " + role));
+      }
       captured.stream()
           .filter(role -> role.name().equals(now.name()))
           .flatMap(role -> now.attributes().stream().filter(it -> !role.attributes().contains(it)))
@@ -159,6 +164,26 @@ public final class Users {
                         lost.get(0),
                         lost.get(0) + " is no member of " + lost.get(1))));
     return differences;
+  }
+
+  /**
+   * The test URL's user is given others' roles for the replay's sake. A role that production lacks
+   * has no rights in a restore, unless the server comes with it.
+   */
+  private List<String> gainedRoles(Role now) {
+    if (now.name().equals(server.url().user()) || now.attributes().contains("SUPERUSER")) {
+      return List.of();
+    }
+    Predicate<String> hasRights =
+        role ->
+            role.startsWith("pg_")
+                || properties.accounts().stream().anyMatch(it -> it.name().equals(role));
+    return captured.stream()
+        .filter(it -> it.name().equals(now.name()))
+        .flatMap(before -> now.memberOf().stream().filter(it -> !before.memberOf().contains(it)))
+        .filter(hasRights)
+        .sorted()
+        .toList();
   }
 
   /** Those that the test URL's user may take. */

@@ -69,10 +69,12 @@ public record ExcusedAnswer(
   /**
    * What a server tells of itself differs after any change, and is accepted for just that. A doubt
    * that also excuses errors of the schema is of the whole session, whatever the statement asks.
+   * Dynamic SQL has the same excuses, though it may ask anything.
    */
   private boolean asksAboutTheServer() {
     return (directions.excuses.contains(Difference.LOOKUP_ERROR)
-            && !directions.excuses.contains(Difference.SCHEMA_ERROR))
+            && !directions.excuses.contains(Difference.SCHEMA_ERROR)
+            && !attempt.ticket.untested().runsUnreadableSql(text))
         || isDriversQuery();
   }
 

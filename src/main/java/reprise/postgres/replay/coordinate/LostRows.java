@@ -58,7 +58,7 @@ record LostRows(Cuts cuts, ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next,
       }
       List<String> differing =
           untouched(old, lost, left).differences(untouched(fresh, next, atCut));
-      return differing.isEmpty() && !lost.unchanged() ? unknown : new Comparison(differing, cut);
+      return differing.isEmpty() ? unknown : new Comparison(differing, cut);
     }
   }
 

@@ -459,11 +459,8 @@ final class ServerSlicer implements Slicer.Resuming {
               String.format(
                   Locale.ROOT,
                   "After a fault of the test side, the run went on from production's rows at"
-                      + " request %d. So the rows that requests %d to %d wrote were never compared"
-                      + " in full.",
-                  slice.from(),
-                  first,
-                  slice.from() - 1));
+                      + " request %d.",
+                  slice.from()));
     }
     return (slice.from() > 1 || early)
             && (finish.hasMismatch() || hasWrongRows(cuts.capture, expected, state))

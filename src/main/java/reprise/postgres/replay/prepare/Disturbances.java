@@ -90,6 +90,7 @@ public record Disturbances(
   /** Keeps the definitions and settings with which the run begins. */
   public static void begin(Database database) {
     state(database).storeIn(database, "reprise.begun");
+    SettingEdits.marks(database).storeIn(database, "reprise.begun");
     new RestoredCode(LeftAlone.outlinesOf(database, isWatched(database)))
         .storeIn(database, "reprise.begun");
   }
@@ -112,7 +113,7 @@ public record Disturbances(
       return new Disturbances(writes, List.of(), Optional.empty(), Optional.empty());
     }
     RestoredCode kept = RestoredCode.stored(database, "reprise.begun");
-    RestoredCode begun = kept.only("(?!%s$).*".formatted(LeftAlone.KIND));
+    RestoredCode begun = kept.only("(?!(%s|%s)$).*".formatted(LeftAlone.KIND, SettingEdits.KIND));
     RestoredCode now = state(database);
     List<Definition> gone = begun.without(now);
     List<String> changes =
@@ -129,8 +130,9 @@ public record Disturbances(
         gone.stream()
             .filter(Disturbances::isOfServer)
             .findFirst()
-            .map(
-                it -> "someone changed %s during the replay: replay again".formatted(it.inWords()));
+            .map(Definition::inWords)
+            .or(() -> SettingEdits.since(kept, database))
+            .map("someone changed %s during the replay: replay again"::formatted);
     return new Disturbances(
         writes + changes.size(),
         changes.stream().distinct().sorted().map("Someone else %s."::formatted).toList(),

@@ -1,5 +1,6 @@
 package reprise.postgres.state.describe;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -10,13 +11,16 @@ import reprise.postgres.connection.Database;
 /**
  * The application's own settings in a server's configuration. {@code pg_settings} lacks them, and
  * an extension's until that is loaded. So they are asked for by the names that the database's code
- * reads, and by those that are known to alter results.
+ * reads, by those that its extensions define, and by those that are known to alter results.
  */
 public final class CustomSettings {
   private static final String DIGESTS =
       """
       SELECT DISTINCT lower(name), encode(sha256(convert_to(lower(name) || '=' || value, 'UTF8')), 'hex')
-      FROM unnest(?::text[] || ?::text[]) AS name, LATERAL (SELECT CASE
+      FROM unnest(?::text[] || ?::text[] || ARRAY(
+        -- A loaded library hides those that this user may not read.
+        SELECT own FROM unnest(?::text[]) AS own WHERE own IN (SELECT name FROM pg_settings)
+          OR split_part(own, '.', 1) NOT IN (SELECT split_part(name, '.', 1) FROM pg_settings))) AS name, LATERAL (SELECT CASE
         WHEN lower(name) NOT IN (SELECT lower(s.name) FROM pg_settings s WHERE s.name !~ '[.]' OR source = 'default')
         THEN current_setting(name, true) END) AS found (value)
       WHERE value <> ''
@@ -45,11 +49,15 @@ public final class CustomSettings {
   }
 
   /** A digest of each value that this session has, since one may be a secret. */
-  public static Map<String, String> of(Database database, Catalog code) {
+  public static Map<String, String> of(Database database, Catalog code, List<String> ofExtensions) {
     var digests = new TreeMap<String, String>();
     Object names = new SettingNames(code).spelt.toArray(String[]::new);
     database
-        .rows(DIGESTS, names, OF_EXTENSIONS.strip().split("\\s+", -1))
+        .rows(
+            DIGESTS,
+            names,
+            OF_EXTENSIONS.strip().split("\\s+", -1),
+            ofExtensions.toArray(String[]::new))
         .forEach(row -> digests.put(row.get(0), row.get(1)));
     return digests;
   }

@@ -25,6 +25,7 @@ import reprise.postgres.connection.Database;
  * @param publicSchema null if there is none, and before format 8.
  * @param roleList for a cluster that cannot ask production. Null before format 8.
  * @param custom as {@link CustomSettings} gives them, or null if the capture did not record them
+ * @param extensionSettings the names of those that its extensions define. None before format 11.
  */
 public record DatabaseProperties(
     String options,
@@ -39,7 +40,8 @@ public record DatabaseProperties(
     @Nullable List<String> extensions,
     @Nullable PublicSchema publicSchema,
     @Nullable RoleList roleList,
-    @Nullable Map<String, String> custom) {
+    @Nullable Map<String, String> custom,
+    List<String> extensionSettings) {
   /** Settings that the catalog holds as lists of SQL names. */
   private static final Pattern LISTS =
       Pattern.compile("search_path|temp_tablespaces|.*_preload_libraries");
@@ -51,9 +53,11 @@ public record DatabaseProperties(
     server = Objects.requireNonNullElse(server, Map.of());
     accounts = Objects.requireNonNullElse(accounts, List.of());
     omissions = Objects.requireNonNullElse(omissions, List.of());
+    extensionSettings = Objects.requireNonNullElse(extensionSettings, List.of());
   }
 
   public static DatabaseProperties of(Database database, Catalog catalog) {
+    List<String> extensionSettings = ExtensionSettings.namesAt(database.url());
     return new DatabaseProperties(
         database.text(
             """
@@ -92,7 +96,8 @@ public record DatabaseProperties(
         extensionsOf(database),
         PublicSchema.of(database),
         RoleList.of(database).withoutDefaults(),
-        CustomSettings.of(database, catalog));
+        CustomSettings.of(database, catalog, extensionSettings),
+        extensionSettings);
   }
 
   public static List<String> extensionsOf(Database database) {
