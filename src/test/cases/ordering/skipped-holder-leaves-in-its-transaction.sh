@@ -1,6 +1,5 @@
 # A worker skips the job that another holds. That one then disconnects with its transaction open.
 # Right: `consistent`. CONTROL=1 has it roll back first.
-# Cause: Assembler dates the rollback at the holder's last statement, which is before the take.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c 'CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job VALUES (1), (2)'
 clients <<'PY'

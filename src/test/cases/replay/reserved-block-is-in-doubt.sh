@@ -1,6 +1,5 @@
 # A client reserves blocks of keys with setval(nextval + 9), and another inserts rows.
 # Right: nothing is undecidable, at any speed.
-# Cause: no probe gives the value of that draw, and nothing orders it against the other session's.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 setup -c 'CREATE TABLE parcel (id serial PRIMARY KEY, kg int)'

@@ -28,7 +28,10 @@ final class LookupIndex implements ChangeSink {
   private final TableTracer tracing;
   private final Selection.Lookup lookup;
 
-  /** By key and a count from 0. A key with too many has one more than the limit. */
+  /**
+   * By key and a count from 0. A key with too many has one more than the limit. Keys that collide
+   * share their values, which only adds edges.
+   */
   private final SpillingMap values = new SpillingMap();
 
   private final Once built;
@@ -104,11 +107,11 @@ final class LookupIndex implements ChangeSink {
       while (get(key, place) != ABSENT && get(key, place) != wanted) {
         place++;
       }
-      values.put(Hashes.of(key, place), wanted);
+      values.put(Hashes.of(key, place), key, wanted);
     }
   }
 
   private long get(long key, int place) {
-    return values.get(Hashes.of(key, place), ABSENT);
+    return values.get(Hashes.of(key, place), key, ABSENT);
   }
 }

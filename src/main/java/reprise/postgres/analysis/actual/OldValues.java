@@ -3,6 +3,10 @@ package reprise.postgres.analysis.actual;
 import static reprise.postgres.analysis.keys.ValueNumbers.ABSENT;
 import static reprise.postgres.analysis.keys.ValueNumbers.UNKNOWN;
 
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -23,6 +27,38 @@ import reprise.postgres.changes.logical.SpillingMap;
  * base is read only once a change needs it.
  */
 final class OldValues implements ChangeSink {
+  /** A row or a part of one, by 128 bits of a hash. Two that collided would lose an edge. */
+  private record Id(long hash, long rest) {
+    static final Id NONE = new Id(0, 0);
+
+    static Id next(LongIterator numbers) {
+      return new Id(numbers.nextLong(), numbers.nextLong());
+    }
+
+    void addTo(LongList out) {
+      out.add(hash);
+      out.add(rest);
+    }
+
+    boolean exists() {
+      return hash != 0 || rest != 0;
+    }
+
+    Id part(long number) {
+      return new Id(Hashes.of(hash, number), rest + number);
+    }
+
+    long in(SpillingMap map, long absent) {
+      return map.get(hash, rest, absent);
+    }
+
+    void put(SpillingMap map, long value) {
+      map.put(hash, rest, value);
+    }
+  }
+
+  private static final Hasher128 HASHER = Hashing.xxh3_128();
+
   final boolean hasBase;
   private final TableTracer tracing;
   private final Table table;
@@ -54,59 +90,60 @@ final class OldValues implements ChangeSink {
 
   /** One of the {@link ValueNumbers}. It is absent if only the base has it, and cannot be read. */
   long before(RowChange change, Column column) {
-    long row = row(change.table(), name -> cell(name, change.before(), change.after()));
-    if (row == 0 || !columns.contains(column) || !tracing.readChanges() || lostTrack) {
+    Id row = row(change.table(), name -> cell(name, change.before(), change.after()));
+    if (!row.exists() || !columns.contains(column) || !tracing.readChanges() || lostTrack) {
       return UNKNOWN;
     }
-    long cell = Hashes.of(row, column.number());
-    if (earliest.get(row, 0) == change.position()) {
-      return base.succeeded() ? inBase.get(cell, ABSENT) : ABSENT;
+    Id cell = row.part(column.number());
+    if (row.in(earliest, 0) == change.position()) {
+      return base.succeeded() ? cell.in(inBase, ABSENT) : ABSENT;
     }
-    long other = found.get(Hashes.of(cell, change.position()), ABSENT);
+    long other = cell.part(change.position()).in(found, ABSENT);
     return other == ABSENT ? ValueNumbers.ofCell(column, change.after()) : other;
   }
 
   /**
-   * Gives the new row, the old row, the position and the new values. A row is 0 if there is none.
+   * Gives the new row, the old row, the position and the new values. Either row may be {@link
+   * Id#NONE}.
    */
   @Override
   public void extract(RowChange change, LongList out) {
     boolean hasNew = change.kind() != RowChange.Kind.DELETE;
     boolean hasOld = change.kind() != RowChange.Kind.INSERT;
-    long newRow =
-        hasNew ? row(change.table(), name -> cell(name, change.after(), change.before())) : 0;
-    long oldRow =
-        hasOld ? row(change.table(), name -> cell(name, change.before(), change.after())) : 0;
-    if ((hasNew && newRow == 0) || (hasOld && oldRow == 0)) {
+    Id newRow =
+        hasNew ? row(change.table(), name -> cell(name, change.after(), change.before())) : Id.NONE;
+    Id oldRow =
+        hasOld ? row(change.table(), name -> cell(name, change.before(), change.after())) : Id.NONE;
+    if (hasNew != newRow.exists() || hasOld != oldRow.exists()) {
       lostTrack = true;
       return;
     }
-    out.add(newRow);
-    out.add(oldRow);
+    newRow.addTo(out);
+    oldRow.addTo(out);
     out.add(change.position());
     columns.forEach(it -> out.add(ValueNumbers.ofCell(it, change.after())));
   }
 
   @Override
   public void take(LongIterator extracted) {
-    long newRow = extracted.nextLong();
-    long oldRow = extracted.nextLong();
+    Id newRow = Id.next(extracted);
+    Id oldRow = Id.next(extracted);
     long position = extracted.nextLong();
-    long next = newRow == 0 ? 0 : earliest.get(newRow, 0);
+    long next = newRow.exists() ? newRow.in(earliest, 0) : 0;
     if (next != 0) {
-      earliest.put(newRow, 0);
+      newRow.put(earliest, 0);
     }
-    if (oldRow != 0) {
-      earliest.put(oldRow, position);
+    if (oldRow.exists()) {
+      oldRow.put(earliest, position);
     }
     for (Column column : columns) {
       long value = extracted.nextLong();
-      long cell = Hashes.of(newRow, column.number());
-      if (next != 0 && value != left.get(cell, ABSENT)) {
-        found.put(Hashes.of(cell, next), value);
+      Id cell = newRow.part(column.number());
+      if (next != 0 && value != cell.in(left, ABSENT)) {
+        cell.part(next).put(found, value);
       }
-      if (oldRow != 0) {
-        left.put(Hashes.of(oldRow, column.number()), value);
+      if (oldRow.exists()) {
+        oldRow.part(column.number()).put(left, value);
       }
     }
   }
@@ -118,28 +155,28 @@ final class OldValues implements ChangeSink {
         table,
         names,
         (root, cells) -> {
-          long row = row(root, name -> cells[key.indexOf(name)]);
-          if (earliest.get(row, 0) != 0) {
+          Id row = row(root, name -> cells[key.indexOf(name)]);
+          if (row.in(earliest, 0) != 0) {
             for (int i = 0; i < columns.size(); i++) {
-              inBase.put(
-                  Hashes.of(row, columns.get(i).number()),
-                  ValueNumbers.ofCell(columns.get(i), cells[key.size() + i]));
+              row.part(columns.get(i).number())
+                  .put(inBase, ValueNumbers.ofCell(columns.get(i), cells[key.size() + i]));
             }
           }
         });
   }
 
-  /** A hash of the key, or 0 if a part of it is missing. A key covers all partitions. */
-  private long row(String relation, Function<String, @Nullable String> cells) {
-    long hash = table.isPartitioned() ? 1 : Hashes.of(relation);
+  /** By its key, or none if a part of it is missing. A key covers all partitions. */
+  private Id row(String relation, Function<String, @Nullable String> cells) {
+    HashStream128 hash = HASHER.hashStream().putString(table.isPartitioned() ? "" : relation);
     for (String name : key) {
       String value = cells.apply(name);
       if (value == null) {
-        return 0;
+        return Id.NONE;
       }
-      hash = Hashes.of(hash, Hashes.of(value));
+      hash.putString(value);
     }
-    return hash;
+    HashValue128 bits = hash.get();
+    return new Id(bits.getMostSignificantBits(), bits.getLeastSignificantBits());
   }
 
   private static @Nullable String cell(

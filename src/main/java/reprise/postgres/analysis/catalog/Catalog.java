@@ -219,6 +219,13 @@ public record Catalog(
           .toList();
     }
 
+    /** Its routine's {@code TG_ARGV}, with an empty string for each that is no word or string. */
+    public List<String> argv() {
+      Tokens sql = Tokens.of(definition);
+      Tokens list = sql.inside(sql.find(sql.find(0, Set.of("execute")), Set.of("(")));
+      return list.split(",").stream().map(it -> it.string(0) + it.name(0)).toList();
+    }
+
     /** The strings that its routine is given. A client may write them as names. */
     public List<String> arguments() {
       Tokens sql = Tokens.of(definition);

@@ -1,6 +1,7 @@
 package reprise.postgres.analysis.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,6 +41,10 @@ public final class Schema {
   public final Signatures signatures;
   private final Catalog catalog;
   public final Map<String, Table> tables;
+
+  /** Tables are compared by identity, so a name that the catalog lacks must keep its own. */
+  private final Cache<String, Table> unlisted;
+
   final Map<String, List<Catalog.Routine>> routines;
 
   /** Every version of the {@link TemporaryVersions}, which the catalog lacks. */
@@ -78,6 +83,7 @@ public final class Schema {
     volatileBuiltins = shared.volatileBuiltins;
     signatures = shared.signatures;
     tables = shared.tables;
+    unlisted = shared.unlisted;
     routines = shared.routines;
     temporaryRoutines = shared.temporaryRoutines;
     sequences = shared.sequences;
@@ -91,6 +97,7 @@ public final class Schema {
     this.temporaryRoutines = temporaryRoutines;
     sessionRoutines = Map.of();
     tables = new LinkedHashMap<>();
+    unlisted = Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
     parsed = new ConcurrentHashMap<>();
     this.catalog = catalog;
     this.learned = learned;
@@ -175,7 +182,7 @@ public final class Schema {
   /** A name that the catalog lacks, as of a temporary table, is an object with no key. */
   public Table table(String name) {
     Table known = tables.get(name);
-    return known != null ? known : new Table(name);
+    return known != null ? known : unlisted.get(name, Table::new);
   }
 
   /**

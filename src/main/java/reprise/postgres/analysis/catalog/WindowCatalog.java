@@ -150,7 +150,7 @@ final class WindowCatalog {
         case Command.Block block -> read(parser.plPgSql(block.body()));
         case Command.Definition definition -> learn(definition);
         case Command.Dynamic dynamic ->
-            new DynamicSql(null).commandOf(dynamic.text()).ifPresent(this::learnKeys);
+            DynamicSql.in(code, "", null).commandOf(dynamic.text()).ifPresent(this::learnKeys);
         default -> {}
       }
     }

@@ -597,6 +597,13 @@ public final class ExecutionValues {
   /** The result of a query that does nothing but draw values. Otherwise none. */
   private List<String> selected(Exchange.Draw draw) {
     Tokens sql = effects.command;
+    OptionalLong offset =
+        sql.has("setval") ? new ReservedBlock(effects, call).offset() : OptionalLong.empty();
+    if (offset.isPresent()) {
+      return column(0).stream()
+          .map(it -> Long.toString(Long.parseLong(it) - offset.getAsLong()))
+          .toList();
+    }
     int after = sql.inside(2).size() + 4;
     boolean plain =
         sql.is(0, "select", "nextval")

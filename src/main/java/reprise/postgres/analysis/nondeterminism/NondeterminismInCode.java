@@ -41,7 +41,7 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
     if (command instanceof Command.Block(String language, String body)
         && language.equals("plpgsql")) {
       new Run(null, 0, 0, runVaries, false)
-          .follow(body, nondeterminism.schema.parser.plPgSql(body));
+          .follow("", body, nondeterminism.schema.parser.plPgSql(body), false);
       return true;
     }
     Expr.Call call = loneCall(command);
@@ -57,8 +57,7 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
     for (Catalog.Routine routine : routines) {
       boolean steered = given || hasNondeterministicDefault(routine, call);
       if (nondeterminism.isNew(routine, runVaries, steered)) {
-        new Run(null, 0, 0, runVaries, steered)
-            .follow(routine.body(), nondeterminism.schema.code(routine));
+        new Run(null, 0, 0, runVaries, steered).follow(routine);
       }
     }
     return true;
@@ -90,8 +89,8 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
     for (Catalog.Routine routine : routines) {
       var run =
           new Run(table, old, row, runVaries, trigger.seesAllRows() && (row != 0 || runVaries));
-      run.follow(trigger.condition(), nondeterminism.schema.sql(trigger.condition()), true);
-      run.follow(routine.body(), nondeterminism.schema.code(routine));
+      run.follow("", trigger.condition(), nondeterminism.schema.sql(trigger.condition()), true);
+      run.follow(routine);
       left |= run.row;
     }
     return trigger.is(Catalog.Trigger.ROW) ? left : row;
@@ -148,6 +147,9 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
 
     private boolean foundIsOpen;
 
+    /** That of the code which is being followed. */
+    private Scope.Context context = Scope.Context.CLIENT;
+
     Run(@Nullable Table table, long old, long row, boolean runVaries, boolean steered) {
       this.table = table;
       this.old = old;
@@ -156,11 +158,19 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
       this.steered = steered;
     }
 
-    void follow(String text, Code code) {
-      follow(text, code, false);
+    void follow(Catalog.Routine routine) {
+      follow(routine.name(), routine.body(), nondeterminism.schema.code(routine), false);
     }
 
-    void follow(String text, Code code, boolean isCondition) {
+    void follow(String routine, String text, Code code, boolean isCondition) {
+      context =
+          Scope.Context.of(
+                  nondeterminism.schema,
+                  code,
+                  routine,
+                  nondeterminism.schema.floatParameters(routine),
+                  table)
+              .withoutVariables();
       nondeterminism.mayRaise |= (runVaries || steered) && Consequences.raises(text);
       if (followSteps(text, code)
           && (isCondition || isTangled(text, code, !openVariables.isEmpty()))) {
@@ -187,7 +197,13 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
       boolean picks = nondeterminism.follow(command, scope(), runVaries || steered);
       Scope scope = scope();
       boolean depends =
-          picks || nondeterminism.decides(scope, it -> it.run(command, scope, Locking.NONE));
+          picks
+              || nondeterminism.decides(
+                  scope,
+                  it ->
+                      context
+                          .floats()
+                          .assign(step.targets(), it.run(command, scope, Locking.NONE)));
       if (depends
           && command instanceof Command.Query query
           && query.body() instanceof Command.Select select) {
@@ -227,7 +243,7 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
 
     /** Variables are sources of an outer level, so that any use of one is noted. */
     private Scope scope() {
-      var scope = new Scope(new Scope.Context(true, table, Set.of()));
+      var scope = new Scope(context);
       if (table != null) {
         add(scope, new Source(0, "old", table, table.rows(), true), old);
         add(scope, new Source(0, "new", table, table.rows(), true), row);

@@ -369,7 +369,7 @@ public final class Analysis {
   private boolean copiesTypeIds(ResultFacts rows) {
     Tokens sql = effects.command;
     return IntStream.range(0, sql.size())
-            .anyMatch(i -> sql.is(i, "binary") || sql.string(i).equals("binary"))
+            .anyMatch(i -> sql.name(i).equals("binary") || sql.string(i).equals("binary"))
         && (!rows.complete()
             || rows.columns().values().stream()
                 .anyMatch(it -> it.oid() == 0 || schema.showsTypeIds((int) it.oid())));

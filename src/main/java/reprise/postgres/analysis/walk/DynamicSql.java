@@ -1,19 +1,32 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.connection.Database;
 import reprise.postgres.sql.parse.Code;
+import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.Tokens;
 
-/** Works out what PL/pgSQL's EXECUTE runs, where only its values are left to run time. */
-public record DynamicSql(@Nullable Table triggeredBy) {
+/**
+ * Works out what PL/pgSQL's EXECUTE runs, where only its values are left to run time.
+ *
+ * @param routine the name of the one that it is in, or empty
+ * @param variables the value of each that is set in one place only
+ */
+public record DynamicSql(@Nullable Table triggeredBy, String routine, Map<String, Expr> variables) {
+  static final DynamicSql OUTSIDE_CODE = new DynamicSql(null, "", Map.of());
+
   private static final String ANY_VALUE = "$1";
   private static final Pattern SPECIFIER = Pattern.compile("%(?:([1-9])\\$)?(.?)");
   private static final Set<String> DEFINING = Tokens.words("create alter drop truncate");
@@ -21,6 +34,41 @@ public record DynamicSql(@Nullable Table triggeredBy) {
       Tokens.words(
           "insert update delete merge create alter drop truncate refresh set set_config lock share"
               + " nextval reindex cluster grant revoke");
+
+  public static DynamicSql in(Code code, String routine, @Nullable Table triggeredBy) {
+    var values = new HashMap<String, Expr>();
+    var set = new HashSet<String>();
+    for (Code.Step step : code.steps()) {
+      for (Expr.Name target : step.targets()) {
+        String name = target.parts().getLast();
+        values.remove(name);
+        if (set.add(name) && step.targets().size() == 1 && isPlainText(code, name)) {
+          onlyValue(step.command()).ifPresent(it -> values.put(name, it));
+        }
+      }
+    }
+    return new DynamicSql(triggeredBy, routine, values);
+  }
+
+  /** Whether the variable is declared once, and holds any string as it is. */
+  private static boolean isPlainText(Code code, String variable) {
+    List<Tokens> types =
+        code.types().stream()
+            .filter(it -> it.getKey().equals(variable))
+            .map(Map.Entry::getValue)
+            .toList();
+    return types.size() == 1
+        && types.getFirst().canonical().matches("(constant )?(text|varchar|name)");
+  }
+
+  private static Optional<Expr> onlyValue(Command command) {
+    return command instanceof Command.Query query
+            && query.body() instanceof Command.Select select
+            && select.from().isEmpty()
+            && select.targets().size() == 1
+        ? Optional.of(select.targets().getFirst().value())
+        : Optional.empty();
+  }
 
   /** Whether the strings that code builds its dynamic SQL from are parts of plain queries. */
   static boolean runsOnlyQueries(Code code) {
@@ -60,9 +108,34 @@ public record DynamicSql(@Nullable Table triggeredBy) {
           value(parts.getFirst()).flatMap(head -> value(parts.getLast()).map(head::concat));
       case Expr.Name name when isVariable(name, "tg_table_name|tg_relname") ->
           Optional.ofNullable(triggeredBy).filter(Table::isOneRelation).map(Table::name);
+      case Expr.Name(List<String> parts, _)
+          when parts.size() == 1 && variables.containsKey(parts.getFirst()) -> {
+        var others = new HashMap<>(variables);
+        Expr value = Objects.requireNonNull(others.remove(parts.getFirst()));
+        yield new DynamicSql(triggeredBy, routine, others).value(value);
+      }
+      case Expr.Operator(String symbol, List<Expr> parts)
+          when symbol.equals("[]")
+              && parts.getFirst() instanceof Expr.Name array
+              && isVariable(array, "tg_argv")
+              && parts.getLast() instanceof Expr.Constant(String index)
+              && index.matches("\\d{1,3}") ->
+          argument(Integer.parseInt(index));
       case Expr.Call call when !call.arguments().isEmpty() -> call(call.name(), call.arguments());
       default -> Optional.empty();
     };
+  }
+
+  /** The one that all of the table's triggers give this routine. */
+  private Optional<String> argument(int index) {
+    List<String> given =
+        Optional.ofNullable(triggeredBy).stream()
+            .flatMap(table -> table.all(Catalog.Relation::triggers).stream())
+            .filter(it -> it.routine().equals(routine))
+            .map(it -> it.argv().stream().skip(index).findFirst().orElse(""))
+            .distinct()
+            .toList();
+    return given.stream().findFirst().filter(it -> given.size() == 1 && !it.isEmpty());
   }
 
   private Optional<String> call(String function, List<Expr> arguments) {

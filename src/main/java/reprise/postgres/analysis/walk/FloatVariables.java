@@ -52,7 +52,7 @@ public final class FloatVariables {
   }
 
   /** Takes each step's result, in their order. */
-  void assign(List<Expr.Name> targets, ResultFacts rows) {
+  public void assign(List<Expr.Name> targets, ResultFacts rows) {
     for (Expr.Name target : targets) {
       String variable = target.parts().getFirst();
       if (records.contains(variable)) {

@@ -65,7 +65,7 @@ public final class Routines {
   void block(Command.Block block) {
     effects.code.manySnapshots = true;
     if (block.language().equals("plpgsql")) {
-      follow(block.body(), schema.parser.plPgSql(block.body()), null, false, List.of());
+      follow(block.body(), schema.parser.plPgSql(block.body()), null, false, "", List.of());
     } else {
       analysis.unreadable(false);
     }
@@ -77,7 +77,8 @@ public final class Routines {
       once(
           List.of("sql", text, triggeredBy == null ? "" : triggeredBy),
           () ->
-              ResultFacts.unlisted(follow(text, schema.sql(text), triggeredBy, false, List.of())));
+              ResultFacts.unlisted(
+                  follow(text, schema.sql(text), triggeredBy, false, "", List.of())));
     }
   }
 
@@ -183,6 +184,7 @@ public final class Routines {
                           schema.code(routine),
                           triggeredBy,
                           routine.firstRow(),
+                          name,
                           schema.floatParameters(name)));
       boolean accesses = !trace.accesses.isEmpty();
       effects.code.manySnapshots |= isVolatile && (accesses || effects.code.opaque);
@@ -219,11 +221,17 @@ public final class Routines {
 
   /**
    * @param firstRow true if only the first row of its result is taken
+   * @param routine its name, or empty for other code
    * @param floats its parameters that hold floats
    * @return the order of its result's rows
    */
   private Order follow(
-      String text, Code code, @Nullable Table triggeredBy, boolean firstRow, List<String> floats) {
+      String text,
+      Code code,
+      @Nullable Table triggeredBy,
+      boolean firstRow,
+      String routine,
+      List<String> floats) {
     noteText(text);
     effects.handlers.maySubcommit |= code.catches();
     effects.locking.mayWaitWithoutKeeping |= code.catches();
@@ -232,12 +240,7 @@ public final class Routines {
     effects.handlers.catchesDeadlocks |=
         code.catches() && CaughtErrors.includeDeadlocks(Tokens.of(text));
     var order = new Order[1];
-    var context =
-        new Scope.Context(
-            true,
-            triggeredBy,
-            code.variables(),
-            new FloatVariables(schema, code, floats, triggeredBy));
+    var context = Scope.Context.of(schema, code, routine, floats, triggeredBy);
     CodeEffects trace = analysis.trace(() -> order[0] = steps(code, context, firstRow));
     if (!trace.writes.isEmpty()) {
       analysis.noteWatching(Tokens.of(text).hasAny(ROW_COUNTS), code.catches());
@@ -301,8 +304,7 @@ public final class Routines {
     if (DynamicSql.defines(dynamic.text()) && analysis.skipsDefinition()) {
       return ResultFacts.unlisted(Order.FIXED);
     }
-    String command =
-        new DynamicSql(scope.context.triggeredBy()).commandOf(dynamic.text()).orElse(null);
+    String command = scope.context.dynamic().commandOf(dynamic.text()).orElse(null);
     if (command == null) {
       analysis.unreadable(onlyQueries.getAsBoolean());
       // The doubt covers the order too.
@@ -321,7 +323,7 @@ public final class Routines {
             List.of("command", command, floats),
             () ->
                 ResultFacts.unlisted(
-                    follow(command, schema.parser.statements(command), null, false, floats)))
+                    follow(command, schema.parser.statements(command), null, false, "", floats)))
         .rows;
   }
 }

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Expr;
 
 /** One level of a statement: the names that its expressions see, and what those have shown. */
@@ -22,11 +24,38 @@ public final class Scope {
    * @param variables as in {@link reprise.postgres.sql.parse.Code}
    */
   public record Context(
-      boolean nested, @Nullable Table triggeredBy, Set<String> variables, FloatVariables floats) {
+      boolean nested,
+      @Nullable Table triggeredBy,
+      Set<String> variables,
+      FloatVariables floats,
+      DynamicSql dynamic) {
     public static final Context CLIENT = new Context(false, null, Set.of());
 
     public Context(boolean nested, @Nullable Table triggeredBy, Set<String> variables) {
-      this(nested, triggeredBy, variables, FloatVariables.NONE);
+      this(nested, triggeredBy, variables, FloatVariables.NONE, DynamicSql.OUTSIDE_CODE);
+    }
+
+    /**
+     * @param routine its name, or empty for other code
+     * @param floats its parameters that hold floats
+     */
+    public static Context of(
+        Schema schema,
+        Code code,
+        String routine,
+        List<String> floats,
+        @Nullable Table triggeredBy) {
+      return new Context(
+          true,
+          triggeredBy,
+          code.variables(),
+          new FloatVariables(schema, code, floats, triggeredBy),
+          DynamicSql.in(code, routine, triggeredBy));
+    }
+
+    /** For one who makes sources of its variables. */
+    public Context withoutVariables() {
+      return new Context(nested, triggeredBy, Set.of(), floats, dynamic);
     }
   }
 

@@ -91,6 +91,7 @@ final class UpkeepFinder {
   private void follow(WalCommits trail) {
     var drops = new TreeMap<String, Long>();
     var detaches = new HashMap<Long, Long>();
+    var ownDetaches = new HashMap<Long, List<Long>>();
     trail.forEach(
         commit -> {
           long xid = first.widen(commit.xid());
@@ -103,6 +104,9 @@ final class UpkeepFinder {
                   : null;
           if (relation != null && commit.has(WalTransaction.Mark.DETACHES) && hasLeftBy(oid, xid)) {
             detaches.put(oid, xid);
+            if (commit.has(WalTransaction.Mark.OF_COLUMNS)) {
+              ownDetaches.computeIfAbsent(oid, _ -> new ArrayList<>()).add(xid);
+            }
           }
           if (ofChild != null) {
             of(xid).addAll(ofChild);
@@ -116,8 +120,14 @@ final class UpkeepFinder {
           }
         });
     detaches.forEach(
-        (oid, xid) -> {
+        (oid, last) -> {
           String table = Objects.requireNonNull(before.get(oid)).qualified();
+          // Its drop looks like a detach too, if that took any table from its parent.
+          List<Long> earlier =
+              ownDetaches.getOrDefault(oid, List.of()).stream()
+                  .filter(it -> !it.equals(last))
+                  .toList();
+          Long xid = last.equals(drops.get(table)) && !earlier.isEmpty() ? earlier.getLast() : last;
           if (!xid.equals(drops.get(table))
               && of(xid).stream().noneMatch(it -> it.table().equals(table))) {
             parentAtStart(oid).ifPresent(it -> of(xid).add(Upkeep.detach(table, it)));

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import reprise.model.Failure;
 import reprise.pgtypes.Timestamps;
 import reprise.postgres.changes.wal.WalTransaction.Mark;
@@ -21,8 +21,8 @@ import reprise.postgres.connection.Database;
 
 /**
  * Sums up the WAL's records by transaction. It reads only which file a record changes, and never
- * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h, xact.h, sinval.h,
- * message.h and pg_control.h.
+ * the rows. The constants are those of PostgreSQL's xlogrecord.h, heapam_xlog.h, xact.h, message.h
+ * and pg_control.h.
  */
 final class WalDecoder {
   private static final int NEWEST_VERSION = 19;
@@ -45,9 +45,6 @@ final class WalDecoder {
   private static final int HAS_PREPARED_XID = 1 << 4;
   private static final int HAS_EXCLUSIVE_LOCKS = 1 << 6;
   private static final int HAS_STATISTICS = 1 << 8;
-  private static final int INVALIDATION_BYTES = 16;
-  private static final int OF_A_RELATION = -2;
-  private static final int RELATION_AT = 8;
 
   private static final int STORAGE_MANAGER = 2;
   private static final int CREATE_FORK = 0x10;
@@ -92,7 +89,7 @@ final class WalDecoder {
   private static final Set<String> ACCESS =
       Set.of("pg_auth_members", "pg_db_role_setting", "pg_parameter_acl");
 
-  private record Detail(Mark subject, int number) {}
+  private record Detail(int marks, int number) {}
 
   /** Those of the transaction that has just ended. */
   private final Set<Detail> details = new LinkedHashSet<>();
@@ -144,7 +141,7 @@ final class WalDecoder {
 
   /** The further entries for the commit that it has just given. */
   List<WalTransaction> detailsOf(WalTransaction commit) {
-    return details.stream().map(it -> commit.about(it.subject, it.number)).toList();
+    return details.stream().map(it -> commit.about(it.marks, it.number)).toList();
   }
 
   /** Fails if the record, which ends at that position, is not laid out as expected. */
@@ -323,13 +320,13 @@ final class WalDecoder {
       WalTransaction child = close(record.getInt());
       children = children.and(child);
       if (child.has(Mark.LASTING)) {
-        details.add(new Detail(Mark.OF_SUBTRANSACTION, child.xid()));
+        details.add(new Detail(Mark.OF_SUBTRANSACTION.bit(), child.xid()));
       }
     }
     int files = count(record, parts & HAS_FILES);
     skip(record, files * 12);
     skip(record, count(record, parts & HAS_STATISTICS) * statisticsBytes);
-    int invalidated = count(record, parts & HAS_INVALIDATIONS) * INVALIDATION_BYTES;
+    int invalidated = count(record, parts & HAS_INVALIDATIONS) * Invalidations.BYTES;
     ByteBuffer invalidations = record.slice(record.position(), invalidated).order(record.order());
     skip(record, invalidated);
     WalTransaction writer =
@@ -337,7 +334,15 @@ final class WalDecoder {
             .and(children)
             .and(new WalTransaction(0, files > 0 ? Mark.DROPS_FILE.bit() : 0, 0));
     if (files > 0 || writer.has(Mark.DETACHES)) {
-      relationsIn(invalidations).forEach(oid -> details.add(new Detail(Mark.OF_RELATION, oid)));
+      IntPredicate hasNewColumns = Invalidations.ofColumns(invalidations);
+      Invalidations.relationsIn(invalidations)
+          .forEach(
+              oid ->
+                  details.add(
+                      new Detail(
+                          Mark.OF_RELATION.bit()
+                              | (hasNewColumns.test(oid) ? Mark.OF_COLUMNS.bit() : 0),
+                          oid)));
     }
     // An ANALYZE takes an exclusive lock only to empty temporary tables as it commits.
     boolean mayLast =
@@ -346,16 +351,10 @@ final class WalDecoder {
     return lasting ? writer.and(new WalTransaction(0, Mark.LASTING.bit(), 0)) : writer;
   }
 
-  /** A commit tells other sessions of each relation whose definition it changed. */
-  private static IntStream relationsIn(ByteBuffer invalidations) {
-    return IntStream.iterate(0, at -> at < invalidations.limit(), at -> at + INVALIDATION_BYTES)
-        .filter(at -> invalidations.get(at) == OF_A_RELATION)
-        .map(at -> invalidations.getInt(at + RELATION_AT));
-  }
-
   private boolean altersLastingRelation(ByteBuffer invalidations) {
     var relations = new StringJoiner(",", "{", "}");
-    relationsIn(invalidations).forEach(oid -> relations.add(Integer.toUnsignedString(oid)));
+    Invalidations.relationsIn(invalidations)
+        .forEach(oid -> relations.add(Integer.toUnsignedString(oid)));
     return !database
         .rows(
             "SELECT FROM pg_class WHERE oid = ANY (?::oid[]) AND relpersistence <> 't' AND oid >="

@@ -74,7 +74,11 @@ public record WalTransaction(int xid, int marks, int file) {
      * What it shows to other transactions depends on their age, as with {@code COPY FREEZE} and a
      * concurrent detach.
      */
-    UNREPEATABLE;
+    UNREPEATABLE,
+    /**
+     * With {@link #OF_RELATION}: it rewrote that one's columns, as detaching that very one does.
+     */
+    OF_COLUMNS;
 
     int bit() {
       return 1 << ordinal();
@@ -126,8 +130,8 @@ public record WalTransaction(int xid, int marks, int file) {
         : Optional.empty();
   }
 
-  WalTransaction about(Mark subject, int number) {
-    return new WalTransaction(xid, marks | subject.bit(), number);
+  WalTransaction about(int subject, int number) {
+    return new WalTransaction(xid, marks | subject, number);
   }
 
   WalTransaction and(WalTransaction other) {

@@ -93,14 +93,18 @@ final class TaintBounds {
     var words = new HashSet<>(extent.words());
     var commands = new HashSet<>(extent.commands());
     var prefixes = new HashSet<>(extent.prefixes());
+    boolean beyondPartitions = extent.beyondPartitions();
     for (byte[] argument : action.call.arguments) {
       if (argument != null) {
-        UnfollowedCode.collect(new String(argument, UTF_8), words, commands, prefixes);
+        String text = new String(argument, UTF_8);
+        UnfollowedCode.collect(text, words, commands, prefixes);
+        beyondPartitions |= UnfollowedCode.definesBeyondPartitions(text);
       }
     }
     boolean writes = !Collections.disjoint(commands, OF_ROWS);
     boolean defines = !Collections.disjoint(words, OF_SCHEMA);
-    if (prefixes.contains("") || (defines ? !schema.changesOnlyPartitions() : !writes)) {
+    if (prefixes.contains("")
+        || (defines ? beyondPartitions && !schema.changesOnlyPartitions() : !writes)) {
       return null;
     }
     var tables = new TreeSet<String>();

@@ -33,6 +33,17 @@ public final class UnfollowedCode {
           "(?:^|[;()'])\\s*+(?:(?:insert|merge)\\s+into|update|delete\\s+from|truncate)\\s++"
               + "(?:table\\s++)?+(?:only\\s++)?+(?:[\\w\"%$]*+\\.)?+\"?+(\\w*+)(?:%|\\z)");
 
+  /**
+   * The start of a schema change that makes, attaches or detaches no partition, nor is an index.
+   */
+  private static final Pattern OTHER_DEFINITION =
+      Pattern.compile(
+          "\\b(?!create\\s+(?:unique\\s+)?index\\b"
+              + "|create\\s+table\\b%1$spartition\\s+of\\b|alter\\s+table\\b%1$s(?:at|de)tach\\s+partition\\b)%2$s"
+                  .formatted(
+                      "(?:(?!\\b(?:create|alter|drop)\\b)[^;(]){0,200}",
+                      "(?:create|alter|drop)\\b"));
+
   private static final Pattern OF_MORE =
       Pattern.compile(
           "temp(orary)?|pg_temp|unlogged|replica|always|prepare|hold|set_config|setval|lo_.*|lowrite|pg_.*advisory.*");
@@ -48,9 +59,15 @@ public final class UnfollowedCode {
   /**
    * {@code words} are all those of its code, and {@code commands} those that may begin one in its
    * strings. {@code prefixes} begin the names that it computes of tables to write.
+   *
+   * @param beyondPartitions whether its code may define more than partitions and indexes
    */
   public record Extent(
-      Reach reach, Set<String> words, Set<String> commands, Set<String> prefixes) {}
+      Reach reach,
+      Set<String> words,
+      Set<String> commands,
+      Set<String> prefixes,
+      boolean beyondPartitions) {}
 
   private final Set<String> volatileRoutines;
   private final Cache<Effects, Extent> known =
@@ -75,17 +92,23 @@ public final class UnfollowedCode {
     var commands = new HashSet<String>();
     var prefixes = new HashSet<String>();
     Tokens sql = effects.command();
-    Stream.concat(
-            effects.routines().stream().map(Catalog.Routine::body),
-            IntStream.range(0, sql.is(0, "do") ? sql.size() : 0).mapToObj(sql::string))
-        .forEach(code -> collect(Tokens.of(code), words, quoted, commands, prefixes));
+    List<String> texts =
+        Stream.concat(
+                effects.routines().stream().map(Catalog.Routine::body),
+                IntStream.range(0, sql.is(0, "do") ? sql.size() : 0).mapToObj(sql::string))
+            .toList();
+    texts.forEach(code -> collect(Tokens.of(code), words, quoted, commands, prefixes));
+    boolean beyondPartitions =
+        texts.stream()
+            .map(it -> spelled(Tokens.of(it)))
+            .anyMatch(UnfollowedCode::definesBeyondPartitions);
     words.addAll(quoted);
     boolean hasCommands = words.contains("execute") && !Collections.disjoint(quoted, OF_ROWS);
     effects.routines().forEach(it -> quoted.remove(it.name()));
     if (words.stream().anyMatch(OF_MORE.asMatchPredicate())
         || !Collections.disjoint(quoted, volatileRoutines)
         || new SessionResidue(footprint).runsForeignCode()) {
-      return new Extent(Reach.ANYTHING, words, commands, prefixes);
+      return new Extent(Reach.ANYTHING, words, commands, prefixes, beyondPartitions);
     }
     return new Extent(
         !Collections.disjoint(words, OF_SCHEMA)
@@ -93,7 +116,19 @@ public final class UnfollowedCode {
             : hasCommands ? Reach.ROWS : Reach.ANYTHING,
         words,
         commands,
-        prefixes);
+        prefixes,
+        beyondPartitions);
+  }
+
+  static boolean definesBeyondPartitions(String text) {
+    return OTHER_DEFINITION.matcher(text.toLowerCase(Locale.ROOT)).find();
+  }
+
+  /** Its words and what its strings hold, so that a command in several strings is whole. */
+  private static String spelled(Tokens code) {
+    return IntStream.range(0, code.size())
+        .mapToObj(i -> code.is(i, ";") ? ";" : code.name(i) + code.string(i))
+        .collect(Collectors.joining(" "));
   }
 
   /** A trigger compares TG_OP with a string of one word, which is no command. */

@@ -306,6 +306,8 @@ public final class Ordering {
           !transaction.deferred.isEmpty(),
           transaction.heldAtEnd,
           close);
+    } else if (transaction.mayOutlastItsLastAnswer) {
+      timeline.atLoss(client.line, transaction.xid, transaction.closing, close);
     } else {
       timeline.at(client.line, transaction.closing, close);
     }

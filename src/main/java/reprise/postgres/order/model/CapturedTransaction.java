@@ -54,6 +54,9 @@ public final class CapturedTransaction {
   /** When its gateway heard that its session was lost in its last statement, or 0. */
   public long lostAt;
 
+  /** Whether its session left it open and idle, with locks that others may have skipped since. */
+  public boolean mayOutlastItsLastAnswer;
+
   /** Whether its SETs outlast it. They do once it is prepared, however it ends. */
   public boolean keepsSettings;
 

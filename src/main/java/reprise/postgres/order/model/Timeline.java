@@ -73,7 +73,10 @@ public final class Timeline {
   private final PriorityQueue<Sighting> snapshots = new PriorityQueue<>();
   private final Long2ObjectMap<Event> commits = new Long2ObjectOpenHashMap<>();
 
-  /** The same by their times. Null until a commit with deferred checks makes that matter. */
+  /** By ID, the transactions that ended with no command. */
+  private final Long2ObjectMap<Event> losses = new Long2ObjectOpenHashMap<>();
+
+  /** The commits by their times. Null until a commit with deferred checks makes that matter. */
   private @Nullable NavigableSet<Event> unseenCommits;
 
   private final Snapshot unbounded;
@@ -141,6 +144,18 @@ public final class Timeline {
     }
   }
 
+  /**
+   * For a transaction whose end no gateway saw. It holds its locks as long as a snapshot shows it
+   * running, and may yet turn out to be an unrecorded commit.
+   */
+  public void atLoss(Line line, long xid, long time, Runnable fire) {
+    if (current.sees(xid)) {
+      at(line, time, fire);
+    } else {
+      losses.put(xid, add(line, time, Kind.CHAINED, 0, List.of(), fire));
+    }
+  }
+
   /** The latest snapshot that has fired. */
   public Snapshot current() {
     return current;
@@ -196,6 +211,9 @@ public final class Timeline {
     snapshot.forEachEndedSince(
         current,
         xid -> {
+          if (losses.containsKey(xid) && snapshot.sees(xid)) {
+            seen.add(losses.remove(xid));
+          }
           if (!commits.containsKey(xid) && snapshot.sees(xid)) {
             unrecorded.accept(xid);
           }

@@ -138,6 +138,12 @@ final class Assembler {
     records.clear();
     transaction.deferred = assembler.deferred.toList();
     transaction.complete();
+    transaction.mayOutlastItsLastAnswer =
+        last.isAmidTransaction()
+            && transaction.xid != 0
+            && !transaction.doomed
+            && !last.outcome.failed()
+            && (ended || transaction.actions.stream().anyMatch(it -> !it.claims.isEmpty()));
     return transaction.actions.isEmpty()
             && transaction.end == null
             && transaction.committingCall == null

@@ -229,6 +229,7 @@ final class AnalysisIT {
           SELECT rel FROM named ORDER BY rel                              | SERVER_STATE
           INSERT INTO ref SELECT rel FROM named                           | SERVER_STATE
           COPY route TO STDOUT (FORMAT binary)                            | SERVER_STATE
+          COPY route TO STDOUT (FORMAT "binary")                          | SERVER_STATE
           COPY route TO STDOUT                                            |
           COPY job TO STDOUT (FORMAT binary)                              |
           SELECT set_config('lock_timeout', NULL, false)                  | SERVER_STATE
