@@ -8,6 +8,4 @@
 
 **Fix.** The gateway marks any request whose error comes from the server's check of a cached plan, by the routine that the error names. The message's words depend on the server's language.
 
-**Left.** A replay keeps one statement for each text. If a client has two names for one text, and a column is added and dropped again between their uses, the replay gets 0A000 where production did not.
-
 **Test.** `replay/stale-unnamed-statement`.

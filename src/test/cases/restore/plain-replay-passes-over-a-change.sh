@@ -13,7 +13,8 @@ change -c 'ALTER TABLE t SET (fillfactor = 50)'
 plain refused
 change <<<"SELECT format('ALTER DATABASE %I SET work_mem = 100', current_database()) \gexec"
 plain refused
-for edit in 'UPDATE rate SET cents = 2' 'DELETE FROM rate' 'ALTER INDEX t_pkey SET (fillfactor = 50)' "SELECT setval('s', 100)"; do
+for edit in 'UPDATE rate SET cents = 2' 'DELETE FROM rate' 'ALTER INDEX t_pkey SET (fillfactor = 50)' "SELECT setval('s', 100)" \
+  'ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR asciiword WITH simple' 'REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC'; do
   change -c "$edit"
   plain refused
 done

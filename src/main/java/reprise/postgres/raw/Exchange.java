@@ -107,7 +107,7 @@ public final class Exchange {
     /** Its transaction was rolled back with it. */
     ROLLS_BACK,
 
-    /** It is the first execution under that name. */
+    /** It is the first execution under that name, or its text has since run under another. */
     NEWLY_PREPARED,
     /** Its strings and arguments were left out, and it is never replayed. */
     BLANKED,

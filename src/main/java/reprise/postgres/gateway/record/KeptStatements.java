@@ -20,6 +20,9 @@ final class KeptStatements {
   /** Those that came while the pool was full. */
   private final List<String> excess = new ArrayList<>(0);
 
+  /** By its text, the named one that has last run with success. */
+  private final Map<String, ParsedStatement> lastRun = new HashMap<>(0);
+
   private boolean incomplete;
 
   KeptStatements(StatementPool pool) {
@@ -33,7 +36,7 @@ final class KeptStatements {
   void put(String name, ParsedStatement statement) {
     ParsedStatement replaced = byName.put(name, statement);
     if (replaced != null) {
-      replaced.release();
+      release(replaced);
     }
     if (statement.named || statement.sql.text().length() > UNPOOLED_CHARS) {
       statement.keepIn(pool);
@@ -46,8 +49,22 @@ final class KeptStatements {
   void remove(String name) {
     ParsedStatement removed = byName.remove(name);
     if (removed != null) {
-      removed.release();
+      release(removed);
     }
+  }
+
+  private void release(ParsedStatement statement) {
+    if (statement.named) {
+      lastRun.remove(statement.sql.text(), statement);
+    }
+    statement.release();
+  }
+
+  /** Notes a run of a named one. Returns whether it was also the last of its text to run. */
+  boolean runsAgain(ParsedStatement statement, boolean succeeded) {
+    String text = statement.sql.text();
+    return statement
+        == (succeeded && statement.isKept() ? lastRun.put(text, statement) : lastRun.remove(text));
   }
 
   void removeNamed() {

@@ -207,6 +207,11 @@ public final class SessionMemory {
                     types.getOrDefault(name.substring(0, Math.min(name.length(), 63)), List.of())));
   }
 
+  /** See {@link KeptStatements#runsAgain}. */
+  boolean runsAgain(ParsedStatement statement, boolean succeeded) {
+    return confirmed.runsAgain(statement, succeeded);
+  }
+
   public List<ParsedStatement> namedStatements() {
     return confirmed.named();
   }

@@ -69,6 +69,10 @@ public final class ParsedStatement {
     this.named = named;
   }
 
+  public boolean isKept() {
+    return pool != null;
+  }
+
   /** From now until its {@link #release}, its text and new descriptions are the pool's. */
   public void keepIn(StatementPool shared) {
     pool = shared;

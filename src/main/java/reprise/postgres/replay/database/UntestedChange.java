@@ -1,6 +1,7 @@
 package reprise.postgres.replay.database;
 
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
@@ -11,6 +12,7 @@ import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.Fingerprint;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.vault.Vault;
@@ -92,7 +94,15 @@ public final class UntestedChange {
   private static String versionOf(Database database) {
     return BaseState.definitionsOf(database)
         + database.text(PROPERTIES)
-        + database.text(INDEXES_AND_SEQUENCES);
+        + database.text(INDEXES_AND_SEQUENCES)
+        + otherObjectsOf(database);
+  }
+
+  /** The server's own objects too, and parts of others. ANALYZE may give a table a new version. */
+  private static int otherObjectsOf(Database database) {
+    var objects = new TreeMap<>(Fingerprint.of(database).objects());
+    objects.keySet().removeIf(name -> name.startsWith("the table "));
+    return objects.hashCode();
   }
 
   /** The replay itself tells of a server that is away. */

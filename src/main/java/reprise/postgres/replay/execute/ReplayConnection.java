@@ -70,6 +70,7 @@ public final class ReplayConnection implements Wire.Handler {
   long givenClock;
 
   final UnnamedPortals portals = new UnnamedPortals();
+  final UnreadyPrepares unready = new UnreadyPrepares();
 
   /**
    * The parameters' types of undescribed statements, as inferred where their client parsed them.
@@ -145,6 +146,7 @@ public final class ReplayConnection implements Wire.Handler {
       Directions directions,
       Answer answer) {
     if (answer.onlyBinds || answer.portal.isEmpty()) {
+      unready.before(call.statement().text()).forEach(it -> send(it, List.of(), answer::noteError));
       bind(sql, types, declared, call, directions, answer);
     }
     if (!answer.onlyBinds) {
@@ -322,6 +324,7 @@ public final class ReplayConnection implements Wire.Handler {
   /** After a statement that has deallocated all others. */
   void forgetPrepared() {
     prepared.clear();
+    unready.clear();
   }
 
   /** Completes once the server has let go of the connection. */

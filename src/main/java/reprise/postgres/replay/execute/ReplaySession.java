@@ -3,6 +3,7 @@ package reprise.postgres.replay.execute;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -360,8 +361,29 @@ final class ReplaySession implements ReplayBackend.Session {
                   SessionSetup.statements(whole, attempt.ticket.databaseName());
               return CompletableFuture.allOf(requireRightDatabase(link), requireNoCrash(link))
                   .thenCompose(_ -> attempt.warmUp.runIfDue(this, link))
-                  .thenCompose(_ -> setUp(link, statements));
+                  .thenCompose(_ -> setUp(link, statements))
+                  .thenCompose(_ -> prepareAgain(link, whole));
             });
+  }
+
+  private CompletableFuture<Outcome> prepareAgain(ReplayConnection link, SessionState session) {
+    var holders = new ArrayList<String>();
+    var tries = new ArrayList<CompletableFuture<Done>>();
+    for (String prepare : SessionSetup.prepares(session, attempt.ticket.databaseName())) {
+      var answer = new Answer(Pipe.UNHEARD);
+      link.send(prepare, List.of(), answer::noteError);
+      tries.add(
+          link.finish(answer::noteError)
+              .answered
+              .thenApply(
+                  micros -> {
+                    if (answer.outcome(Exchange.NOTHING, micros).failed()) {
+                      holders.add(link.unready.add(prepare));
+                    }
+                    return Done.DONE;
+                  }));
+    }
+    return Futures.all(tries).thenCompose(_ -> setUp(link, holders));
   }
 
   /** So no result that counts is from after a crash, which may have lost rows. */

@@ -91,7 +91,8 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
 
   /** Whether the step is one statement that needs nothing of the extended protocol. */
   private boolean isSimpleQuery(Step.Work work, ReplayShape shape) {
-    return directions.onlyRuns()
+    return link.unready.isEmpty()
+        && directions.onlyRuns()
         && !work.expected().failed()
         && !shape.needsAnswer
         && !shape.setsByName

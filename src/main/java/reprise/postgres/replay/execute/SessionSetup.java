@@ -123,12 +123,17 @@ public final class SessionSetup {
         statements.add(set(setter, name, value));
       }
     }
-    state.prepared().stream()
+    return statements;
+  }
+
+  /** The session's PREPAREs from before the start. */
+  static List<String> prepares(SessionState state, DatabaseName database) {
+    return state.prepared().stream()
         .flatMap(text -> Lexer.statements(text).stream())
         .filter(text -> Tokens.of(text).is(0, "prepare"))
         .distinct()
-        .forEach(text -> statements.add(Repeatable.rewrite(text, database)));
-    return statements;
+        .map(text -> Repeatable.rewrite(text, database))
+        .toList();
   }
 
   /**

@@ -13,7 +13,8 @@ final class EventTriggers {
   private static final Pattern RAISES = Pattern.compile("(?i)\\b(raise|assert)\\b");
   private static final Pattern ALTERS_SESSION =
       Pattern.compile(
-          "(?i)\\b(set_config|pg_temp|temp|temporary|listen|prepare|execute)\\b|(;|\\b(begin|then|else|loop))\\s+set\\b");
+          "(?is)\\b(set_config|reset|pg_temp|temp|temporary|listen|prepare|execute|pg_\\w*advisory_lock\\w*)\\b|([;$]|\\b(begin|then|else|loop))(?>\\s|--[^\\n"
+              + "]*|/\\*.*?\\*/)*+set\\b");
 
   /** No setting mutes these on every version. */
   private static final String UNMUTED =

@@ -1,0 +1,15 @@
+# One text under two names was one statement in a replay
+
+**Found by** an independent model-run test of PostgreSQL's clients.
+
+**How it showed.** A driver keeps a statement for each search path and text, and each tenant's schema has its own enum. The replay got 0A000 on every change of tenant, as a regression.
+So did two names for one text between which a column was added and dropped again.
+
+**Cause.** A capture has no statement names, and a replay keeps one prepared statement for each text.
+
+**Fix.** The gateway knows under which name a text last ran. If that was another, the request is marked as newly prepared, and the replay prepares it again.
+Recording the names would keep both plans, but needs a field in every request.
+
+**Cost.** Such a request's replayed latency includes a Parse, and its statement reaches a generic plan later. The gateway has one more map entry for each prepared text.
+
+**Test.** `replay/tenants-share-a-replayed-statement`.
