@@ -1,8 +1,9 @@
-# A plain user makes statistics between a stop's check of the catalog and its query. Production's URL may read everything, but not act as that user.
-# Right: the function in them never has the URL's rights. Cause: only a member of a role can give it the function that confines a query.
+# A plain user makes statistics between a check of the catalog and a query. Production's URL may read everything, but not act as that user.
+# Right: the function in them never has the URL's rights. It runs as a role that may read no rows.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_raced-reads.sh"
 servers
 setup -c 'CREATE ROLE keeper LOGIN IN ROLE pg_read_all_data, pg_monitor'
 raced_reads keeper
-start
+runner=pg_stat_scan_tables
+race "${STATISTICS[@]}" capture start c
 race "${STATISTICS[@]}" capture stop c

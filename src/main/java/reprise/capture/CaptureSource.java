@@ -36,6 +36,11 @@ public interface CaptureSource {
     throw Failure.badInput("--no-copy is for PostgreSQL: the store has no physical clones");
   }
 
+  /** Lets a start and its stop read tables whose owners could gain rights by that. */
+  default void trustOwners() {
+    throw Failure.badInput("--trust is for PostgreSQL: the store runs no code of yours");
+  }
+
   /** Empty if this source's captures are all alike in that. */
   default CompletableFuture<Optional<Basis>> basisOf(Manifest capture) {
     return CompletableFuture.completedFuture(Optional.empty());

@@ -90,6 +90,14 @@ final class CaptureCommands {
             "On PostgreSQL, copy no rows. You recover a physical clone for `adopt` instead.")
     boolean noCopy;
 
+    // Lets a start go on where no query can be confined. Off, since a table's owner could then read
+    // all that production's URL may. See journal/bug-reads-that-no-owner-confined.md.
+    @Option(
+        names = "--trust",
+        paramLabel = "owners",
+        description = "On PostgreSQL, read tables whose owners' code could get the URL's rights.")
+    String trusted = "";
+
     @Override
     CompletableFuture<Reply> run(Context context) {
       context.cluster().require(Node.Side.PRODUCTION);
@@ -103,6 +111,11 @@ final class CaptureCommands {
       }
       if (noCopy) {
         source.withoutCopy();
+      }
+      if (trusted.equals("owners")) {
+        source.trustOwners();
+      } else if (!trusted.isEmpty()) {
+        throw Failure.badInput("a start's --trust takes only the word owners");
       }
       context.progress().update("saving the base", 0, 0, "");
       return captures(context)

@@ -70,6 +70,7 @@ final class LastSnapshot {
     this.folder = folder;
     tries = new SnapshotAttempts(loop);
     startNotes = StartNotes.read(loop, vault, folder);
+    tries.trustOwners(startNotes.map(StartNotes::trustsOwners).orElse(true));
   }
 
   EndState take(Snapshot first, TableDigests opening, Supplier<ClockWitnesses> witnesses) {

@@ -50,6 +50,7 @@ public final class Production implements CaptureSource {
   private Duration patience = Duration.ofSeconds(PATIENCE_SECONDS);
   private boolean rowChanges = true;
   private boolean copy = true;
+  private boolean trustsOwners;
   private @Nullable SnapshotAttempts starts;
   private volatile @Nullable String unchecked;
 
@@ -79,6 +80,11 @@ public final class Production implements CaptureSource {
   }
 
   @Override
+  public void trustOwners() {
+    trustsOwners = true;
+  }
+
+  @Override
   public void withoutCopy() {
     copy = false;
   }
@@ -104,6 +110,7 @@ public final class Production implements CaptureSource {
   public CompletableFuture<Opening> start(String folder) {
     SnapshotAttempts tries = starts == null ? new SnapshotAttempts(loop, patience) : starts;
     starts = tries;
+    tries.trustOwners(trustsOwners);
     return env.offload(
         () -> {
           tries.rest();

@@ -14,6 +14,7 @@ import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.PlannedCode;
 import reprise.postgres.state.scan.Rivals;
+import reprise.postgres.state.scan.Stakes;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.vault.Vault;
@@ -59,7 +60,7 @@ public final class ProductionCheck {
     found.attempt(
         true,
         "see \"Users' code on production\" in docs/reference/postgres-restore.md",
-        () -> Rivals.ofAll(production, true).requireNoneForbidden());
+        () -> Rivals.ofAll(production, new Stakes(false), true).requireNoneForbidden());
     for (String code : PlannedCode.tablesOf(production).values()) {
       found.blocks(
           "reading a table would run another user's code with the rights of production's URL: "

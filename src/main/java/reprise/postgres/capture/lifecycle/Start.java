@@ -102,7 +102,7 @@ final class Start {
     requireFit(database);
     gateways.requireTarget(Target.of(database));
     Dump.requireEveryRow(database);
-    Rivals.ofAll(database, copy).requireNoneForbidden();
+    Rivals.ofAll(database, reader.stakes, copy).requireNoneForbidden();
     gateways.callRoll();
     boolean followsLog = followLog(database);
     String noChanges =
@@ -165,7 +165,8 @@ final class Start {
             reader.read(SubclassFlags::parents),
             scans.saved(),
             surroundings,
-            reader.xids())
+            reader.xids(),
+ reader.stakes.trustsOwners())
         .save(loop, vault, folder);
     var moment =
         new CaptureBoundary(

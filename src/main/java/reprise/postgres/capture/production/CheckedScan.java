@@ -12,6 +12,7 @@ import reprise.postgres.state.scan.PlannedCode;
 import reprise.postgres.state.scan.Rivals;
 import reprise.postgres.state.scan.ScanSession;
 import reprise.postgres.state.scan.SearchPaths;
+import reprise.postgres.state.scan.Stakes;
 
 /**
  * Queries some of production's relations without running what users have made since the snapshot.
@@ -73,8 +74,8 @@ final class CheckedScan {
    *
    * @param xids as in {@link AsOwner}
    */
-  <T> T run(Set<Integer> xids, Function<ScanSession, T> work) {
-    var rivals = new Rivals(present, relations);
+  <T> T run(Stakes stakes, Set<Integer> xids, Function<ScanSession, T> work) {
+    var rivals = new Rivals(present, stakes, relations);
     if (!rivals.forbidden().isEmpty()) {
       throw overtaken.apply(relations[0]);
     }

@@ -10,6 +10,7 @@ import reprise.capture.CaptureSource;
 import reprise.model.Failure;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.state.scan.Stakes;
 import reprise.runtime.Futures;
 
 /** A command's tries at reading production under one snapshot, and what they have learnt. */
@@ -27,6 +28,7 @@ public final class SnapshotAttempts {
   private final OffLoop loop;
   private final Duration patience;
   private final long began = System.nanoTime();
+  private boolean trustsOwners;
   private int failures;
   private Duration rest = Duration.ZERO;
 
@@ -38,6 +40,11 @@ public final class SnapshotAttempts {
 
   public SnapshotAttempts(OffLoop loop) {
     this(loop, Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS));
+  }
+
+  /** See {@link Stakes}. */
+  public void trustOwners(boolean trusts) {
+    trustsOwners = trusts;
   }
 
   public int failures() {
@@ -75,7 +82,7 @@ public final class SnapshotAttempts {
     long first = System.nanoTime();
     while (true) {
       try {
-        return new SnapshotReader(url, folder, contended, patience);
+        return new SnapshotReader(url, folder, contended, patience, new Stakes(trustsOwners));
       } catch (Failure failure) {
         if (failure.code != Failure.Code.LINK_LOST) {
           throw failure;

@@ -21,6 +21,7 @@ import reprise.postgres.connection.SessionPool;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.scan.ScanSession;
+import reprise.postgres.state.scan.Stakes;
 
 /**
  * Reads production under one snapshot, and keeps no client waiting. One session holds the snapshot
@@ -68,6 +69,7 @@ public final class SnapshotReader implements AutoCloseable {
   /** Something about a relation that held under the snapshot, and holds no more. */
   public record Change(long relation, boolean ofFile) {}
 
+  public final Stakes stakes;
   private final LockGuard guard;
   private final Set<Long> contended;
   private final Set<Integer> xids;
@@ -91,7 +93,8 @@ public final class SnapshotReader implements AutoCloseable {
    *
    * @param patience how long a read may wait for a lock
    */
-  SnapshotReader(ServerUrl url, String folder, Set<Long> contended, Duration patience) {
+  SnapshotReader(ServerUrl url, String folder, Set<Long> contended, Duration patience, Stakes stakes) {
+    this.stakes = stakes;
     this.contended = contended;
     xids = ConcurrentHashMap.newKeySet();
     hired = false;
@@ -108,6 +111,7 @@ public final class SnapshotReader implements AutoCloseable {
   }
 
   private SnapshotReader(SnapshotReader leader) {
+    stakes = leader.stakes;
     guard = leader.guard;
     contended = leader.contended;
     xids = leader.xids;
@@ -221,7 +225,7 @@ public final class SnapshotReader implements AutoCloseable {
             relations.equals(WHOLE_DATABASE)
                 ? work.apply(ScanSession.of(database))
                 : new CheckedScan(database, guard.database, relations, this::overtaken)
-                    .run(xids, work));
+                    .run(stakes, xids, work));
   }
 
   /** As {@link #scan}, of tables that must still be as the snapshot knew them. */

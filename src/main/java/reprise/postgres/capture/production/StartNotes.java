@@ -19,13 +19,15 @@ import reprise.vault.Vault;
  * @param lookAlikes by table, as {@link WrittenRows} describes them
  * @param surroundings null before format 5
  * @param xids those of the start's own reads, which locked no row; null before format 8
+ * @param trustsOwners as the start was told; null before format 11, when every start did
  */
 public record StartNotes(
     List<String> processes,
     Map<Long, String> parents,
     Map<String, WrittenRows.Saved> lookAlikes,
     @Nullable Surroundings surroundings,
-    @Nullable List<Integer> xids) {
+    @Nullable List<Integer> xids,
+    @Nullable Boolean trustsOwners) {
   private static final String KEY = "outset";
   private static final Codec<StartNotes> CODEC = Codec.json(StartNotes.class);
 

@@ -200,7 +200,7 @@ public final class TableScans {
     }
     var rivals =
         new Rivals(
-            reader.present(), sources.stream().mapToLong(ContentDigests.Source::oid).toArray());
+            reader.present(), reader.stakes, sources.stream().mapToLong(ContentDigests.Source::oid).toArray());
     if (writers.atStart()) {
       rivals.requireNoneForbidden();
     }

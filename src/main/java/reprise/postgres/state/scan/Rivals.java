@@ -27,12 +27,6 @@ public final class Rivals {
 
   private static final String SCRIPT = Database.script(Rivals.class, "rivals.sql");
 
-  private static final String CONTROLS_THE_SERVER =
-      """
-      SELECT FROM pg_roles WHERE pg_has_role(oid, 'MEMBER')
-        AND (rolsuper OR rolname IN ('pg_execute_server_program', 'pg_write_server_files'))
-      """;
-
   private static final String EVENT_TRIGGERS =
       """
       SELECT evtenabled = 'A' OR (evtenabled = 'R') = (current_setting('session_replication_role') = 'replica'), evtenabled
@@ -47,52 +41,53 @@ public final class Rivals {
       """
           .formatted(ContentDigests.USERS_OWN);
 
-  /**
-   * {@code able} is true if the session can give that role a function, which can plan the query.
-   */
-  private record Rival(long relation, String role, boolean able) {}
+  /** {@code runner} is a role that the session can have plan the query, or is empty. */
+  private record Rival(long relation, String role, String runner) {}
 
   private final Database database;
+  private final Stakes stakes;
   private final List<Rival> all;
   private final Optional<String> muting;
 
   /** {@code database} sees the present, and is in no transaction. */
-  public Rivals(Database database, long[] relations) {
+  public Rivals(Database database, Stakes stakes, long[] relations) {
     this.database = database;
+    this.stakes = stakes;
     all =
         database.rows(SCRIPT, relations).stream()
-            .map(it -> new Rival(Long.parseLong(it.get(0)), it.get(1), it.get(2).equals("true")))
+            .map(it -> new Rival(Long.parseLong(it.get(0)), it.get(1), it.get(2)))
             .toList();
     muting = all.isEmpty() ? Optional.empty() : muting(database);
   }
 
   /** Those of all that a capture reads. Unless {@code logged}, it leaves out what a clone has. */
-  public static Rivals ofAll(Database database, boolean logged) {
+  public static Rivals ofAll(Database database, Stakes stakes, boolean logged) {
     return new Rivals(
-        database, database.column(READ, logged).stream().mapToLong(Long::parseLong).toArray());
+        database, stakes, database.column(READ, logged).stream().mapToLong(Long::parseLong).toArray());
   }
 
   public boolean exist() {
     return !all.isEmpty();
   }
 
-  /** One of them to run the queries, if the session can act as any. */
+  /** One of them, or a role with no right to speak of, to run the queries. */
   public Optional<AsOwner> runner(Set<Integer> xids) {
     return muting.flatMap(
         sql ->
             all.stream()
-                .filter(Rival::able)
+                .filter(it -> !it.runner.isEmpty())
                 .findFirst()
-                .map(it -> new AsOwner(it.role, sql, xids)));
+                .map(it -> new AsOwner(it.runner, sql, xids)));
   }
 
-  /** The relations whose query could give one of them the whole server, each with that user. */
+  /** The relations whose query could give one of them a further right, each with that user. */
   public Map<Long, String> forbidden() {
     var found = new TreeMap<Long, String>();
     all.stream()
-        .filter(it -> !it.able || muting.isEmpty())
+        .filter(it -> it.runner.isEmpty() || muting.isEmpty())
+        .filter(it -> !stakes.gainOf(database, it.role).isEmpty())
         .forEach(it -> found.put(it.relation, it.role));
-    return found.isEmpty() || database.rows(CONTROLS_THE_SERVER).isEmpty() ? Map.of() : found;
+    return found;
   }
 
   public void requireNoneForbidden() {
@@ -100,17 +95,19 @@ public final class Rivals {
         .forEach(
             (relation, role) -> {
               throw Failure.refused(
-                  ("reading %s could give code of %s the rights of production's URL, which cannot"
-                          + " act as that user, since %s. Change that, or name a user in that URL"
-                          + " who may only read")
+                  ("reading %s could give code of %s the rights of production's URL, such as %s."
+                          + " That URL cannot act as that user, since %s. Change that, or name a"
+                          + " user in that URL who may only read, and start with --trust owners")
                       .formatted(
                           database.text("SELECT ?::bigint::oid::regclass", relation),
                           role,
+                          stakes.gainOf(database, role),
                           muting.isEmpty()
                               ? "it cannot mute an event trigger, such as one that is enabled"
                                   + " ALWAYS"
-                              : "it lacks that role, or the role lacks TEMP on the database or"
-                                  + " USAGE on a schema that the table's functions call into"));
+                              : "it has neither that role nor pg_stat_scan_tables, or these lack"
+                                  + " TEMP on the database or a right that the table's functions"
+                                  + " need"));
             });
   }
 

@@ -2,21 +2,21 @@
 WITH RECURSIVE family (root, member) AS (
   SELECT oid, oid FROM unnest(?::bigint[]::oid[]) AS oid
   UNION SELECT root, inhrelid FROM family JOIN pg_inherits ON inhparent = member
-), planned (member, catalog, object, owner, schema, by_name) AS (
-  SELECT member, parts.*, 0::oid, 0::oid, false FROM family, LATERAL (
+), planned (member, catalog, object, owner, schema, by_name, in_body) AS (
+  SELECT member, parts.*, 0::oid, 0::oid, false, false FROM family, LATERAL (
     SELECT 'pg_class'::regclass::oid, partrelid FROM pg_partitioned_table WHERE partrelid = member
     UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = member AND coalesce(indexprs, indpred) IS NOT NULL
     UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = member) AS parts
   UNION
   SELECT member, used.* FROM planned p, LATERAL (
-    SELECT o.catalog, o.oid, o.owner, o.schema, false FROM pg_depend JOIN objects o ON (o.catalog, o.oid) = (refclassid, refobjid)
+    SELECT o.catalog, o.oid, o.owner, o.schema, false, p.in_body FROM pg_depend JOIN objects o ON (o.catalog, o.oid) = (refclassid, refobjid)
     WHERE (classid, objid, objsubid) = (p.catalog, p.object, 0) AND refclassid <> 'pg_class'::regclass
     UNION ALL
-    SELECT tableoid, oid, 0, 0, false FROM pg_constraint WHERE contypid = p.object AND p.catalog = 'pg_type'::regclass
+    SELECT tableoid, oid, 0, 0, false, false FROM pg_constraint WHERE contypid = p.object AND p.catalog = 'pg_type'::regclass
     UNION ALL
     -- Nothing can take the place of a type or table that is named with its schema, and not like a call.
     SELECT o.catalog, o.oid, o.owner, o.schema, CASE WHEN o.catalog <> 'pg_type'::regclass OR name ~ '\W' THEN true
-      ELSE prosrc ~* format('(?<![.]"?)\m%1$s\M|\m%1$s["\s]*[(/-]', name) END
+      ELSE prosrc ~* format('(?<![.]"?)\m%1$s\M|\m%1$s["\s]*[(/-]', name) END, true
     FROM objects o, (
       SELECT prosrc, proargnames, regexp_split_to_array(lower(prosrc), '\W+') AS words FROM pg_proc f JOIN pg_language l ON l.oid = prolang
       WHERE (f.tableoid, f.oid) = (p.catalog, p.object) AND lanname NOT IN ('c', 'internal') OFFSET 0) AS code
@@ -46,10 +46,14 @@ WITH RECURSIVE family (root, member) AS (
   -- They can add an overload that fits better.
   SELECT member, r.oid, 4 FROM (SELECT DISTINCT member, schema FROM planned WHERE by_name) AS named, pg_roles r
   WHERE r.oid >= 16384 AND has_schema_privilege(r.oid, schema, 'CREATE')
+), usable (role) AS (
+  SELECT oid FROM pg_roles WHERE pg_has_role(oid, 'USAGE')
+    AND pg_has_role(oid, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
+    AND (current_setting('is_superuser')::boolean
+      OR has_database_privilege(oid, current_database(), 'TEMP') AND has_database_privilege(current_database(), 'TEMP')
+        AND has_language_privilege('sql', 'USAGE'))
 ), ranked AS (
-  SELECT DISTINCT ON (member) member, rival, rank, pg_has_role(rival, 'USAGE')
-    AND pg_has_role(rival, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
-    AND (current_setting('is_superuser')::boolean OR has_database_privilege(rival, d.oid, 'TEMP') AND has_language_privilege('sql', 'USAGE'))
+  SELECT DISTINCT ON (member) member, rival, rank, rival IN (TABLE usable)
     AND (rank < 3 OR NOT EXISTS (SELECT FROM unnest(schemas) AS schema WHERE NOT has_schema_privilege(rival, schema, 'USAGE'))) AS able
   FROM rivals JOIN pg_database d ON datname = current_database()
     LEFT JOIN (SELECT member, array_agg(DISTINCT schema) AS schemas FROM planned
@@ -58,4 +62,12 @@ WITH RECURSIVE family (root, member) AS (
   WHERE NOT pg_has_role(rival, current_user, 'MEMBER')
   ORDER BY member, rank, able DESC, rival
 )
-SELECT root, pg_get_userbyid(rival), able::text FROM family JOIN ranked USING (member) ORDER BY able DESC, rank, rival
+-- In the place of a user whom it cannot act as, it takes a role that may read no rows, if that can plan the query.
+SELECT root, pg_get_userbyid(rival), CASE WHEN able THEN pg_get_userbyid(rival)
+  WHEN nobody.oid IN (TABLE usable) AND member NOT IN (
+    SELECT member FROM planned LEFT JOIN pg_class c ON (catalog, object) = ('pg_type'::regclass, reltype) AND relkind <> 'c'
+    WHERE in_body AND schema <> 0
+      AND NOT (has_schema_privilege(nobody.oid, schema, 'USAGE') AND has_table_privilege(nobody.oid, c.oid, 'SELECT') IS NOT FALSE))
+  THEN nobody.rolname ELSE '' END
+FROM family JOIN ranked USING (member) LEFT JOIN pg_roles nobody ON rolname = 'pg_stat_scan_tables'
+ORDER BY able DESC, rank, rival
