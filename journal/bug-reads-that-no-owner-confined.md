@@ -10,19 +10,25 @@
 If there is none, the search path has only schemas that no lesser user can write to. That closes a further way, found by reading: an overload in the user's own schema, for a bare name in the superuser's function.
 From PostgreSQL 17 on, `event_triggers = off` mutes any trigger. Where nobody can run the query, a URL that controls the server is refused, and a stop leaves the table unread.
 
-**Left.** A URL that may only read, and lacks the owner's role, is not refused. The guide allows that set-up, and a refusal would push users to give Reprise more rights.
-`security/code-made-behind-the-check-gets-a-readers-rights` stays open.
-
 **Cost.** A larger catalog query for each piece. Not timed.
 
 **Tests.** `security/always-event-trigger-gives-code-the-admins-rights`, `new-body-of-an-indexed-function-runs-as-the-admin`, `overload-is-not-run-for-the-admins-index`.
 
-## A second look at the reader's URL
+## A URL that lacks the owner's role
 
-| Way | Why not |
+Its queries kept its own rights, so code that was made behind the check could read every table, and every file if the URL may read the WAL.
+
+**Fix.** Any role without rights can own the function that confines a query, since the view lends it the rows. `pg_stat_scan_tables` is one that every server has, and `pg_monitor` includes it. The guide and `check` now ask for it.
+Where no role can plan the query, `Stakes` asks what the owner could gain, and any gain refuses the start. `--trust owners` is for a URL that cannot mute an event trigger. It is off by default, since an owner could then read all that the URL may.
+
+| Not taken | Why |
 |---|---|
-| Refuse it unless an option names the risk | The open case has just the roles that the guide allows, as `_upgrade-guide.sh` and `capture/first-large-object-fails-the-stop` do. No rule refuses one and starts the others. |
-| Confine the query to a role that the reader has | Such a role is `pg_read_all_data`, which is the right at stake. |
-| `COPY table TO`, which plans nothing | It is the one way that runs no code. It needs digests on the client, and gives no `xmin`, on which generated values and the search for bypassing writes rest. |
+| Refuse every such URL | It would stop the released guide's set-up, with one owner and a user who may only read. |
+| `COPY table TO`, which plans nothing | It gives no `xmin`, generated columns, materialized views, sequences or ranges of pages. |
+| Check and plan in one step | The server takes in catalog changes at any new lock. |
 
-None was built.
+**Left.** With only `pg_read_all_data`, an owner who may read every table is not refused, and can gain the closed catalogs: the marked `security/code-made-behind-the-check-reads-the-catalogs`.
+
+**Cost.** Such a URL's rows take the server about twice as long to copy. Some starts are refused until one role is granted.
+
+**Tests.** `security/code-made-behind-the-check-gets-a-readers-rights`, `reader-who-cannot-confine-a-query-is-refused`.

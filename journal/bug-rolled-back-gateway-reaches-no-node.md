@@ -15,6 +15,7 @@ emits a logical message with its life's name, and rolls that back. Every user ma
 
 **Cost.** Its first clients wait for one more login, at most a second. While the recorders are away, such a gateway uses up a transaction ID every 5 s.
 
-**Left.** Where production's URL may not read the WAL, the old argument holds.
+**Where the URL may not read the WAL,** the server's statistics carry the word. The gateway scans `information_schema.sql_sizing`, and the stop compares its count of scans with the start's. That needs no right and stores nothing.
+The count names nobody, so it counts only against drained gateways that are silent, and only if the WAL is unread. A client's own scan, or a reset of the statistics, then makes a needless gap.
 
-**Tests.** `capture/rolled-back-gateway-reaches-no-node`, and the marked `capture/rolled-back-gateway-with-a-closed-wal`.
+**Tests.** `capture/rolled-back-gateway-reaches-no-node`, `rolled-back-gateway-with-a-closed-wal`, `drain-with-a-closed-wal-makes-no-gap`.

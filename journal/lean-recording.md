@@ -101,6 +101,8 @@ With the guard off, on 32 cores, one run each:
 | Recording on cold gateways, 20 s | 23,800 | 40 | 576 | over 1,000 for about 6 s, and then under 11 |
 | Recording, the next 15 s | 24,900 | 1.03 | 26.8 | 128 at first, and then under 11 |
 
+With the guard on, 6,000 sessions at 3,100 requests a second on 4 shared cores gave no gap in two loads of 25 s, in one run, although p50 reached 450 ms. The full rate was not run with it.
+
 So such a queue clears by itself, and only one that lasts may end a capture. Warm gateways add 3 ms to p99, against an aim of 1. Cold ones do harm for ten seconds: a start rehearses only on sessions that are open already.
 
 ## A failed write's block

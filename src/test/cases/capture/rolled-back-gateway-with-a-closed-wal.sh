@@ -1,4 +1,4 @@
-# As rolled-back-gateway-reaches-no-node, but production's URL may not read the WAL, where the gateway has left its word.
+# As rolled-back-gateway-reaches-no-node, but production's URL may not read the WAL.
 # Right: it turns the clients away, or the capture has a gap. Promises B1, B5, C1, X12.
 also_away=production-gateway-1 reader=shop
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_rolled-back-gateway.sh"

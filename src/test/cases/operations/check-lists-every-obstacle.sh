@@ -34,7 +34,7 @@ done
 r roles >"$W/roles.log" 2>&1
 [ $? = 3 ] && grep -q CREATEROLE "$W/roles.log" || fail "roles did not ask for CREATEROLE"
 
-setup -c 'GRANT pg_read_all_data TO admin; ALTER ROLE admin BYPASSRLS REPLICATION; DROP EXTENSION dblink CASCADE' \
+setup -c 'GRANT pg_read_all_data, pg_stat_scan_tables TO admin; ALTER ROLE admin BYPASSRLS REPLICATION; DROP EXTENSION dblink CASCADE' \
   -c 'GRANT EXECUTE ON FUNCTION clock_timestamp TO PUBLIC; GRANT EXECUTE ON FUNCTION pg_read_binary_file(text, bigint, bigint) TO admin' \
   -c "ALTER SYSTEM SET max_slot_wal_keep_size = '1GB'" -c 'SELECT pg_reload_conf()'
 q "$root" -c 'ALTER ROLE admin CREATEDB CREATEROLE BYPASSRLS; GRANT SET ON PARAMETER session_replication_role TO admin'

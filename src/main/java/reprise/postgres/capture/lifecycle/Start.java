@@ -31,6 +31,7 @@ import reprise.postgres.capture.production.TableScans.Inventory;
 import reprise.postgres.capture.production.Target;
 import reprise.postgres.capture.production.WrittenRows;
 import reprise.postgres.capture.roster.Gateways;
+import reprise.postgres.changes.wal.ServingNotice;
 import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
@@ -116,6 +117,7 @@ final class Start {
     }
     RecoveryPoint recovery = copy ? null : RecoveryPoints.set(loop, database, patience);
     List<String> processes = StartNotes.processes(database);
+    String notices = ServingNotice.tally(database);
     Surroundings surroundings = Surroundings.of(database);
     reader.freeze();
     Inventory earlier = reader.read(it -> Inventory.of(it, copy));
@@ -166,7 +168,8 @@ final class Start {
             scans.saved(),
             surroundings,
             reader.xids(),
- reader.stakes.trustsOwners())
+ reader.stakes.trustsOwners(),
+ notices)
         .save(loop, vault, folder);
     var moment =
         new CaptureBoundary(

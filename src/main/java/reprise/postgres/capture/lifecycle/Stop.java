@@ -26,6 +26,8 @@ import reprise.postgres.capture.roster.Roster;
 import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.changes.wal.WalCommits;
+import reprise.postgres.capture.production.StartNotes;
+import reprise.postgres.changes.wal.ServingNotice;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.gateway.redact.KnownPasswords;
@@ -115,7 +117,7 @@ final class Stop {
         once(
             ANSWERS,
             Codec.json(Roster.Answers.class),
-            () -> roster.stop(ending.misdated() != null));
+            () -> roster.stop(ending.misdated() != null, () -> hasUnreadNotice(ending)));
     once(Sequences.KEY, Sequences.CODEC, () -> visit(reader -> reader.read(Sequences::of)));
     long end = ending.moment().snapshot().clock();
     BiConsumer<Cause, String> gap =
@@ -166,6 +168,14 @@ final class Stop {
       }
     }
     return new CaptureSource.Closing(List.of(), end, ending.digests(), gaps, List.of());
+  }
+
+  private boolean hasUnreadNotice(EndState ending) {
+    return !ending.unread().isEmpty()
+        && StartNotes.read(loop, vault, folder)
+            .map(StartNotes::notices)
+            .filter(before -> !before.equals(visit(it -> ServingNotice.tally(it.present()))))
+            .isPresent();
   }
 
   /**

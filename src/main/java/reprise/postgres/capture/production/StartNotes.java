@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
+import reprise.postgres.changes.wal.ServingNotice;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.GatewayControl;
@@ -20,6 +21,7 @@ import reprise.vault.Vault;
  * @param surroundings null before format 5
  * @param xids those of the start's own reads, which locked no row; null before format 8
  * @param trustsOwners as the start was told; null before format 11, when every start did
+ * @param notices {@link ServingNotice#tally}; null before format 11
  */
 public record StartNotes(
     List<String> processes,
@@ -27,7 +29,8 @@ public record StartNotes(
     Map<String, WrittenRows.Saved> lookAlikes,
     @Nullable Surroundings surroundings,
     @Nullable List<Integer> xids,
-    @Nullable Boolean trustsOwners) {
+    @Nullable Boolean trustsOwners,
+    @Nullable String notices) {
   private static final String KEY = "outset";
   private static final Codec<StartNotes> CODEC = Codec.json(StartNotes.class);
 

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,12 +25,14 @@ import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.gateway.proxy.Proxy;
+import reprise.postgres.state.describe.End;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
 import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
+import reprise.vault.Agreement;
 import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
@@ -41,7 +44,7 @@ import reprise.vault.Vault;
  * <p>After a drain that word is all that a stop has, so clients wait for it. They do so too if the
  * gateway's folder is new or a copy, as it may have been drained. After any other end the unsealed
  * stream is a gap already, and they go on without it. A disk that was rolled back looks the same,
- * so the word is then owed, by later lives too. Meanwhile it goes to the peers and into the WAL.
+ * so the word is then owed, by later lives too. Meanwhile it goes to the peers and to the server.
  */
 public final class Enrolment implements FrontDoor.Service {
   /** Answers whether the life has had a request of which it has yet to leave word. */
@@ -88,6 +91,7 @@ public final class Enrolment implements FrontDoor.Service {
   private @Nullable CompletableFuture<Done> word;
   private boolean known;
   private boolean retiring;
+  private boolean owed;
 
   public Enrolment(
       Env env,
@@ -143,7 +147,9 @@ public final class Enrolment implements FrontDoor.Service {
     if (word == null) {
       beginWord(
           earlier.thenCompose(
-              folders -> Futures.forEach(folders, 1, joining::attempt).thenApply(_ -> folders)));
+              folders ->
+                  Futures.forEach(folders, 1, joining::attempt)
+                      .thenCompose(_ -> stillOpen(folders))));
     }
     // One capture records at a time.
     if (proxy.isRecording()) {
@@ -152,6 +158,27 @@ public final class Enrolment implements FrontDoor.Service {
     CompletableFuture<Done> mine = cleared.copy();
     env.schedule(IF_UNKNOWN, () -> mine.completeExceptionally(Failure.failed(UNCLEARED)));
     return mine;
+  }
+
+  /** A window that has ended before this life's first request lacks nothing of it. */
+  private CompletableFuture<List<String>> stillOpen(List<String> folders) {
+    if (proxy.isRecording()) {
+      return CompletableFuture.completedFuture(folders);
+    }
+    var open = new ArrayList<>(folders);
+    return Futures.forEach(
+            folders,
+            1,
+            folder ->
+                Agreement.chosen(lives.vault(), folder, End.KEY)
+                    .handle(
+                        (end, error) -> {
+                          if (error == null && end.isPresent() && !owed) {
+                            open.remove(folder);
+                          }
+                          return Done.DONE;
+                        }))
+        .thenApply(_ -> open);
   }
 
   private void beginWord(CompletableFuture<List<String>> missed) {
@@ -234,17 +261,18 @@ public final class Enrolment implements FrontDoor.Service {
   }
 
   /** A full disk must not keep production's clients out. */
-  private void noteOwed(boolean owed) {
+  private static void tryToChange(String file, Runnable change) {
     try {
-      if (owed) {
-        env.disk().open(OWED).close();
-      } else {
-        env.disk().delete(OWED);
-      }
+      change.run();
     } catch (UncheckedIOException error) {
       LoggerFactory.getLogger(Enrolment.class)
-          .warn("cannot change {}: {}", OWED, Failure.describe(error));
+          .warn("cannot change {}: {}", file, Failure.describe(error));
     }
+  }
+
+  private void noteOwed(boolean now) {
+    owed = now;
+    tryToChange(OWED, now ? () -> env.disk().open(OWED).close() : () -> env.disk().delete(OWED));
   }
 
   @Override
@@ -289,9 +317,14 @@ public final class Enrolment implements FrontDoor.Service {
   private void clear() {
     if (!known && !retiring) {
       known = true;
-      env.disk().delete(STATE);
-      env.disk().open(KNOWN).close();
-      env.disk().open(stamp()).close();
+      // Without these files, the next life waits for the recorders.
+      tryToChange(
+          STATE,
+          () -> {
+            env.disk().delete(STATE);
+            env.disk().open(KNOWN).close();
+            env.disk().open(stamp()).close();
+          });
     }
     cleared.complete(Done.DONE);
   }

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource.Opening;
@@ -58,8 +59,11 @@ public record Roster(
         loop.call(() -> new GatewayIncarnations(vault).streams(folder, beginning.roster())));
   }
 
-  /** {@code lost}: a capture that is lost anyway is not worth a second wait. */
-  public Answers stop(boolean lost) {
+  /**
+   * @param lost a capture that is lost anyway is not worth a second wait
+   * @param someServed whether a life that nothing names may have served without word
+   */
+  public Answers stop(boolean lost, BooleanSupplier someServed) {
     var absences = new TreeMap<String, List<Absences.Span>>();
     streams.stream()
         .filter(it -> !hasSuccessor(it) && goneBy(it).isPresent() && !isSealed(it))
@@ -70,6 +74,15 @@ public record Roster(
     // Their word, if it was due, is on the recorders by the time that they say so.
     late.removeAll(gateways.haveLeftWord(late));
     late.addAll(lateOnRecord());
+    List<String> drained =
+        streams.stream()
+            .filter(it -> !answers.containsKey(Incarnation.gatewayOf(it)) && !hasSuccessor(it))
+            .filter(this::isSealed)
+            .map(Incarnation::gatewayOf)
+            .toList();
+    if (!drained.isEmpty() && someServed.getAsBoolean()) {
+      late.addAll(drained);
+    }
     return new Answers(answers, late, streams, absences);
   }
 

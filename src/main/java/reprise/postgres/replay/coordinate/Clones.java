@@ -18,6 +18,7 @@ import reprise.postgres.state.advance.Bases;
 import reprise.postgres.state.advance.Templates;
 import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.Beginning;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
@@ -57,7 +58,8 @@ public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster
                   database,
                   stage -> loop.env().execute(() -> progress.update(stage, 0, 0, "")));
           String name = Objects.requireNonNullElse(database, adoption.usualName());
-          BaseState state = adoption.run(templates, name, trusted, !inPlace);
+          var format = Beginning.read(loop, vault, capture.folder()).format();
+          BaseState state = adoption.run(templates, name, format.trusting(trusted), !inPlace);
           if (inPlace) {
             name = useUp(server, templates, capture, state);
           }

@@ -176,7 +176,7 @@ public final class TestServer implements TestDatabase {
                   });
           List<String> leftOut =
               new Bases(server, templates, capture, beginning, archive)
-                  .make(name, trusted, old -> OldRestores.makeRoom(server, old));
+                  .make(name, beginning.format().trusting(trusted), old -> OldRestores.makeRoom(server, old));
           try (var database = new Database(url.withDatabase(name))) {
             AsRestored.keep(
                 database,
@@ -312,7 +312,7 @@ public final class TestServer implements TestDatabase {
     var replaced = new ReplacedValues(asRestored, production, test, settings);
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, token);
-    Remotes.cutInReplays(database, trusted);
+    Remotes.cutInReplays(database, beginning.format().trusting(trusted));
     Optional<RowUse> rows = RowUse.read(loop, vault, capture.folder());
     rows.ifPresent(it -> RowFunctions.install(database, capture.folder(), it.allTables()));
     rows.filter(it -> it.strays() > 0 || start != null)
@@ -400,7 +400,7 @@ public final class TestServer implements TestDatabase {
   private RestoredCode definitionsOf(Manifest capture, Beginning beginning) {
     Archive archive = Archive.of(loop, vault, capture);
     try (var server = new Database(url)) {
-      return new Restore(server, Restore.scratchName(), beginning, archive).definitions(trusted);
+      return new Restore(server, Restore.scratchName(), beginning, archive).definitions(beginning.format().trusting(trusted));
     }
   }
 

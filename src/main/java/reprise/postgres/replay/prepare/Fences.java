@@ -31,6 +31,7 @@ public final class Fences {
       Map.of(
           "{unfenced}", "has " + UNFENCED,
           "{acts outside}", "would act outside the test database",
+          "{open piece}", "joins SQL from pieces that cannot be checked one by one",
           "{computes twice}", "has dynamic SQL that computes further SQL, which cannot be checked");
 
   /**

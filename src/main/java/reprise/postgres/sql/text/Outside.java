@@ -14,9 +14,11 @@ import reprise.sqltext.Token;
  * runs none of it, so a capture needs none of its values, which may be passwords.
  */
 public final class Outside {
-  /** The languages that cannot reach files or the network, and those of compiled extensions. */
-  public static final Set<String> SAFE_LANGUAGES =
-      Tokens.words("c internal sql plpgsql plperl pltcl plv8 pllua pljava plrust");
+  /**
+   * The languages that cannot reach files or the network and whose SQL passes a replay's fence, and
+   * those of compiled extensions.
+   */
+  public static final Set<String> SAFE_LANGUAGES = Tokens.words("c internal sql plpgsql plperl");
 
   /** The functions of dblink, and those of http and pg_net that send a request. */
   public static final Pattern REMOTE_ROUTINES =

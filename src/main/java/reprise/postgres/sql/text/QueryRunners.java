@@ -1,8 +1,11 @@
 package reprise.postgres.sql.text;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.sqltext.Token;
@@ -23,8 +26,10 @@ public final class QueryRunners {
 
   private static final Set<String> BEGIN_A_QUERY = Tokens.words("select values with table (");
 
-  /** Its later arguments are values. */
-  private static final int NAMES_OF_CONNECTBY = 4;
+  /** How many first arguments these join with more SQL. The rest of connectby's are values. */
+  private static final Map<String, Integer> PIECES = Map.of("connectby", 4, "xpath_table", 3);
+
+  private static final Pattern PLAIN_PIECE = Pattern.compile("[^'\"$;/\\\\-]*");
 
   private QueryRunners() {}
 
@@ -69,18 +74,32 @@ public final class QueryRunners {
       if (!isOfAnExtensionAt(sql, i)) {
         continue;
       }
-      sql.inside(i + 1).split(",").stream()
-          .limit(sql.name(i).equals("connectby") ? NAMES_OF_CONNECTBY : Integer.MAX_VALUE)
-          .filter(QueryRunners::needsCheck)
-          .forEach(
-              it -> {
-                inserts.put(it.get(0).start(), "reprise.checked(");
-                inserts.put(it.list().getLast().end(), ")");
-              });
+      List<Tokens> arguments = sql.inside(i + 1).split(",");
+      int pieces = PIECES.getOrDefault(sql.name(i), 0);
+      for (int n = 0; n < (sql.name(i).equals("connectby") ? pieces : arguments.size()); n++) {
+        Tokens it = n < arguments.size() ? arguments.get(n) : Tokens.of("");
+        boolean joined = n < pieces && mayReachOn(it);
+        if (joined || needsCheck(it)) {
+          inserts.put(it.get(0).start(), "reprise.checked(" + (joined ? "reprise.piece(" : ""));
+          inserts.put(it.list().getLast().end(), joined ? "))" : ")");
+        }
+      }
     }
     var out = new StringBuilder(text);
     inserts.descendingMap().forEach((at, words) -> out.insert((int) at, words));
     return out.toString();
+  }
+
+  private static boolean mayReachOn(Tokens argument) {
+    if (argument.is(0, Token.Kind.STRING) && !needsCheck(argument)) {
+      String piece = argument.string(0).replaceAll("\"\\w*\"|'\\w*'", "");
+      return !PLAIN_PIECE.matcher(piece).matches();
+    }
+    return argument.size() > 0
+        && (needsCheck(argument)
+            || (argument.is(0, "reprise", ".", "checked", "(")
+                && !(argument.is(4, "reprise", ".", "piece", "(")
+                    && argument.inside(7).size() + 10 == argument.size())));
   }
 
   private static boolean needsCheck(Tokens argument) {

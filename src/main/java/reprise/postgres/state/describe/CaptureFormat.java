@@ -1,6 +1,8 @@
 package reprise.postgres.state.describe;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A version of a PostgreSQL capture's stored form, and what a replay cannot check in it. */
 public record CaptureFormat(int version) {
@@ -26,6 +28,15 @@ public record CaptureFormat(int version) {
   /** Whether its stop kept an {@link End}. */
   public boolean hasEnd() {
     return version > 1;
+  }
+
+  /** Adds the languages whose requests its stop did not put in doubt, as it does for cut code. */
+  public Set<String> trusting(Set<String> named) {
+    var all = new HashSet<>(named);
+    if (version < 11) {
+      all.addAll(List.of("pltcl", "plv8", "pllua", "pljava", "plrust"));
+    }
+    return all;
   }
 
   /** A sentence for a verdict, or none. */

@@ -14,7 +14,7 @@ relations AS (
       AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indisprimary OR indisreplident)))
   ) AS kinds (kind, holds) WHERE holds GROUP BY kind
 )
-SELECT true, format('production''s user may not read %s', names), format('on production, GRANT pg_read_all_data TO %s', name)
+SELECT true, format('production''s user may not read %s', names), format('on production, GRANT pg_read_all_data, pg_stat_scan_tables TO %s', name)
 FROM me, some_of WHERE kind = 'unreadable'
 UNION ALL
 SELECT true, 'production''s user may not read all large objects', format('on production, give %s the roles of their owners', name)

@@ -54,6 +54,17 @@ BEGIN
       END IF;
       their_end := CASE WHEN NOT writers && running THEN pg_current_wal_lsn() END;
     END IF;
+    -- A smart shutdown tells no session, and would wait for this one and for those of a paused gateway.
+    IF has_function_privilege('pg_read_binary_file(text, bigint, bigint)', 'EXECUTE') THEN
+      IF position('\x0a73746f7070696e67'::bytea IN pg_read_binary_file('postmaster.pid', 0, 8192)) > 0 -- A line with "stopping".
+        AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND usesysid IS NOT NULL AND datid IS NOT NULL
+          AND NOT (usename = session_user AND application_name ^@ 'reprise'))
+      THEN
+        complaint := 'the server was shut down';
+        PERFORM pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE usename = session_user AND application_name ^@ 'reprise' AND state = 'idle';
+      END IF;
+    END IF;
     complaint := CASE
       WHEN complaint <> '' THEN complaint
       WHEN pg_current_wal_lsn() - slot.restart_lsn > most

@@ -113,6 +113,18 @@ BEGIN
   RETURN NEXT;
 END $body$;
 
+-- Passes on SQL that is joined to more, if it leaves no quote, comment or statement open. Only then can it be checked alone.
+CREATE OR REPLACE FUNCTION reprise.piece(piece text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+  IF piece COLLATE "C" !~ $re$^([^'"$;/\\-]|'[^'\\]*'|"[^"]*"|-(?!-)|/(?![*]))*\Z$re$ THEN
+    PERFORM reprise.refuse({open piece});
+  END IF;
+  RETURN piece;
+END $body$;
+
+CREATE OR REPLACE FUNCTION reprise.piece(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE PARALLEL SAFE AS 'SELECT $1';
+
 -- Passes on a command of dynamic SQL. Its strings are data, unless it has code in them.
 CREATE OR REPLACE FUNCTION reprise.checked(command text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $body$
@@ -156,9 +168,11 @@ BEGIN
     PERFORM reprise.refuse({computes twice});
   END IF;
   IF words ~* $$\m({other runners})\M$$ THEN
-    PERFORM reprise.checked(CASE WHEN run ^@ '$' THEN regexp_replace(run, $re$^[$]\w*[$]|[$]\w*[$]\Z$re$, '', 'g')
-      ELSE replace(left(substr(run, 2), -1), $$''$$, $$'$$) END)
-    FROM reprise.runs(command COLLATE "C") WHERE NOT code AND run ~* $$\m(select|values|table)\M$$;
+    PERFORM reprise.checked(CASE WHEN joins THEN reprise.piece(given) ELSE given END)
+    FROM reprise.runs(command COLLATE "C"), LATERAL (SELECT words ~* $$\m(connectby|xpath_table)\M$$,
+      CASE WHEN run ^@ '$' THEN regexp_replace(run, $re$^[$]\w*[$]|[$]\w*[$]\Z$re$, '', 'g')
+      ELSE replace(left(substr(run, 2), -1), $$''$$, $$'$$) END) AS strings (joins, given)
+    WHERE NOT code AND (joins OR run ~* $$\m(select|values|table)\M$$);
   END IF;
   IF has_code THEN
     words := words || ';' || command || ';' || regexp_replace(command COLLATE "C", comment, ' ', 'g');
@@ -259,5 +273,6 @@ END $$;
 
 -- The database's default privileges may say otherwise.
 GRANT EXECUTE ON ROUTINE reprise.refuse, reprise.refuse_outside, reprise.runs, reprise.checked(text), reprise.checked(anyelement),
+  reprise.piece(text), reprise.piece(anyelement),
   reprise.user_setting, reprise.set_config, reprise.become, reprise.borrower, reprise.require_role, reprise.may_take,
   reprise.require_own_logins, reprise.admit_unfenced TO PUBLIC;

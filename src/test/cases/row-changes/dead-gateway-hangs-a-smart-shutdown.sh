@@ -1,0 +1,5 @@
+# The only gateway is killed during a capture with row changes.
+# Right: a smart shutdown with no client left does not wait for the slot to time out.
+# Cluster: cold
+fault=KILL
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_smart-shutdown.sh"
