@@ -4,6 +4,7 @@
 servers
 setup -c 'CREATE ROLE keeper LOGIN IN ROLE pg_read_all_data, pg_monitor'
 raced_reads keeper
+setup -c 'GRANT USAGE ON SCHEMA lib TO PUBLIC'
 runner=pg_stat_scan_tables
 race "${STATISTICS[@]}" capture start c
 race "${STATISTICS[@]}" capture stop c

@@ -3,7 +3,8 @@
 . "$CASES_LIB"
 servers
 setup <<'SQL'
-CREATE TRUSTED LANGUAGE pltcl HANDLER plpgsql_call_handler;
+CREATE FUNCTION handler() RETURNS language_handler LANGUAGE c AS '$libdir/plpgsql', 'plpgsql_call_handler';
+CREATE TRUSTED LANGUAGE pltcl HANDLER handler;
 CREATE FUNCTION run(text) RETURNS void LANGUAGE pltcl AS 'BEGIN EXECUTE $1; END';
 CREATE TABLE jobs (command text); INSERT INTO jobs VALUES ('SELECT pg_reload_conf()');
 SQL

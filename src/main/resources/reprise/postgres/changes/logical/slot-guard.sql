@@ -96,4 +96,6 @@ BEGIN
   END LOOP;
   PERFORM pg_drop_replication_slot(spare);
   PERFORM set_config('reprise.complaint', complaint, false);
+  -- Its client may stand still.
+  PERFORM set_config('idle_session_timeout', '5s', false);
 END $$
