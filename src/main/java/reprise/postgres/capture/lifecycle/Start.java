@@ -168,8 +168,8 @@ final class Start {
             scans.saved(),
             surroundings,
             reader.xids(),
- reader.stakes.trustsOwners(),
- notices)
+            reader.stakes.trustsOwners(),
+            notices)
         .save(loop, vault, folder);
     var moment =
         new CaptureBoundary(

@@ -93,7 +93,8 @@ public final class SnapshotReader implements AutoCloseable {
    *
    * @param patience how long a read may wait for a lock
    */
-  SnapshotReader(ServerUrl url, String folder, Set<Long> contended, Duration patience, Stakes stakes) {
+  SnapshotReader(
+      ServerUrl url, String folder, Set<Long> contended, Duration patience, Stakes stakes) {
     this.stakes = stakes;
     this.contended = contended;
     xids = ConcurrentHashMap.newKeySet();

@@ -200,7 +200,9 @@ public final class TableScans {
     }
     var rivals =
         new Rivals(
-            reader.present(), reader.stakes, sources.stream().mapToLong(ContentDigests.Source::oid).toArray());
+            reader.present(),
+            reader.stakes,
+            sources.stream().mapToLong(ContentDigests.Source::oid).toArray());
     if (writers.atStart()) {
       rivals.requireNoneForbidden();
     }

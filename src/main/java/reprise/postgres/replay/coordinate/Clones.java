@@ -18,7 +18,6 @@ import reprise.postgres.state.advance.Bases;
 import reprise.postgres.state.advance.Templates;
 import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.describe.Beginning;
-import reprise.postgres.state.describe.Beginning;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;

@@ -176,7 +176,10 @@ public final class TestServer implements TestDatabase {
                   });
           List<String> leftOut =
               new Bases(server, templates, capture, beginning, archive)
-                  .make(name, beginning.format().trusting(trusted), old -> OldRestores.makeRoom(server, old));
+                  .make(
+                      name,
+                      beginning.format().trusting(trusted),
+                      old -> OldRestores.makeRoom(server, old));
           try (var database = new Database(url.withDatabase(name))) {
             AsRestored.keep(
                 database,
@@ -400,7 +403,8 @@ public final class TestServer implements TestDatabase {
   private RestoredCode definitionsOf(Manifest capture, Beginning beginning) {
     Archive archive = Archive.of(loop, vault, capture);
     try (var server = new Database(url)) {
-      return new Restore(server, Restore.scratchName(), beginning, archive).definitions(beginning.format().trusting(trusted));
+      return new Restore(server, Restore.scratchName(), beginning, archive)
+          .definitions(beginning.format().trusting(trusted));
     }
   }
 

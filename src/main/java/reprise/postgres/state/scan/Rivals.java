@@ -63,7 +63,9 @@ public final class Rivals {
   /** Those of all that a capture reads. Unless {@code logged}, it leaves out what a clone has. */
   public static Rivals ofAll(Database database, Stakes stakes, boolean logged) {
     return new Rivals(
-        database, stakes, database.column(READ, logged).stream().mapToLong(Long::parseLong).toArray());
+        database,
+        stakes,
+        database.column(READ, logged).stream().mapToLong(Long::parseLong).toArray());
   }
 
   public boolean exist() {
