@@ -8,4 +8,4 @@
 
 **Cost.** After a killed command, `cancel` takes 8 s more to find that its reservation is dead. Without recorders it takes 15 s more, and then closes a stopped run's sessions as before.
 
-**Test.** `replay/cancel-ends-a-replay-that-prepares`.
+**Test.** `replay/cancel-ends-a-replay-that-prepares`. Its first form failed once under load. It could take an autovacuum worker that waited for its lock for the restore, and so cancel too early.

@@ -12,7 +12,7 @@ begin() {
   replay=$!
 }
 cancel() {
-  r cancel >"$W/cancel.log" 2>&1 || fail "cancel, while it $1: $(tail -1 "$W/cancel.log")"
+  r cancel >"$W/cancel.log" 2>&1 || fail "cancel, while it $1: $(tail -1 "$W/cancel.log"). The replay: $(tail -1 "$W/run.log")"
   wait $replay
   [ $? = 4 ] || fail "the replay was not cancelled while it $1: $(tail -1 "$W/run.log")"
 }
@@ -27,7 +27,8 @@ r plan c >"$W/plan.log" 2>&1 || fail "plan: $(tail -1 "$W/plan.log")"
 q "$SERVER" -c 'BEGIN' -c 'LOCK pg_database IN SHARE MODE' -c 'SELECT pg_sleep(300)' >/dev/null 2>&1 &
 await finds "$SERVER" "pg_stat_activity WHERE wait_event = 'PgSleep'"
 begin
-await finds "$SERVER" "pg_locks WHERE relation = 'pg_database'::regclass AND NOT granted"
+# Autovacuum may wait for that lock too.
+await finds "$SERVER" "pg_stat_activity WHERE backend_type = 'client backend' AND wait_event = 'relation'"
 cancel restores
 q "$SERVER" -c "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'" >/dev/null
 
