@@ -1,5 +1,6 @@
 package reprise.capture;
 
+import reprise.model.Failure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -49,7 +50,7 @@ record Stopping(Env env, Vault vault, Opened capture, CaptureSource source, Prog
    */
   private CompletableFuture<Closing> stopSource() {
     Supplier<CompletableFuture<Closing>> stop =
-        () -> source.stop(capture.folder().path, capture.opening(), progress);
+        () -> source.stop(capture.folder().path, capture.opening(), progress).exceptionallyCompose(Stopping::explain);
     Function<String, CompletableFuture<Closing>> giveUp =
         why ->
             completedFuture(
@@ -59,6 +60,15 @@ record Stopping(Env env, Vault vault, Opened capture, CaptureSource source, Prog
                     Cause.PRODUCTION_LOST,
                     "production could not close the capture: " + why));
     return Refusals.recover(stop.get(), _ -> Refusals.recover(stop.get(), giveUp));
+  }
+
+  /** One build always orders a capture alike, and two builds' parts must not be mixed. */
+  private static CompletableFuture<Closing> explain(Throwable error) {
+    return CompletableFuture.failedFuture(
+        Failure.codeOf(error) == Failure.Code.OTHER_BYTES
+            ? Failure.expect(error)
+                .after("if another build began this stop, finish it with that build; nothing is lost: ")
+            : error);
   }
 
   static Closing allGap(Env env, Opening opening, Cause code, String cause) {

@@ -42,7 +42,9 @@ public final class Failure extends RuntimeException {
     /** PostgreSQL failed by a shortage, a lost link or an administrator, and not by the request. */
     SERVER_FAULT,
     /** A blob is lost that only one recorder is known to have had, as one never confirmed. */
-    ONLY_COPY_LOST
+    ONLY_COPY_LOST,
+    /** A blob's key already holds something else. */
+    OTHER_BYTES
   }
 
   public final Kind kind;

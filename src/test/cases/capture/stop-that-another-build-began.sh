@@ -1,0 +1,33 @@
+# An earlier release's `capture stop` is killed once it has ordered the capture, and so are the nodes. The new build starts them, and repeats the stop.
+# Right: it says which build must finish the stop, that works, and the new one replays the capture. Promise C7.
+. "$CASES_LIB"
+new=$REPRISE old=$(old_release b4a0cc3)/reprise REPRISE=$old
+up_with() { REPRISE=$1 && r up >"$W/up.log" 2>&1 || fail "set-up: $(tail -1 "$W/up.log")"; }
+switch_to() { r down --allow-gap >/dev/null 2>&1; up_with "$1"; }
+servers
+setup -c 'CREATE TABLE t (id int PRIMARY KEY)'
+cluster
+start
+repeat 10 'INSERT INTO t VALUES (@)' | q "$GW"
+has_stored() { grep -rqa --include='*durable*' "$1" "$(dirname "$recorder")"/recorder-?; }
+recorder=$(node recorder-1 dir)
+"$REPRISE" capture stop c >"$W/first-stop.log" 2>&1 &
+stopping=$!
+before_finish() { kill -9 $stopping; }
+await has_stored postgres/answers
+# It runs in short steps, so that it cannot get far past that moment.
+until kill -STOP $stopping && has_stored postgres/needs; do
+  kill -CONT $stopping || fail "set-up: the stop has ended"
+  sleep 0.01
+done
+crash $stopping
+! has_stored postgres/closing || fail "set-up: the stop had finished"
+
+crash $(r status --json | jq .nodes[].pid)
+up_with "$new"
+r capture stop c >"$W/stop.log" 2>&1
+[ $? = 4 ] && grep -q 'with that build' "$W/stop.log" || fail "no way on: $(tail -1 "$W/stop.log")"
+switch_to "$old"
+stop
+switch_to "$new"
+expect consistent
