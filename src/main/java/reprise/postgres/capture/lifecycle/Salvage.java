@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -231,15 +232,27 @@ final class Salvage {
             .orElseThrow(
                 () -> Salvaged.nothing(capture, "it is not known when production was lost"));
     // Those may show only a later loss. The WAL shows each, but only to the second.
-    List<Long> restarts =
-        new WalCommits(loop, vault, raw)
-            .restarts()
-            .filter(it -> it + SECOND > began)
-            .boxed()
-            .toList();
-    return restarts.size() > 1 && restarts.getFirst() + SECOND < shown
+    var wal = new WalCommits(loop, vault, raw);
+    List<Long> restarts = wal.restarts().filter(it -> it + SECOND > began).boxed().toList();
+    boolean mayHideACrash = Boolean.TRUE.equals(ending.crashed()) && !ending.unread().isEmpty();
+    if (restarts.isEmpty()) {
+      return mayHideACrash ? Math.min(shown, provenUptime(wal)) : shown;
+    }
+    return (restarts.size() > 1 || mayHideACrash) && restarts.getFirst() + SECOND < shown
         ? restarts.getFirst()
         : shown;
+  }
+
+  /** It sets no limit if no WAL was ever read. */
+  private long provenUptime(WalCommits wal) {
+    Snapshot last = ending.moment().snapshot();
+    var xids = new LongAccumulator(Math::max, 0);
+    if (!wal.forEach(commit -> xids.accumulate(last.widen(commit.xid()))).whole()) {
+      return Long.MAX_VALUE;
+    }
+    var uptime = new ProvenUptime(began, xids.get());
+    repairAll(uptime::take);
+    return uptime.until() + 1;
   }
 
   /** Nobody has read production's rows there. */
