@@ -1,6 +1,5 @@
 package reprise.capture;
 
-import reprise.model.Failure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -11,6 +10,7 @@ import reprise.capture.CaptureCatalog.Opened;
 import reprise.capture.CaptureSource.Closing;
 import reprise.capture.CaptureSource.Opening;
 import reprise.capture.Uncertainty.Cause;
+import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.runtime.Env;
 import reprise.runtime.Progress;
@@ -50,7 +50,10 @@ record Stopping(Env env, Vault vault, Opened capture, CaptureSource source, Prog
    */
   private CompletableFuture<Closing> stopSource() {
     Supplier<CompletableFuture<Closing>> stop =
-        () -> source.stop(capture.folder().path, capture.opening(), progress).exceptionallyCompose(Stopping::explain);
+        () ->
+            source
+                .stop(capture.folder().path, capture.opening(), progress)
+                .exceptionallyCompose(Stopping::explain);
     Function<String, CompletableFuture<Closing>> giveUp =
         why ->
             completedFuture(
@@ -67,7 +70,9 @@ record Stopping(Env env, Vault vault, Opened capture, CaptureSource source, Prog
     return CompletableFuture.failedFuture(
         Failure.codeOf(error) == Failure.Code.OTHER_BYTES
             ? Failure.expect(error)
-                .after("if another build began this stop, finish it with that build; nothing is lost: ")
+                .after(
+                    "if another build began this stop, finish it with that build; nothing is lost:"
+                        + " ")
             : error);
   }
 

@@ -64,6 +64,19 @@ final class ClusterStartup {
                     : Futures.done());
   }
 
+  /** Fails if one of its nodes has died since {@link #run}, or for the second time during it. */
+  void requireAlive() {
+    for (NodeSettings entry : entries) {
+      Node node = entry.node();
+      if (processes.pid(node).isEmpty() && !NodeProcesses.isListening(node)) {
+        throw Failure.failed(
+            "%s did not keep running: %s (log: %s)"
+                .formatted(
+                    node.name(), processes.lastWords(node), processes.folder().logFile(node)));
+      }
+    }
+  }
+
   /** Nodes that may wait for each other start at once, and the many others a few at a time. */
   private CompletableFuture<Done> startAll(Context context) {
     finished = new CompletableFuture<>();

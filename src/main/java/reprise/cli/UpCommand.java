@@ -149,7 +149,11 @@ final class UpCommand extends BaseCommand {
               StatusCommand.survey(context.env(), deployment)
                   .thenCompose(_ -> startup.run(context))
                   .thenCompose(_ -> StatusCommand.survey(context.env(), deployment))
-                  .thenApply(lines -> summary(deployment, lines)));
+                  .thenApply(
+                      lines -> {
+                        startup.requireAlive();
+                        return summary(deployment, lines);
+                      }));
     }
   }
 

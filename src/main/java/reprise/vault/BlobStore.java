@@ -123,7 +123,8 @@ final class BlobStore {
     Place held = entry == null ? null : entry.place;
     Writing earlier = writing.get(name);
     if ((held != null && held.hash() != hash) || (earlier != null && earlier.hash != hash)) {
-      return failedFuture(Failure.failed(Failure.Code.OTHER_BYTES, name + " was written before with other bytes"));
+      return failedFuture(
+          Failure.failed(Failure.Code.OTHER_BYTES, name + " was written before with other bytes"));
     }
     if (held != null && (held.segment().durable || !durable)) {
       return Futures.done();

@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
