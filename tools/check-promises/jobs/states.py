@@ -70,5 +70,6 @@ class States(TestSide):
             expected, due = self.stretches[changed]
         run, logged = self.disturbed(words, fault, len(due))
         self.observe("as undisturbed", run=run, expected=expected, changed=changed,
+                     crashed=fault == self.crash_server,
                      unread=sorted(due.keys() - dict(logged).keys())[:10],
                      misread=[op for op, value in logged if self.answers[op] != value][:10])

@@ -47,8 +47,12 @@ def names_a_lock_wait(_, it):
 
 
 def is_as_undisturbed(_, it):
+    """A server that crashed under the workload is never consistent."""
     run = it["run"]
-    return (run["code"] == int(it["changed"]) and run["final_state"] == "equal" and not it["unread"] + it["misread"]
+    verdict = run["code"] == int(it["changed"])
+    if it["crashed"] and not it["changed"]:
+        verdict = run["code"] == 4 and "crashed" in run["reason"]
+    return (verdict and run["final_state"] == "equal" and not it["unread"] + it["misread"]
             and all(run[count] == it["expected"][count] for count in ("requests", "mismatches")))
 
 
