@@ -333,6 +333,16 @@ public final class Effects {
     return code.opaque;
   }
 
+  /** Code that is opaque only for a LOCK is ordered against all tables, but has been followed. */
+  public boolean mayWriteAnyRow() {
+    return code.opaque
+        && (code.readsAnything
+            || code.commandsServer
+            || !doubts.isEmpty()
+            || code.definitions.isEmpty()
+            || !code.definitions.stream().allMatch(it -> it.is(0, "lock")));
+  }
+
   public boolean defers() {
     return writing.defersChecks;
   }

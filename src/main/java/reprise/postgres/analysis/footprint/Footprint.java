@@ -177,7 +177,9 @@ public final class Footprint {
       releases.addAll(freed);
       actual.releases.addAll(freed);
     }
-    if (effects.code.opaque || effects.code.readsAnything) {
+    if (effects.code.opaque && !effects.mayWriteAnyRow()) {
+      lock(EVERYTHING);
+    } else if (effects.code.opaque || effects.code.readsAnything) {
       uses.add(new Cells(EVERYTHING.asRead(), Table.ALL));
       exposed.add(uses.getLast());
       exposedUnseen.add(uses.getLast());

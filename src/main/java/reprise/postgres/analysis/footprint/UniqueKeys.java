@@ -32,7 +32,7 @@ public final class UniqueKeys {
   /** Those for which a query in it may expect one row at most. */
   public static List<Touch> trustedByQueries(Footprint footprint) {
     Effects effects = footprint.effects;
-    return effects.code.opaque || effects.code.readsAnything
+    return effects.mayWriteAnyRow() || effects.code.readsAnything
         ? List.of(Footprint.EVERYTHING.asRead())
         : reached(footprint, Set.of(Effects.Mode.READ));
   }
@@ -71,7 +71,7 @@ public final class UniqueKeys {
     if (footprint.hadNoEffect() || footprint.changes.isEmpty()) {
       return List.of();
     }
-    if (footprint.effects.code.opaque) {
+    if (footprint.effects.mayWriteAnyRow()) {
       return List.of(Footprint.EVERYTHING);
     }
     var keys = new ArrayList<Touch>();
