@@ -1,5 +1,4 @@
 # Right: someone else's write to the test database is never a regression.
-# Cause: only an event trigger guards a table that the run makes, and only a superuser may have one.
 # Takes: an ordinary fault: a test URL that is no superuser, and a write to a table that the run has made.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_meddling.sh"
 roles='CREATE ROLE shop LOGIN; CREATE ROLE admin LOGIN CREATEDB IN ROLE shop'

@@ -3,6 +3,8 @@ package reprise.postgres.analysis.walk;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Schema;
@@ -194,7 +196,8 @@ public final class Writes {
     delete(table, RowReach.ANY, Table.ALL, Table.ALL, false);
     add(table, Effects.Mode.INSERT, RowReach.ANY, Table.ALL, 0, Table.ALL, false);
     table.filled().forEach(column -> fill(table, column));
-    if (table.filled().stream().anyMatch(Writes::isIdentity) && overridesUser()) {
+    if ((table.filled().stream().anyMatch(Writes::isIdentity) && overridesUser())
+        || table.filled().stream().anyMatch(it -> it.always() && catchesRefusalOf(it))) {
       defyIdentity();
     }
     follow(table, Catalog.Trigger.INSERT);
@@ -211,6 +214,15 @@ public final class Writes {
     return effects.command.has("overriding", "user")
         || effects.code.routines.stream()
             .anyMatch(it -> Tokens.of(it.body()).has("overriding", "user"));
+  }
+
+  /** Whether code may give an ALWAYS identity a value, and catch the error. */
+  private boolean catchesRefusalOf(Catalog.Column column) {
+    Tokens command = effects.command;
+    return Stream.concat(
+            effects.code.routines.stream().map(Catalog.Routine::body),
+            IntStream.range(0, command.is(0, "do") ? command.size() : 0).mapToObj(command::string))
+        .anyMatch(code -> CaughtRefusals.areIn(code, column.name()));
   }
 
   /** Takes in those columns' defaults. */

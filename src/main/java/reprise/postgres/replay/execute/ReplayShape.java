@@ -93,7 +93,8 @@ public final class ReplayShape {
     lockCheck = verb == Verb.LOCK ? withoutWaiting(sql) : null;
     setting =
         SetCommand.of(sql).filter(it -> it.form() != SetCommand.Form.FROM_CURRENT).orElse(null);
-    amendments = AmendedCommands.around(sql);
+    amendments =
+        database.borrowsRoles() ? AmendedCommands.guarding(sql) : AmendedCommands.around(sql);
     resetsAll = sql.is(0, "reset", "all");
     resetsUser = SessionSetup.resetsUser(sql);
     canBeExplained =

@@ -78,9 +78,12 @@ public final class ColumnDefaults {
     String type = typeToGive(table, column, fill);
     String given =
         "%s('%d'::oid, %s)".formatted(TAKE, owner(table), Database.literal(column.name()));
+    // The argument's name tells a later change of the column's type that this cast is not the
+    // user's.
+    String mark = type.equals(types.get(fill)) ? "" : "fresh => ";
     return cutOff
         ? "coalesce(reprise.instead(%s, NULL::%s), (%s)::%s)".formatted(given, type, fill, type)
-        : "reprise.instead(%s, (%s)::%s)".formatted(given, fill, type);
+        : "reprise.instead(%s, %s(%s)::%s)".formatted(given, mark, fill, type);
   }
 
   /**

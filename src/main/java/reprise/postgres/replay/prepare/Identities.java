@@ -1,5 +1,7 @@
 package reprise.postgres.replay.prepare;
 
+import java.util.List;
+import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 
 /** An identity cannot be told what to give, so it becomes a default on a sequence like its own. */
@@ -16,8 +18,19 @@ final class Identities {
             WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i'
             """)) {
       if (replaced.hasValuesOf(sequence)) {
+        requireFree(database, sequence);
         database.execute("CALL reprise.convert_identity(" + Database.literal(sequence) + ")");
       }
+    }
+  }
+
+  private static void requireFree(Database database, String sequence) {
+    List<String> holders = database.column("SELECT reprise.holders(?::regclass)", sequence);
+    if (!holders.isEmpty() && !database.isSuperuser()) {
+      throw Failure.refused(
+          ("the identity's sequence %s is used by %s, so only a superuser can give it production's"
+                  + " values: name one in the test URL")
+              .formatted(sequence, String.join(" and ", holders)));
     }
   }
 }

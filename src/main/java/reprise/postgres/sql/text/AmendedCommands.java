@@ -16,7 +16,12 @@ import reprise.sqltext.Token;
  */
 public record AmendedCommands(String before, String after) {
   private static final String RESETS = "^\\s*reset\\s+all\\s*\\Z";
-  private static final String ALTERS = "^\\s*alter\\s+table\\W.*\\Walter\\W";
+
+  /** An heir of several parents counts too, since their defaults must be made alike first. */
+  private static final String ALTERS =
+      "^\\s*(alter\\s+table\\W(.*\\Walter\\W|(?!.*\\W(?:concurrently|finalize)\\s*\\Z).*\\W(at|de)tach\\s+partition\\W)"
+          + "|create(\\s+\\w+){0,2}\\s+table\\W.*\\Winherits\\s*[(][^)]*,)";
+
   private static final String COPIES =
       "^\\s*create(\\s+(global|local|temp|temporary|unlogged|foreign))*\\s+table\\W"
           + "(?!.*\\Was\\W+(?:select|with|table|values|execute)\\W)"
@@ -30,22 +35,35 @@ public record AmendedCommands(String before, String after) {
   private static final Pattern ALTERING = Pattern.compile("(?is)" + ALTERS);
   private static final Pattern COPYING = Pattern.compile("(?is)" + COPIES);
 
+  /** For a client where there is no superuser, and so no event trigger that guards a new table. */
+  public static AmendedCommands guarding(Tokens command) {
+    AmendedCommands calls = around(command);
+    return calls.isEmpty()
+            && (command.is(0, "create", "table") || command.is(0, "create", "unlogged", "table"))
+        ? new AmendedCommands(
+            "", "CALL reprise.after_command(" + Repeatable.dollarQuoted(wordsOf(command)) + ")")
+        : calls;
+  }
+
   public static AmendedCommands around(Tokens command) {
     if (!(command.is(0, "create") || command.is(0, "alter")) || !command.slice(0, 5).has("table")) {
       return NONE;
     }
-    // A format has no use for the arguments that it fills in.
-    String words =
-        command.list().stream()
-            .filter(it -> it.isName() || it.text().matches("[(),.]"))
-            .map(Token::text)
-            .collect(Collectors.joining(" "));
+    String words = wordsOf(command);
     String after = "CALL reprise.after_command(" + Repeatable.dollarQuoted(words) + ")";
     if (ALTERING.matcher(words).find()) {
       return new AmendedCommands(
           "CALL reprise.before_command(" + Repeatable.dollarQuoted(words) + ")", after);
     }
     return COPYING.matcher(words).find() ? new AmendedCommands("", after) : NONE;
+  }
+
+  /** A format has no use for the arguments that it fills in. */
+  private static String wordsOf(Tokens command) {
+    return command.list().stream()
+        .filter(it -> it.isName() || it.text().matches("[(),.]"))
+        .map(Token::text)
+        .collect(Collectors.joining(" "));
   }
 
   /** Amends each command of some code. That stays as it is after an earlier rewrite. */

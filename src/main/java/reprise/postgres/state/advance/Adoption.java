@@ -232,7 +232,7 @@ public final class Adoption {
     check.requireReadable();
     String system = clone.text("SELECT system_identifier || '/' FROM pg_control_system()");
     boolean upgraded = !capture.opening().database().startsWith(system);
-    check.requireSameSchema(beginning.moment().catalog(), upgraded);
+    check.requireSameSchema(beginning.moment(), upgraded);
     boolean counted = check.requireNoCountedWrites();
     ClonePosition.Found found = new ClonePosition(clone, history, point).find();
     int count = found.count();

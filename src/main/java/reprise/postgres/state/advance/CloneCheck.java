@@ -2,11 +2,13 @@ package reprise.postgres.state.advance;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
-import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.Dump;
+import reprise.postgres.state.describe.CaptureBoundary;
+import reprise.postgres.state.describe.Fingerprint;
 import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.RecoveryPoint;
 import reprise.postgres.state.scan.PlannedCode;
@@ -122,18 +124,31 @@ record CloneCheck(Database database, RecoveryPoint point) {
     }
   }
 
-  void requireSameSchema(Catalog production, boolean upgraded) {
+  void requireSameSchema(CaptureBoundary production, boolean upgraded) {
     point.outline().differences(point.outline().ofCopy(database), upgraded).stream()
         .findFirst()
         .or(
             () ->
-                upgraded ? ReprintedDefinitions.difference(production, database) : Optional.empty())
+                upgraded
+                    ? ReprintedDefinitions.difference(production.catalog(), database)
+                    : Optional.empty())
+        .or(() -> otherMapping(production.fingerprint()))
         .ifPresent(
             object -> {
               throw point.refuse(
                   "the clone does not have %s as the capture's start had it%s"
                       .formatted(object, upgraded ? ". Run pg_upgrade after `adopt`" : ""));
             });
+  }
+
+  /**
+   * The outline lacks a text search configuration's mappings, which are no objects of their own.
+   */
+  private Optional<String> otherMapping(@Nullable Fingerprint production) {
+    return Optional.ofNullable(production).stream()
+        .flatMap(it -> it.differencesIn(database, "0").stream())
+        .filter(it -> it.startsWith("the text search config "))
+        .findFirst();
   }
 
   /** Returns false if the statistics cannot tell, since their writes may be production's. */

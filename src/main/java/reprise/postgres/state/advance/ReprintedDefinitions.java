@@ -105,7 +105,7 @@ final class ReprintedDefinitions {
         .addAll(parts.flatMap(sql -> Stream.of(essence(sql).split(";", -1))).toList());
   }
 
-  private static String essence(String sql) {
+  static String essence(String sql) {
     return LAYOUT
         .matcher(sql.contains("ARRAY[") ? CASTS.matcher(sql).replaceAll("$1") : sql)
         .replaceAll("$1");

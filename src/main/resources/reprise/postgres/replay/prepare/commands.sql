@@ -53,11 +53,12 @@ BEGIN
     SELECT format('ALTER TABLE ONLY %s ALTER %I DROP DEFAULT', made, col) FROM reprise.converted(made), pg_class c
     WHERE c.oid = made AND NOT (relispartition AND current_setting('server_version_num')::int >= 170000)
     UNION ALL
-    -- A copy asks for values under its own name, and an heir under its root's.
+    -- A copy asks for values under its own name, and an heir under its root's, if it has just one.
     SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', made, attname,
       regexp_replace(fill, $$(reprise\.take\(+')\d+$$, $$\1$$ || made::oid))
     FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum, pg_get_expr(adbin, adrelid) AS fill
-    WHERE adrelid = made AND attinhcount = 0 AND strpos(fill, 'reprise.take(') > 0
+    WHERE adrelid = made AND strpos(fill, 'reprise.take(') > 0
+      AND (attinhcount = 0 OR (SELECT count(*) > 1 FROM pg_inherits WHERE inhrelid = made))
     UNION ALL
     SELECT reprise.identity_like(seq, made, col, '')
     FROM regexp_matches(words COLLATE "C", $$[(,]\s*like\M\s*({name})([^,)]*)$$, 'gi') AS clause,
@@ -101,6 +102,86 @@ BEGIN
   SET LOCAL reprise.reverted = '';
 END $$;
 
+-- The defaults that a command has been shown otherwise, each with the table and column under which it asks for values.
+CREATE TABLE IF NOT EXISTS reprise.lifted (relation regclass, col name, asker oid, asked text, fill text);
+
+-- A default is cast to its column's new type from its own, which a stand-in's cast would hide.
+CREATE OR REPLACE PROCEDURE reprise.lift_casts(relation regclass, words text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  it record;
+BEGIN
+  FOR it IN
+    WITH RECURSIVE family (oid) AS (SELECT relation::oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = family.oid)
+    SELECT adrelid::regclass AS part, attname, pieces FROM family JOIN pg_attrdef ON adrelid = family.oid
+      JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum, regexp_matches(pg_get_expr(adbin, adrelid),
+        $$^reprise[.]instead[(]reprise[.]take[(]+'(\d+)'[^,]*, '((?:[^']|'')*)'::text[)], fresh => [(](.*)[)]::[^()]*[)]$$ || '$') AS pieces
+    WHERE attname IN (SELECT (parse_ident(clause[1]))[1]::name FROM regexp_matches(words COLLATE "C",
+      $$\malter\M\s*(?:column\M\s*)?({word})\s*\m(?:set\s+data\s+)?type\M$$, 'gi') AS clause)
+  LOOP
+    EXECUTE format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', it.part, it.attname, it.pieces[3]);
+    INSERT INTO reprise.lifted SELECT it.part, it.attname, it.pieces[1]::oid, replace(it.pieces[2], $$''$$, $$'$$), pg_get_expr(adbin, adrelid)
+    FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = it.part AND attname = it.attname;
+  END LOOP;
+END $body$;
+
+-- Parents whose defaults differ only in the tables under which they ask for values get the first one's.
+CREATE OR REPLACE PROCEDURE reprise.align_parents(words text, path name[])
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+  it record;
+BEGIN
+  FOR it IN
+    SELECT * FROM (
+      SELECT adrelid::regclass AS parent, attname, fill, first_value(fill) OVER (
+        PARTITION BY attname, regexp_replace(fill, $$(reprise\.take\(+')\d+$$, $$\1$$) ORDER BY place) AS common
+      FROM regexp_matches(substring(words COLLATE "C", $$(?i)\minherits\s*[(]([^)]*)$$), $$({name})$$, 'g') WITH ORDINALITY AS parents (written, place)
+        JOIN pg_attrdef ON adrelid = reprise.named(written[1] COLLATE "default", path, 0)
+        JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum, pg_get_expr(adbin, adrelid) AS fill) AS defaults
+    WHERE fill <> common
+  LOOP
+    INSERT INTO reprise.lifted VALUES (it.parent, it.attname, NULL, NULL, it.fill);
+    EXECUTE format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', it.parent, it.attname, it.common);
+  END LOOP;
+END $body$;
+
+-- Gives those defaults their stand-ins again, unless the command has set others.
+CREATE OR REPLACE PROCEDURE reprise.put_back() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  command text;
+BEGIN
+  FOR command IN
+    WITH taken AS (DELETE FROM reprise.lifted RETURNING *)
+    SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', relation, col, CASE WHEN asker IS NULL THEN fill
+      ELSE format('reprise.instead(reprise.take(%L::oid, %L), fresh => (%s)::%s)', asker, asked, fill, format_type(atttypid, -1)) END)
+    FROM taken JOIN pg_attribute ON attrelid = relation AND attname = col JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+    WHERE asker IS NULL OR pg_get_expr(adbin, adrelid) = fill
+  LOOP
+    EXECUTE command;
+  END LOOP;
+END $$;
+
+-- From version 17 on, a table takes its parent's identities as it is attached, may have none of its own, and loses them as it is detached.
+CREATE OR REPLACE PROCEDURE reprise.fit_partition(parent regclass, part regclass, attaches boolean, done boolean)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  command text;
+BEGIN
+  FOR command IN
+    SELECT format('CALL reprise.revert_identity(%L, %L, %L)', seq, part, col) FROM reprise.converted(part)
+    WHERE attaches AND NOT done AND seq::text = pg_get_serial_sequence(part::text, col)
+    UNION ALL
+    SELECT format('ALTER TABLE %s ALTER %I %s', part, col,
+      CASE WHEN attaches THEN format('SET DEFAULT reprise.nextval(%L, true)', seq) ELSE 'DROP DEFAULT' END)
+    FROM reprise.converted(parent)
+    WHERE done AND attaches = (SELECT relispartition FROM pg_class WHERE oid = part)
+      AND CASE WHEN attaches THEN part IN (SELECT relid FROM pg_partition_tree(parent))
+        ELSE (col, seq) IN (SELECT * FROM reprise.converted(part)) END
+  LOOP
+    EXECUTE command;
+  END LOOP;
+END $$;
+
 -- The words are a command's, without its strings and comments. The database's own event triggers do not see this work.
 -- Anyone may call it, since it only exchanges an identity and its stand-in, or alters what the caller has just made.
 CREATE OR REPLACE PROCEDURE reprise.attend(words text, done boolean, path name[], home name)
@@ -112,24 +193,39 @@ DECLARE
   alters boolean := lower(head[1]) = 'alter';
   relation regclass := reprise.named(head[3], CASE WHEN alters THEN path
     WHEN head[2] ~* 'temp' THEN ARRAY[pg_my_temp_schema()::regnamespace::name] ELSE ARRAY[home] END, 0);
+  moved text[] := regexp_match(words COLLATE "C", $$\m(at|de)tach\s+partition\M\s*({name})$$, 'i');
   usual text := current_setting('session_replication_role');
   mutes boolean := EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O' AND evtname !~ '^reprise_');
 BEGIN
-  IF relation IS NULL OR current_setting('transaction_read_only')::boolean
+  IF (relation IS NULL AND (alters OR done)) OR current_setting('transaction_read_only')::boolean
     OR coalesce(current_setting('reprise.run', true), '') = ''
-    OR (alters AND NOT done AND NOT EXISTS (SELECT FROM reprise.converted(relation)))
+    OR (moved IS NOT NULL AND current_setting('server_version_num')::int < 170000)
+    OR (alters AND NOT done AND moved IS NULL AND words !~* $$\mtype\M$$ AND NOT EXISTS (SELECT FROM reprise.converted(relation)))
   THEN
     RETURN;
   END IF;
   IF mutes THEN
     SET LOCAL session_replication_role = replica;
   END IF;
-  IF alters AND done THEN
+  IF moved IS NOT NULL THEN
+    CALL reprise.fit_partition(relation, reprise.named(moved[2], path, 0), lower(moved[1]) = 'at', done);
+  ELSIF alters AND done THEN
     CALL reprise.convert_reverted();
   ELSIF alters THEN
     CALL reprise.revert_altered(relation, words);
-  ELSIF done AND reprise.is_new(relation) THEN
+    CALL reprise.lift_casts(relation, words);
+  ELSIF NOT done THEN
+    CALL reprise.align_parents(words, path);
+  ELSIF reprise.is_new(relation) THEN
     CALL reprise.fit_new_table(relation, words, path);
+    IF NOT EXISTS (SELECT FROM pg_event_trigger) AND EXISTS (SELECT FROM pg_class WHERE oid = relation
+      AND relkind IN ('r', 'p') AND relpersistence <> 't' AND pg_has_role(relowner, 'USAGE'))
+    THEN
+      CALL reprise.guard(relation);
+    END IF;
+  END IF;
+  IF done AND EXISTS (TABLE reprise.lifted) THEN
+    CALL reprise.put_back();
   END IF;
   IF mutes THEN
     EXECUTE format('SET LOCAL session_replication_role = %L', usual);
