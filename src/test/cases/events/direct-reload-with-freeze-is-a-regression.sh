@@ -1,5 +1,4 @@
 # Right: an unchanged server gives no regression beside a job that truncates and reloads a table.
-# Cause: frozen rows show to older snapshots, and a replay applies them as plain inserts. The capture has a doubt for that, but the read is listed as a mismatch.
 # Takes: plain use: a direct TRUNCATE and COPY FREEZE, while a client's REPEATABLE READ report is open.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
 servers "$ROWS"; setup -c 'CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE rate (id int PRIMARY KEY); INSERT INTO rate VALUES (1)'

@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.generated;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,20 +44,15 @@ public final class SurvivingRows {
     }
   }
 
-  /**
-   * What to read of a table that has generated values.
-   *
-   * @param serials those of the columns that draw from a sequence
-   */
-  public record Wanted(
-      String qualified, List<String> columns, List<String> serials, boolean hasHeirs) {}
+  /** What to read of a table that has generated values. */
+  public record Wanted(String qualified, List<String> columns, boolean hasHeirs) {}
 
   final @Nullable RowIndex rowChanges;
   final FalseRuns falseRuns;
   public final TwoPhaseCommits twoPhase;
 
   private final Schema schema;
-  private final Function<Wanted, List<List<String>>> written;
+  private final Function<Wanted, Stream<List<String>>> written;
   private final Supplier<Stream<String>> statements;
   private final Map<String, Stored> tables = new HashMap<>();
 
@@ -64,15 +60,15 @@ public final class SurvivingRows {
   private @Nullable Map<String, Long> overwritten;
 
   /**
-   * @param written gives a table's rows in the order of their commands and serials, each as its
-   *     {@code xmin}, its {@code cmin} and the wanted columns. It gives all or none.
+   * @param written gives a table's rows, each as its {@code xmin}, its {@code cmin} and the wanted
+   *     columns. It gives all or none.
    * @param statements gives the text of every statement in the capture, some more than once
    * @param records gives all gateways' records
    * @param movers gives the window's commits for which the WAL shows a change to a sequence
    */
   public SurvivingRows(
       Schema schema,
-      Function<Wanted, List<List<String>>> written,
+      Function<Wanted, Stream<List<String>>> written,
       Supplier<Stream<String>> statements,
       Supplier<Stream<Exchange>> records,
       Supplier<LongStream> movers,
@@ -90,7 +86,7 @@ public final class SurvivingRows {
   public static SurvivingRows none(Schema schema) {
     return new SurvivingRows(
         schema,
-        _ -> List.of(),
+        _ -> Stream.empty(),
         Stream::empty,
         Stream::empty,
         LongStream::empty,
@@ -136,11 +132,24 @@ public final class SurvivingRows {
         || isUpdated(table)) {
       return List.of();
     }
-    List<Row> rows = stored(table).writtenBy(xid);
+    Comparator<Row> order = Comparator.comparingLong(row -> number(row.command));
+    for (String serial : serials(table)) {
+      order = order.thenComparingLong(row -> number(row.values.getOrDefault(serial, "")));
+    }
+    List<Row> rows = stored(table).writtenBy(xid).stream().sorted(order).toList();
     boolean ordered =
         !serials(table).isEmpty()
             || rows.stream().map(Row::command).distinct().count() == rows.size();
     return ordered ? complete(rows, column) : List.of();
+  }
+
+  /** Anything but a whole number comes last. */
+  private static long number(String text) {
+    try {
+      return text.isEmpty() ? Long.MAX_VALUE : Long.parseLong(text);
+    } catch (NumberFormatException other) {
+      return Long.MAX_VALUE;
+    }
   }
 
   private static List<String> complete(List<Row> rows, String column) {
@@ -159,29 +168,32 @@ public final class SurvivingRows {
   }
 
   private Stored read(Table table) {
-    var byXid = new StoredRows.Builder();
-    var byKey = new StoredRows.Builder();
+    var byXid = new StoredRows();
+    var byKey = new StoredRows();
     Wanted wanted = wanted(schema, table).orElse(null);
     if (wanted == null || hasRowChanges(table)) {
-      return new Stored(List.of(), byXid.build(), byKey.build());
+      return new Stored(List.of(), byXid, byKey);
     }
-    for (List<String> found : written.apply(wanted)) {
-      List<String> cells = found.subList(1, found.size());
-      Row row = row(wanted.columns, cells);
-      byXid.add(Long.parseLong(found.getFirst()), cells);
-      Touch place =
-          table
-              .layout()
-              .prefix(
-                  table.name,
-                  (family, i) ->
-                      KeyValues.ofText(
-                          family, row.values.getOrDefault(table.key().get(i).name(), "")));
-      if (place.isRow()) {
-        byKey.add(place.low(), cells);
-      }
-    }
-    return new Stored(wanted.columns, byXid.build(), byKey.build());
+    written
+        .apply(wanted)
+        .forEach(
+            found -> {
+              List<String> cells = found.subList(1, found.size());
+              Row row = row(wanted.columns, cells);
+              byXid.add(Long.parseLong(found.getFirst()), cells);
+              Touch place =
+                  table
+                      .layout()
+                      .prefix(
+                          table.name,
+                          (family, i) ->
+                              KeyValues.ofText(
+                                  family, row.values.getOrDefault(table.key().get(i).name(), "")));
+              if (place.isRow()) {
+                byKey.add(place.low(), cells);
+              }
+            });
+    return new Stored(wanted.columns, byXid, byKey);
   }
 
   private static Row row(List<String> columns, List<String> cells) {
@@ -209,10 +221,7 @@ public final class SurvivingRows {
         ? Optional.empty()
         : Optional.of(
             new Wanted(
-                root.qualified(),
-                columns,
-                serials.stream().filter(columns::contains).toList(),
-                root.kind().equals("r") && table.parts.size() > 1));
+                root.qualified(), columns, root.kind().equals("r") && table.parts.size() > 1));
   }
 
   private static List<String> serials(Table table) {

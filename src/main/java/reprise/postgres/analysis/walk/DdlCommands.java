@@ -14,6 +14,7 @@ import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.parse.Clause;
 import reprise.postgres.sql.parse.Command;
+import reprise.postgres.sql.text.PreparedTexts;
 import reprise.postgres.sql.text.TemporaryRoutine;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
@@ -116,6 +117,10 @@ public final class DdlCommands {
     }
     if (sql.is(0, "notify")) {
       effects.channels.add(sql.name(1));
+    }
+    if (scope.context.nested() && sql.is(0, "deallocate") && !PreparedTexts.dropsAll(sql)) {
+      // A replay has its own names for the statements of Parse messages.
+      effects.doubts.add(Doubt.SERVER_STATE);
     }
     if (sql.is(0, "explain") || sql.is(0, "show")) {
       effects.doubts.add(Doubt.SERVER_STATE);

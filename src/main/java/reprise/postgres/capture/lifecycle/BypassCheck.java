@@ -305,7 +305,7 @@ final class BypassCheck {
     if (writer.has(Mark.CODE) || writer.has(Mark.ACCESS)) {
       doubt(xid, "a transaction changed the catalog beyond its tables" + PAST);
     } else if (writer.has(Mark.UNREPEATABLE)) {
-      doubt(xid, "a transaction froze its rows, or detached a partition concurrently," + PAST);
+      doubt(xid, "a transaction detached a partition concurrently," + PAST);
     } else if (writer.has(Mark.DROPS_FILE)
         && writer.has(Mark.DROPS_OBJECT)
         && !recordedXids.upkeep().containsKey(xid)) {

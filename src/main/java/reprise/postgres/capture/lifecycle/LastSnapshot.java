@@ -24,6 +24,7 @@ import reprise.postgres.capture.production.TableScans.Inventory;
 import reprise.postgres.capture.production.WrittenRows;
 import reprise.postgres.capture.roster.ClockWitnesses;
 import reprise.postgres.changes.logical.AlteredRelation;
+import reprise.postgres.changes.logical.RowRecording;
 import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
@@ -57,6 +58,7 @@ final class LastSnapshot {
   private final boolean logged;
   private final SnapshotAttempts tries;
   private final Optional<StartNotes> startNotes;
+  private final int mostRows;
 
   /** The latest that a try has read. */
   private @Nullable Inventory inventory;
@@ -70,6 +72,8 @@ final class LastSnapshot {
     this.folder = folder;
     tries = new SnapshotAttempts(loop);
     startNotes = StartNotes.read(loop, vault, folder);
+    mostRows =
+        RowRecording.mayBeWhole(loop, vault, folder) ? WrittenRows.FEW_ROWS : WrittenRows.MANY_ROWS;
     tries.trustOwners(startNotes.map(StartNotes::trustsOwners).orElse(true));
   }
 
@@ -101,7 +105,7 @@ final class LastSnapshot {
             Thread::startVirtualThread);
     var scans =
         new TableScans(
-            new WrittenRows(loop, vault, GatewayControl.rawFolder(folder)),
+            new WrittenRows(loop, vault, GatewayControl.rawFolder(folder), mostRows),
             new TableScans.Writers(first.xmax(), snapshot.xmax() - first.xmax(), opening),
             ContentDigests::of);
     boolean lenient = tries.failures() >= (tries.isOverdue() ? SLOW_STRICT_TRIES : STRICT_TRIES);

@@ -230,11 +230,11 @@ final class OrderingPass {
     return found.build();
   }
 
-  private List<List<String>> written(SurvivingRows.Wanted table) {
+  private Stream<List<String>> written(SurvivingRows.Wanted table) {
     WrittenRows.Saved written =
         ending.written() == null ? null : ending.written().get(table.qualified());
     if (written == null) {
-      return List.of();
+      return Stream.empty();
     }
     var rows = new WrittenRows(loop, vault, GatewayControl.rawFolder(folder));
     long last = ending.moment().snapshot().xmax();
@@ -249,6 +249,6 @@ final class OrderingPass {
         lookAlikes == null
             ? !opening.digests().tables().containsKey(table.qualified())
             : last - first.xmax() <= WrittenRows.LOOK_AHEAD;
-    return known ? rows.load(table, written, lookAlikes) : List.of();
+    return known ? rows.load(table, written, lookAlikes) : Stream.empty();
   }
 }

@@ -1,12 +1,13 @@
 package reprise.postgres.capture.production;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -24,12 +25,19 @@ import reprise.vault.Vault;
  *
  * <p>A row shows only the low 32 bits of its writer's ID, and keeps them when it is frozen. So once
  * IDs have wrapped around, a start copies the old rows that look as if the capture will write them.
+ *
+ * @param mostRows how many of a table's it saves
  */
-public record WrittenRows(OffLoop loop, Vault vault, String folder) {
+public record WrittenRows(OffLoop loop, Vault vault, String folder, int mostRows) {
   /** How many of a capture's transaction IDs a start finds the look-alikes of. */
   public static final long LOOK_AHEAD = 1L << 27;
 
-  private static final int MAX_ROWS = 2_000_000;
+  /** A table's look-alikes must fit the heap. With row changes, few tables need their rows. */
+  public static final int FEW_ROWS = 2_000_000;
+
+  /** Where nothing else has the values, only the time for copying them sets a limit. */
+  public static final int MANY_ROWS = 200_000_000;
+
   private static final int FETCH_ROWS = 10_000;
   private static final int PART_BYTES = 2 << 20;
 
@@ -41,6 +49,10 @@ public record WrittenRows(OffLoop loop, Vault vault, String folder) {
 
   /** One table's rows. {@code whole} is false if there were too many to keep. */
   public record Saved(List<String> columns, String key, int parts, boolean whole) {}
+
+  public WrittenRows(OffLoop loop, Vault vault, String folder) {
+    this(loop, vault, folder, FEW_ROWS);
+  }
 
   /** Whether old rows can show the IDs of transactions from {@code xid} on. */
   public static boolean haveWrapped(long xid) {
@@ -58,7 +70,7 @@ public record WrittenRows(OffLoop loop, Vault vault, String folder) {
       database.execute("SAVEPOINT scope");
       String written =
           "SELECT xmin, cmin%s FROM %s r WHERE (xmin::text::bigint - %d) & 4294967295 < %d LIMIT %d"
-              .formatted(list(table.columns(), PRINTED), from, fromXid, xids, MAX_ROWS - out.rows);
+              .formatted(list(table.columns(), PRINTED), from, fromXid, xids, mostRows - out.rows);
       scan.open(from);
       scan.plan(
           from,
@@ -75,7 +87,7 @@ public record WrittenRows(OffLoop loop, Vault vault, String folder) {
       database.execute("ROLLBACK TO scope; RELEASE scope");
     }
     out.flush();
-    return new Saved(table.columns(), key, out.parts, out.rows < MAX_ROWS);
+    return new Saved(table.columns(), key, out.parts, out.rows < mostRows);
   }
 
   private final class PartWriter {
@@ -119,46 +131,27 @@ public record WrittenRows(OffLoop loop, Vault vault, String folder) {
   }
 
   /** The rows that a stop saved, less the look-alikes that its start saved. None if in doubt. */
-  public List<List<String>> load(
+  public Stream<List<String>> load(
       SurvivingRows.Wanted table, Saved written, @Nullable Saved lookAlikes) {
     if (!fits(table, written) || (lookAlikes != null && !fits(table, lookAlikes))) {
-      return List.of();
+      return Stream.empty();
     }
-    List<List<String>> rows = load(written);
-    if (lookAlikes != null) {
-      var old = new HashSet<List<String>>();
-      load(lookAlikes).forEach(row -> old.add(identity(row)));
-      rows.removeIf(row -> old.contains(identity(row)));
+    if (lookAlikes == null) {
+      return load(written);
     }
-    Comparator<List<String>> order = by(1);
-    for (String serial : table.serials()) {
-      order = order.thenComparing(by(2 + table.columns().indexOf(serial)));
-    }
-    rows.sort(order);
-    return rows;
+    Set<List<String>> old = load(lookAlikes).map(WrittenRows::identity).collect(Collectors.toSet());
+    return load(written).filter(row -> !old.contains(identity(row)));
   }
 
-  /** Orders whole numbers by their values. Anything else comes last. */
-  private static Comparator<List<String>> by(int column) {
-    return Comparator.comparingLong(
-        row -> {
-          try {
-            return row.get(column).isEmpty() ? Long.MAX_VALUE : Long.parseLong(row.get(column));
-          } catch (NumberFormatException other) {
-            return Long.MAX_VALUE;
-          }
-        });
-  }
-
-  private List<List<String>> load(Saved saved) {
-    var rows = new ArrayList<List<String>>();
-    for (int part = 0; part < saved.parts; part++) {
-      var in = new ByteReader(loop.require(vault, folder, saved.key + part));
-      while (in.hasMore()) {
-        rows.add(in.list(Codec.STRING));
-      }
-    }
-    return rows;
+  private Stream<List<String>> load(Saved saved) {
+    return IntStream.range(0, saved.parts)
+        .mapToObj(part -> new ByteReader(loop.require(vault, folder, saved.key + part)))
+        .mapMulti(
+            (in, rows) -> {
+              while (in.hasMore()) {
+                rows.accept(in.list(Codec.STRING));
+              }
+            });
   }
 
   private static boolean fits(SurvivingRows.Wanted table, Saved saved) {

@@ -13,12 +13,12 @@ import java.nio.file.Files;
 import reprise.model.Failure;
 
 /** Zeroed memory that takes no heap if it is large, since it then lies in a temporary file. */
-final class SpillSpace {
+public final class SpillSpace {
   private static final int MOST_BYTES_ON_HEAP = 4 << 20;
 
   private SpillSpace() {}
 
-  static MemorySegment allocate(long bytes) {
+  public static MemorySegment allocate(long bytes) {
     if (bytes <= MOST_BYTES_ON_HEAP) {
       return MemorySegment.ofArray(new long[(int) bytes / Long.BYTES]);
     }

@@ -53,7 +53,6 @@ final class WalDecoder {
 
   private static final int HEAP2_MANAGER = 9;
   private static final int MULTI_INSERT = 0x50;
-  private static final int ALL_FROZEN = 1 << 5;
   private static final int HEAP_MANAGER = 10;
   private static final int SEQUENCE_MANAGER = 15;
   private static final int SEQUENCE_ROW_BYTES = 17;
@@ -68,8 +67,6 @@ final class WalDecoder {
   private static final int SHORT_DATA = 255;
   private static final int ORIGIN = 253;
   private static final int TOP_XID = 252;
-  private static final int LAST_BLOCK = 32;
-  private static final int SAME_FILE = 0x80;
   private static final int HAS_IMAGE = 0x10;
   private static final int IMAGE_HAS_HOLE = 1;
 
@@ -190,10 +187,6 @@ final class WalDecoder {
       case HEAP2_MANAGER -> {
         if (operation == MULTI_INSERT) {
           write(xid, INSERT, record);
-          if (open.get(xid).has(Mark.ROWS) && (mainData(record).get() & ALL_FROZEN) != 0) {
-            open.merge(
-                xid, new WalTransaction(xid, Mark.UNREPEATABLE.bit(), 0), WalTransaction::and);
-          }
         }
       }
       case MESSAGE_MANAGER -> {
@@ -229,17 +222,6 @@ final class WalDecoder {
       skip(record, (image & IMAGE_HAS_HOLE) != 0 && (image & imageIsCompressed) != 0 ? 2 : 0);
     }
     return skip(record, 4);
-  }
-
-  /** It comes last, behind the blocks' own. */
-  private ByteBuffer mainData(ByteBuffer record) {
-    record.position(WalFiles.RECORD_HEADER);
-    while (Byte.toUnsignedInt(record.get(record.position())) <= LAST_BLOCK) {
-      // A block in the same file as the last one does not name it.
-      boolean same = (record.get(record.position() + 1) & SAME_FILE) != 0;
-      skip(atDatabase(record), same ? 0 : 12);
-    }
-    return record.position(record.limit() - dataLength(record));
   }
 
   private void moveSequence(int xid, ByteBuffer record, long position) {

@@ -70,10 +70,7 @@ public record WalTransaction(int xid, int marks, int file) {
     OF_SUBTRANSACTION,
     /** It took a table or an index from its parent, or dropped one that had a parent. */
     DETACHES,
-    /**
-     * What it shows to other transactions depends on their age, as with {@code COPY FREEZE} and a
-     * concurrent detach.
-     */
+    /** What it shows to other transactions depends on their age, as with a concurrent detach. */
     UNREPEATABLE,
     /**
      * With {@link #OF_RELATION}: it rewrote that one's columns, as detaching that very one does.

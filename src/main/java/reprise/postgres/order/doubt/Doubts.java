@@ -83,6 +83,7 @@ public final class Doubts {
   private final Map<Doubt, Tally> tallies = new EnumMap<>(Doubt.class);
 
   private final LostObjects lostObjects = new LostObjects();
+  private final FrozenRows frozenRows = new FrozenRows();
   private final Schema schema;
   private final Cache<Effects, Consequences> consequences =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
@@ -149,6 +150,9 @@ public final class Doubts {
     }
     if (storedTimes.follow(footprint)) {
       doubts.add(Doubt.STORED_TIME);
+    }
+    if (frozenRows.mayShowTo(action)) {
+      doubts.add(Doubt.RACED);
     }
     if (EarlyTransactions.putsInDoubt(action)) {
       doubts.add(Doubt.BEFORE_BASE);
@@ -390,6 +394,7 @@ public final class Doubts {
   /** A bypass commit's rows cannot be applied if those that it needs, or their keys, may differ. */
   public void followBypass(Action write) {
     storedTimes.follow(write.footprint);
+    frozenRows.follow(write);
     if (taints.reach(write.footprint.uses)) {
       write.footprint.changes.forEach(
           it -> taint(it.rows(), Table.ALL, Doubt.INHERITED, write, true));

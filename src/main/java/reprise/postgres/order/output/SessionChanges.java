@@ -13,6 +13,7 @@ import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.SessionResidue;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
+import reprise.postgres.sql.text.PreparedTexts;
 import reprise.postgres.sql.text.SetCommand;
 import reprise.postgres.sql.text.SetConfigCall;
 import reprise.postgres.sql.text.Tokens;
@@ -41,7 +42,7 @@ final class SessionChanges {
     } else if (sql.is(0, "deallocate")) {
       String name = deallocated(sql);
       return change(
-          action, place, name.equals("all") ? Kind.DEALLOCATE_ALL : Kind.DEALLOCATE, name);
+          action, place, PreparedTexts.dropsAll(sql) ? Kind.DEALLOCATE_ALL : Kind.DEALLOCATE, name);
     }
     Kind set = action.transaction.keepsSettings ? Kind.SET : Kind.SET_AND_ROLL_BACK;
     if (action.verb == Verb.QUERY && new SessionResidue(action.footprint).onlySets()) {

@@ -1,7 +1,10 @@
 package reprise.postgres.order.session;
 
+import java.util.List;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.AccessMode;
+import reprise.postgres.sql.text.SettingChange;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
 
@@ -42,6 +45,15 @@ final class AccessModes {
       begin(stated);
     }
     return false;
+  }
+
+  /** A replay repeats such a setting, but has to begin a chained transaction with it. */
+  void follow(List<SettingChange> changes, Exchange call) {
+    for (SettingChange change : changes) {
+      if (AccessMode.forbidsWrites(change, CallArguments.of(call))) {
+        current = AccessMode.READ_ONLY;
+      }
+    }
   }
 
   /** The server forgets what a transaction set if that has failed outside any savepoint. */

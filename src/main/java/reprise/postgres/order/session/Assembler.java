@@ -29,6 +29,7 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.result.NoticeDigest;
 import reprise.postgres.result.Warnings;
+import reprise.postgres.sql.text.PreparedTexts;
 import reprise.postgres.sql.text.SetCommand;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
@@ -240,6 +241,9 @@ final class Assembler {
       subject = withoutArguments(call);
     }
     client.origins.follow(call, sql, effects);
+    if (!failed && savepoints.isEmpty()) {
+      modes.follow(ofText.settingChanges(), call);
+    }
     if (!failed && !keep(call, verb, sql)) {
       return;
     }
@@ -314,7 +318,9 @@ final class Assembler {
     if (sql.is(0, "prepare")) {
       client.prepared.note(call.statement.text());
     }
-    if (sql.is(0, "deallocate") && !name.equals("all") && !client.prepared.forget(name)) {
+    if (PreparedTexts.dropsAll(sql)) {
+      client.prepared.forgetAll();
+    } else if (sql.is(0, "deallocate") && !client.prepared.forget(name)) {
       // Its statement came from a Parse message, so only a snapshot that it took is replayed.
       call.statement = PendingStep.NO_STATEMENT;
       return call.before != null;

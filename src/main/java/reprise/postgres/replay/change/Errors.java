@@ -18,7 +18,7 @@ public final class Errors {
 
   /** A function can fail so on a value that names something, or that it parses. */
   private static final Pattern OF_LOOKUP =
-      Pattern.compile("(0A|3D|3F|58|XX).*|42(501|60[12]|710|809|P0[17])");
+      Pattern.compile("(0A|26|3D|3F|58|XX).*|42(501|60[12]|710|809|P0[17])");
 
   private static final Set<String> OF_NAMES = Set.of("42703", "42883");
 

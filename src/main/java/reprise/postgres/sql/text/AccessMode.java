@@ -10,6 +10,7 @@ public enum AccessMode {
   READ_ONLY("READ ONLY"),
   READ_WRITE("READ WRITE");
 
+  private static final String SETTING = "transaction_read_only";
   private static final Set<String> OFF = Tokens.words("off false no 0");
 
   /** As BEGIN and SET TRANSACTION take it. */
@@ -29,10 +30,16 @@ public enum AccessMode {
     return Optional.empty();
   }
 
+  /** Whether it is SET TRANSACTION READ ONLY in the spelling of a setting. */
+  public static boolean forbidsWrites(SettingChange change, SettingChange.Evaluator arguments) {
+    return change.name(arguments).filter(SETTING::equals).isPresent()
+        && change.value(arguments).filter(it -> it.matches("(?i)on|t.*|y.*|1")).isPresent();
+  }
+
   /** Whether it is SET TRANSACTION READ WRITE in the spelling of a setting. */
   public static boolean allowsWrites(Tokens sql) {
     return SetCommand.of(sql)
-        .filter(set -> set.name().equals("transaction_read_only"))
+        .filter(set -> set.name().equals(SETTING))
         .flatMap(SetCommand::value)
         .filter(OFF::contains)
         .isPresent();

@@ -29,6 +29,17 @@ public final class PreparedTexts {
     return texts.remove(name) != null;
   }
 
+  public void forgetAll() {
+    texts.clear();
+  }
+
+  /** Whether it is DISCARD ALL or DEALLOCATE ALL. In quotes, that word is a name. */
+  public static boolean dropsAll(Tokens sql) {
+    return sql.is(0, "discard", "all")
+        || sql.is(0, "deallocate", "all")
+        || sql.is(0, "deallocate", "prepare", "all");
+  }
+
   /** The statement that has this name, or empty. */
   public String textOf(String name) {
     return texts.getOrDefault(name, "");
