@@ -82,13 +82,7 @@ public final class Database implements AutoCloseable {
 
   public Database(ServerUrl url) {
     this.url = url;
-    String host = url.address().host();
-    String target =
-        "jdbc:postgresql://%s:%d/%s"
-            .formatted(
-                host.contains(":") ? "[" + host + "]" : host,
-                url.address().port(),
-                URLEncoder.encode(url.database(), UTF_8));
+    String target = targetOf(url);
     Properties properties = url.driverProperties();
     // An error's detail may quote a row.
     properties.put("logServerErrorDetail", "false");
@@ -107,6 +101,30 @@ public final class Database implements AutoCloseable {
       throw watch != null && isSilence(error)
           ? Failure.failed(Failure.Code.LINK_LOST, Failure.describe(failure))
           : failure;
+    }
+  }
+
+  private static String targetOf(ServerUrl url) {
+    String host = url.address().host();
+    return "jdbc:postgresql://%s:%d/%s"
+        .formatted(
+            host.contains(":") ? "[" + host + "]" : host,
+            url.address().port(),
+            URLEncoder.encode(url.database(), UTF_8));
+  }
+
+  /** One value, by a session that sets and prepares nothing. So any pooler may be in between. */
+  public static String askAnyServer(ServerUrl url, String query) {
+    Properties properties = url.driverProperties();
+    properties.put("preferQueryMode", "simple");
+    properties.put("assumeMinServerVersion", "13");
+    properties.put("socketTimeout", Integer.toString(LOGIN_SECONDS));
+    try (Connection connection = DriverManager.getConnection(targetOf(url), properties);
+        var statement = connection.createStatement();
+        var rows = statement.executeQuery(query)) {
+      return rows.next() ? rows.getString(1) : "";
+    } catch (SQLException error) {
+      throw Failure.failed(url + ": " + error.getMessage());
     }
   }
 

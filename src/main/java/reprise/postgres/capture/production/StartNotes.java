@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.postgres.changes.wal.ServingNotice;
@@ -43,6 +44,14 @@ public record StartNotes(
   /** Empty if an earlier release started the capture. */
   public static Optional<StartNotes> read(OffLoop loop, Vault vault, String folder) {
     return loop.call(() -> vault.get(GatewayControl.rawFolder(folder), KEY)).map(CODEC::decode);
+  }
+
+  /** The captured database's name, once a start has saved it. */
+  public static CompletableFuture<Optional<String>> databaseOf(Vault vault, String folder) {
+    return vault
+        .get(GatewayControl.rawFolder(folder), KEY)
+        .thenApply(
+            it -> it.map(CODEC::decode).map(StartNotes::surroundings).map(Surroundings::database));
   }
 
   public void save(OffLoop loop, Vault vault, String folder) {

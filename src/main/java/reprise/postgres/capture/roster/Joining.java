@@ -21,6 +21,7 @@ import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.capture.production.HazardFinder;
 import reprise.postgres.capture.production.SnapshotAttempts;
+import reprise.postgres.capture.production.StartNotes;
 import reprise.postgres.changes.wal.WalFollower;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
@@ -98,7 +99,7 @@ final class Joining {
         // Until then, a start may yet try again under a later snapshot.
         .thenCombine(
             vault.keys(folder, End.KEY), (begun, ended) -> !begun.isEmpty() && ended.isEmpty())
-        .thenCompose(open -> open && !proxy.isRecording() ? join(folder) : Futures.done())
+        .thenCompose(open -> open && !proxy.isRecording() ? joinIfSame(folder) : Futures.done())
         .exceptionally(
             error -> {
               LoggerFactory.getLogger(Joining.class)
@@ -124,6 +125,25 @@ final class Joining {
                   tryLater(folder, env.nanoTime());
                   return Done.DONE;
                 }));
+  }
+
+  /** Whether its URL is not known to name the database of each of these captures. */
+  CompletableFuture<Boolean> mayNameAnother(List<String> folders) {
+    return Futures.all(folders.stream().map(it -> StartNotes.databaseOf(vault, it)).toList())
+        .thenApply(names -> !names.stream().allMatch(Optional.of(url.database())::equals));
+  }
+
+  private CompletableFuture<Done> joinIfSame(String folder) {
+    return StartNotes.databaseOf(vault, folder)
+        .thenCompose(
+            name -> {
+              if (!name.orElse(url.database()).equals(url.database())) {
+                throw Failure.badInput(
+                    "it is of the database %s, and this gateway's URL names %s"
+                        .formatted(name.orElseThrow(), url.database()));
+              }
+              return join(folder);
+            });
   }
 
   private CompletableFuture<Done> join(String folder) {

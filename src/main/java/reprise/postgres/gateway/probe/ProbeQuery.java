@@ -271,6 +271,9 @@ public enum ProbeQuery {
           'defaults', (SELECT coalesce(pg_catalog.json_object_agg(name, reset_val), '{}')
             FROM (SELECT name, reset_val FROM listed WHERE older AND reset_val IS NOT NULL
               OLDER_CUSTOM) AS logged_in_with),
+          'startup', (SELECT coalesce(pg_catalog.json_object_agg(name, reset_val), '{}') FROM listed WHERE source = 'client'),
+          'resets', (SELECT coalesce(pg_catalog.json_object_agg(name, reset_val), '{}') FROM listed
+            WHERE reset_val IS NOT NULL AND pg_catalog.lower(name) = ANY (pg_catalog.string_to_array($4, ','))),
           'unset', ARRAY(SELECT key FROM custom WHERE value IS NULL AND given IS NOT NULL
             UNKNOWN_DEFAULTS),
           'prepared', (SELECT coalesce(pg_catalog.json_object_agg(statement, names), '{}') FROM (

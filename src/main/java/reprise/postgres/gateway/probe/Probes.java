@@ -94,6 +94,8 @@ public final class Probes {
    * @param parameterTypes those of each statement that a Parse has named
    * @param cursors those WITH HOLD. One whose name may be cut or encoded otherwise is {@code
    *     hidden}.
+   * @param startup the listed settings that its server process was started with
+   * @param resets what a RESET gives, for those settings that were asked about
    */
   public record Held(
       Map<String, String> settings,
@@ -102,9 +104,11 @@ public final class Probes {
       Map<String, List<String>> prepared,
       Map<String, List<Integer>> parameterTypes,
       List<String> cursors,
-      boolean hidden) {
+      boolean hidden,
+      Map<String, String> startup,
+      Map<String, String> resets) {
     public Held withoutTypes() {
-      return new Held(settings, defaults, unset, prepared, Map.of(), cursors, hidden);
+      return new Held(settings, defaults, unset, prepared, Map.of(), cursors, hidden, startup, resets);
     }
   }
 
@@ -347,13 +351,14 @@ public final class Probes {
   public void state(
       List<String> own,
       Collection<String> inCode,
+      Collection<String> resets,
       boolean mayReset,
       boolean locks,
       Consumer<Frame> failed,
       Consumer<Held> found) {
     ask(
         mayReset ? ProbeQuery.STATE_WITH_CUSTOM_DEFAULTS : ProbeQuery.STATE,
-        List.of(String.join(",", own), Boolean.toString(locks), String.join(",", inCode)),
+        List.of(String.join(",", own), Boolean.toString(locks), String.join(",", inCode), String.join(",", resets)),
         failed,
         row -> found.accept(Json.MAPPER.readValue(row.getFirst(), Held.class)));
   }

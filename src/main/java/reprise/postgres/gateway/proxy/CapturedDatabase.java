@@ -1,8 +1,11 @@
 package reprise.postgres.gateway.proxy;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
@@ -31,6 +34,7 @@ public final class CapturedDatabase {
   private final Env env;
   private final ServerUrl url;
   private volatile @Nullable Identity identity;
+  private final Map<String, CompletableFuture<Boolean>> reached = new ConcurrentHashMap<>();
   private @Nullable CompletableFuture<Boolean> pooled;
 
   CapturedDatabase(Env env, ServerUrl url) {
@@ -40,12 +44,26 @@ public final class CapturedDatabase {
 
   /** A capture is about to start. */
   void expectCapture(boolean behindAPooler) {
+    reached.clear();
     identity = behindAPooler ? new Identity(ask(it -> it.text(IDENTITY), "")) : null;
   }
 
   /** That for the latest capture. Null if only the URL's name leads there. */
   @Nullable Identity identity() {
     return identity;
+  }
+
+  /** Whether a pooler's name leads there. It is asked once, as a capture ends. */
+  CompletableFuture<Boolean> isReachedBy(String name) {
+    Identity known = identity;
+    if (known == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return reached.computeIfAbsent(
+        name,
+        _ ->
+            within(() -> Database.askAnyServer(url.withDatabase(name), IDENTITY), "")
+                .thenCombine(known.text(), (found, own) -> !found.isEmpty() && found.equals(own)));
   }
 
   /** For a gateway that has yet to hear of a capture. */
@@ -57,15 +75,20 @@ public final class CapturedDatabase {
   }
 
   private <T> CompletableFuture<T> ask(Function<Database, T> question, T otherwise) {
+    return within(
+        () -> {
+          try (var database = new Database(url)) {
+            return question.apply(database);
+          }
+        },
+        otherwise);
+  }
+
+  private <T> CompletableFuture<T> within(Supplier<T> work, T otherwise) {
     return new OffLoop(env)
         .start(
             () ->
-                env.offload(
-                        () -> {
-                          try (var database = new Database(url)) {
-                            return question.apply(database);
-                          }
-                        })
+                env.offload(work::get)
                     .exceptionally(_ -> otherwise)
                     .applyToEither(
                         Futures.sleep(env, PATIENCE).thenApply(_ -> otherwise), it -> it));

@@ -166,15 +166,15 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   /**
-   * Until it is given, a first request that may be to the URL's database waits for it. Any loop may
-   * call these.
+   * Until it is given, a first request that may be to the captured database waits for it: with
+   * {@code anyName}, each one. Any loop may call these.
    */
-  public void requireClearance(BooleanSupplier given, Supplier<CompletableFuture<Done>> clearance) {
+  public void requireClearance(BooleanSupplier given, BooleanSupplier anyName, Supplier<CompletableFuture<Done>> clearance) {
     Worker.Clearance ifCaptured =
         named ->
             given.getAsBoolean()
                 ? Futures.done()
-                : named
+                : named || anyName.getAsBoolean()
                     ? clearance.get()
                     : captured
                         .mayHaveOtherNames()

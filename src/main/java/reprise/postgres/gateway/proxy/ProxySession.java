@@ -173,7 +173,7 @@ final class ProxySession {
     handshake = new LoginRelay(client, server);
     cancel = new PendingCancel(pipe);
     probes = new Probes(pipe, worker.commons.deallocation());
-    known = new KnownState(probes, memory);
+    known = new KnownState(probes, memory, login);
     idleQueries = new IdleQueries(pipe, probes, cancel);
     gapScreen = new GapScreen(worker, reported, this::advance);
     fromServer = new FromServer();
@@ -222,6 +222,30 @@ final class ProxySession {
           advance();
         },
         worker.env);
+  }
+
+  /**
+   * As a recording ends. Its latest requests may have met a pooler's reload, so a session of the
+   * gateway's own asks where their name leads now.
+   */
+  CompletableFuture<Done> vouch(Recording recording) {
+    OptionalLong since = whereabouts.unvouchedSince();
+    if (since.isEmpty()) {
+      return Futures.done();
+    }
+    String name = client.parameters().getOrDefault("database", "");
+    return worker
+        .commons
+        .database()
+        .isReachedBy(name.isEmpty() ? client.parameters().getOrDefault("user", "") : name)
+        .thenApplyAsync(
+            moved -> {
+              if (moved) {
+                recording.prolong(MOVED, recording.clock.at(since.getAsLong()));
+              }
+              return Done.DONE;
+            },
+            worker.env);
   }
 
   /** That of its open transaction. */
@@ -497,6 +521,11 @@ final class ProxySession {
         || !(pipe.isIdle() || pipe.awaitsReady());
   }
 
+  private SessionState asServed(SessionState login, Recording recording) {
+    String user = reported.userAtLogin();
+    return recording.hazards.pooled() && !user.isEmpty() ? login.as(worker.nameOf(user)) : login;
+  }
+
   /** Joins a recording. Returns whether its first record is complete. */
   private boolean greet(Recording recording, SessionState login) {
     served = false;
@@ -517,7 +546,7 @@ final class ProxySession {
         new MessageScreen(recorder, worker, idleQueries, memory.checkInterval, this::advance);
     sessionOpening =
         new SessionOpening(
-            recorder, known, login, handshake.process(), worker.earlier(), this::advance);
+            recorder, known, asServed(login, recording), handshake.process(), worker.earlier(), this::advance);
     if (!sessionOpening.proceed(idleQueries)) {
       return false;
     }

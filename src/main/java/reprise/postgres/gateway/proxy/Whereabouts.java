@@ -97,6 +97,10 @@ final class Whereabouts {
     return since;
   }
 
+  OptionalLong unvouchedSince() {
+    return passed;
+  }
+
   private boolean mayMove() {
     return place() == Place.ELSEWHERE
         && database.identity() != null

@@ -255,7 +255,13 @@ public final class Worker {
 
   /** Completes once its last records have been handed over. */
   CompletableFuture<Done> stopRecording() {
-    CompletableFuture<Done> ended = recording == null ? Futures.done() : recording.end();
+    Recording last = recording;
+    CompletableFuture<Done> ended =
+        last == null
+            ? Futures.done()
+            : last.end(
+                Futures.all(sessions.stream().map(it -> it.vouch(last)).toList())
+                    .thenApply(_ -> Done.DONE));
     recording = null;
     List.copyOf(sessions).forEach(ProxySession::readOn);
     advanceAll();
@@ -280,7 +286,11 @@ public final class Worker {
     var startup = new TreeMap<>(parameters);
     String user = Objects.requireNonNullElse(startup.remove("user"), "");
     startup.keySet().removeIf(name -> name.matches("database|replication|_pq_\\..*"));
-    return new SessionState(
-        user.equals(url.user()) ? "" : user, startup, Map.of(), List.of(), false);
+    return new SessionState(nameOf(user), startup, Map.of(), List.of(), false);
+  }
+
+  /** As {@link SessionState#user} has it. */
+  String nameOf(String user) {
+    return user.equals(url.user()) ? "" : user;
   }
 }

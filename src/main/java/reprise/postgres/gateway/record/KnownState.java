@@ -2,6 +2,7 @@ package reprise.postgres.gateway.record;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.statement.StateChanges;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.raw.SessionState;
 
 /**
  * The part of a session's state that only the server knows. Asking is costly, so the answer is kept
@@ -19,10 +21,14 @@ import reprise.postgres.raw.Hints;
  */
 public final class KnownState {
   public static final Probes.Held AT_LOGIN =
-      new Probes.Held(Map.of(), Map.of(), List.of(), Map.of(), Map.of(), List.of(), false);
+      new Probes.Held(Map.of(), Map.of(), List.of(), Map.of(), Map.of(), List.of(), false, Map.of(), Map.of());
 
   private final Probes probes;
   private final SessionMemory memory;
+
+  /** The names of the settings that the client asked for at its login, in lower case. */
+  private final List<String> wished;
+
   private Probes.@Nullable Held held = AT_LOGIN;
 
   /** Whether the latest answer still holds, or will when it comes. */
@@ -37,7 +43,14 @@ public final class KnownState {
 
   private boolean lostOwnRight;
 
-  public KnownState(Probes probes, SessionMemory memory) {
+  public KnownState(Probes probes, SessionMemory memory, @Nullable SessionState login) {
+    wished =
+        login == null
+            ? List.of()
+            : login.askedFor().keySet().stream()
+                .filter(name -> name.matches("[\\w.]+"))
+                .map(name -> name.toLowerCase(Locale.ROOT))
+                .toList();
     this.probes = probes;
     this.memory = memory;
   }
@@ -47,7 +60,7 @@ public final class KnownState {
     return current ? held : null;
   }
 
-  /** Its server process may not have been new at its login. */
+  /** Its server process may not have been new at its login, or had its start-up packet. */
   void distrustLogin() {
     current &= asked;
   }
@@ -66,6 +79,8 @@ public final class KnownState {
   public void ask(Hints hints, Hazards hazards, Consumer<Frame> failed) {
     var names = new ArrayList<>(List.of("session_authorization", "role"));
     names.addAll(memory.customSettings);
+    List<String> resets = hazards.pooled() ? wished : List.of();
+    resets.stream().filter(name -> name.contains(".")).forEach(names::add);
     // A question that failed has not looked at the locks.
     askedOfLocks = locksInDoubt || (held == null && askedOfLocks);
     locksInDoubt = false;
@@ -80,7 +95,7 @@ public final class KnownState {
     if (mayReset) {
       probes.withoutJit(failed);
     }
-    probes.state(names, hints.settings(), mayReset, askedOfLocks, failed, this::take);
+    probes.state(names, hints.settings(), resets, mayReset, askedOfLocks, failed, this::take);
   }
 
   /** The names mean just these statements only now, in the order of the server's replies. */
@@ -101,7 +116,9 @@ public final class KnownState {
                 rest.prepared(),
                 rest.parameterTypes(),
                 rest.cursors(),
-                rest.hidden());
+                rest.hidden(),
+ rest.startup(),
+ rest.resets());
   }
 
   /**

@@ -223,14 +223,18 @@ public final class Recording implements Probes.Observer {
     return ending && !closed;
   }
 
-  /** Waits a little for the replies that are due. Completes once the stream has all records. */
-  public CompletableFuture<Done> end() {
+  /**
+   * Waits a little for the replies that are due, and for work that may yet {@link #prolong} a gap.
+   * Completes once the stream has all records.
+   */
+  public CompletableFuture<Done> end(CompletableFuture<Done> checks) {
     ending = true;
     long deadline = env.nanoTime() + LAST_REPLIES.toNanos();
     return Futures.repeat(
             () ->
                 Futures.sleep(env, POLL)
                     .thenApply(_ -> !diaries.isEmpty() && env.nanoTime() - deadline < 0))
+        .thenCompose(_ -> checks)
         .thenCompose(
             _ -> {
               diaries.forEach(SessionLog::cutOff);

@@ -60,7 +60,7 @@ public final class SessionOpening {
         Futures.detach(
             recorder.recording.env, reading.thenRunAsync(advance, recorder.recording.env));
       }
-      if (mayHaveAUsedProcess() && !recorder.recording.hints.settings().isEmpty()) {
+      if (mayHaveAUsedProcess()) {
         known.distrustLogin();
       }
     }
@@ -100,7 +100,7 @@ public final class SessionOpening {
         && UnrunStatements.hasNew(
             recording,
             memory.namedStatements(),
-            UnrunStatements.hashOf(login.user(), startupOf(login, held), held.settings()));
+            UnrunStatements.hashOf(login.user(), startupOf(recording, login, held), held.settings()));
   }
 
   /**
@@ -122,7 +122,7 @@ public final class SessionOpening {
       return false;
     }
     var state =
-        new SessionState(login.user(), startupOf(login, held), held.settings(), List.of(), false);
+        new SessionState(login.user(), startupOf(recording, login, held), held.settings(), List.of(), false);
     List<ParsedStatement> statements = List.copyOf(memory.namedStatements());
     Runnable speak =
         () -> {
@@ -138,8 +138,23 @@ public final class SessionOpening {
     return true;
   }
 
-  private static Map<String, String> startupOf(SessionState login, Probes.Held held) {
+  private static Map<String, String> startupOf(
+      Recording recording, SessionState login, Probes.Held held) {
     var startup = new LinkedHashMap<>(held.defaults());
+    if (recording.hazards.pooled()) {
+      // A pooler drops some of the client's settings, gives others by SET, and adds its own.
+      startup.putAll(held.startup());
+      Map<String, String> asked = login.askedFor();
+      held.resets()
+          .forEach(
+              (name, value) -> {
+                if (value.split(",", -1)[0].equalsIgnoreCase(asked.get(name))
+                    || value.equalsIgnoreCase(asked.get(name))) {
+                  startup.put(name, value);
+                }
+              });
+      return startup;
+    }
     startup.keySet().removeIf(login.askedFor()::containsKey);
     startup.putAll(login.startup());
     return startup;
@@ -155,7 +170,7 @@ public final class SessionOpening {
     var state =
         new SessionState(
             login.user(),
-            startupOf(login, held),
+            startupOf(recorder.recording, login, held),
             held.settings(),
             prepares,
             held.hidden() || recorder.recording.advisoryLockers.contains(process),

@@ -22,6 +22,7 @@ public final class ReportedSettings {
   private String clientEncoding = "";
   private String serverEncoding = "";
   private String readingAtLogin = "";
+  private String userAtLogin = "";
 
   /** Whether those have changed in the open transaction. */
   private boolean readingChanged;
@@ -41,9 +42,17 @@ public final class ReportedSettings {
       }
       readingChanged |= !before.equals(reading());
     } else if (frame.type() == 'Z') {
-      readingAtLogin = readingAtLogin.isEmpty() ? reading() : readingAtLogin;
+      if (readingAtLogin.isEmpty()) {
+        readingAtLogin = reading();
+        userAtLogin = reported.getOrDefault("session_authorization", "");
+      }
       readingChanged &= frame.body().int8() != 'I';
     }
+  }
+
+  /** A pooler may log in as another user than its client named. Empty if it did not say. */
+  public String userAtLogin() {
+    return userAtLogin;
   }
 
   public boolean readsAsAtLogin() {

@@ -70,7 +70,7 @@ class RecordingTest {
             recording.store("fills-the-buffer", new ByteWriter(128 << 20));
             recording.store("dropped", new ByteWriter());
             session.close(true);
-            return recording.end().thenCompose(_ -> writer.seal());
+            return recording.end(Futures.done()).thenCompose(_ -> writer.seal());
           });
       return SealedStream.read(vault, RAW, STREAM).join().orElseThrow();
     }
