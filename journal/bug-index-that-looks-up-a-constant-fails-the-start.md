@@ -8,6 +8,8 @@
 
 **Fix.** A type or table that is named with its schema, and not like a call, cannot be overloaded. Only its owner and that of its schema count.
 
-**Left.** If the body names the table without its schema, or calls a function in the open schema, the query still runs as the lesser role, which needs SELECT on the table.
+**A bare name** failed in the same way. It now gets a temporary view, which the server finds first, so the path needs no open schema and the query keeps the URL's rights. Lending the lesser role that table would have let it read those rows.
 
-**Tests.** `security/index-that-looks-up-a-constant-fails-the-start`.
+**Left.** If the body calls a function in the open schema, or the function has a `SET` clause and a bare name, the query still runs as the lesser role, which needs SELECT on the table.
+
+**Tests.** `security/index-that-looks-up-a-constant-fails-the-start`, `indexed-function-names-a-table-bare`.

@@ -10,10 +10,11 @@ import reprise.postgres.connection.Database;
  * function. A view lends the function the session's right to those rows alone. Both are temporary,
  * and rolled back. See journal/code-made-behind-the-snapshot.md.
  *
- * @param muting keeps event triggers from firing
+ * @param setUp keeps event triggers from firing, and may make further temporary objects
+ * @param path as in {@link ScanSession}
  * @param xids gets the IDs that this uses up, those of subtransactions too
  */
-public record AsOwner(String role, String muting, Set<Integer> xids) {
+public record AsOwner(String role, String setUp, String path, Set<Integer> xids) {
   /** Does what {@link ScanSession#open} does for other queries. */
   private static final String NARROW =
       "SELECT FROM pg_temp.reprise_rows LIMIT 0; SET search_path = pg_catalog;";
@@ -47,9 +48,9 @@ public record AsOwner(String role, String muting, Set<Integer> xids) {
         ALTER FUNCTION pg_temp.reprise_read() OWNER TO %2$s;
         SET LOCAL transaction_read_only = on
         """
-            .formatted(query, Database.quote(role), wide ? "" : NARROW, muting));
+            .formatted(query, Database.quote(role), wide ? "" : NARROW, setUp));
     database.column(XIDS).forEach(xid -> xids.add(Integer.parseUnsignedInt(xid)));
-    database.execute(ScanSession.widening(SearchPaths.EVERY_SCHEMA));
+    database.execute(ScanSession.widening(path));
     T result = work.apply(CALL);
     database.execute("ROLLBACK TO as_owner; RELEASE as_owner");
     return result;

@@ -1,5 +1,6 @@
 package reprise.postgres.state.scan;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,18 +47,25 @@ public final class Rivals {
 
   private final Database database;
   private final Stakes stakes;
-  private final List<Rival> all;
+  private final List<Rival> all = new ArrayList<>();
+
+  /** They let code find tables by their bare names, with only closed schemas on the path. */
+  private final List<String> views = new ArrayList<>();
+
   private final Optional<String> muting;
 
   /** {@code database} sees the present, and is in no transaction. */
   public Rivals(Database database, Stakes stakes, long[] relations) {
     this.database = database;
     this.stakes = stakes;
-    all =
-        database.rows(SCRIPT, relations).stream()
-            .map(it -> new Rival(Long.parseLong(it.get(0)), it.get(1), it.get(2)))
-            .toList();
-    muting = all.isEmpty() ? Optional.empty() : muting(database);
+    for (List<String> row : database.rows(SCRIPT, relations)) {
+      if (row.getFirst().equals("0")) {
+        views.add("CREATE TEMP VIEW %s AS TABLE %s;".formatted(row.get(1), row.get(2)));
+      } else {
+        all.add(new Rival(Long.parseLong(row.get(0)), row.get(1), row.get(2)));
+      }
+    }
+    muting = all.isEmpty() && views.isEmpty() ? Optional.empty() : muting(database);
   }
 
   /** Those of all that a capture reads. Unless {@code logged}, it leaves out what a clone has. */
@@ -72,14 +80,23 @@ public final class Rivals {
     return !all.isEmpty();
   }
 
-  /** One of them, or a role with no right to speak of, to run the queries. */
+  /** One of them, or a role with no right to speak of, to run the queries. With none of them, the session's own user does if it needs views. */
   public Optional<AsOwner> runner(Set<Integer> xids) {
+    if (all.isEmpty()) {
+      return muting.map(
+          sql ->
+              new AsOwner(
+                  database.text("SELECT current_user"),
+                  sql + ";" + String.join("", views),
+                  CLOSED_SCHEMAS,
+                  xids));
+    }
     return muting.flatMap(
         sql ->
             all.stream()
                 .filter(it -> !it.runner.isEmpty())
                 .findFirst()
-                .map(it -> new AsOwner(it.runner, sql, xids)));
+                .map(it -> new AsOwner(it.runner, sql, SearchPaths.EVERY_SCHEMA, xids)));
   }
 
   /** The relations whose query could give one of them a further right, each with that user. */

@@ -2,23 +2,26 @@
 WITH RECURSIVE family (root, member) AS (
   SELECT oid, oid FROM unnest(?::bigint[]::oid[]) AS oid
   UNION SELECT root, inhrelid FROM family JOIN pg_inherits ON inhparent = member
-), planned (member, catalog, object, owner, schema, by_name, in_body) AS (
-  SELECT member, parts.*, 0::oid, 0::oid, false, false FROM family, LATERAL (
+), planned (member, catalog, object, owner, schema, by_name, in_body, lent) AS (
+  SELECT member, parts.*, 0::oid, 0::oid, false, false, false FROM family, LATERAL (
     SELECT 'pg_class'::regclass::oid, partrelid FROM pg_partitioned_table WHERE partrelid = member
     UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = member AND coalesce(indexprs, indpred) IS NOT NULL
     UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = member) AS parts
   UNION
   SELECT member, used.* FROM planned p, LATERAL (
-    SELECT o.catalog, o.oid, o.owner, o.schema, false, p.in_body FROM pg_depend JOIN objects o ON (o.catalog, o.oid) = (refclassid, refobjid)
+    SELECT o.catalog, o.oid, o.owner, o.schema, false, p.in_body, false FROM pg_depend JOIN objects o ON (o.catalog, o.oid) = (refclassid, refobjid)
     WHERE (classid, objid, objsubid) = (p.catalog, p.object, 0) AND refclassid <> 'pg_class'::regclass
     UNION ALL
-    SELECT tableoid, oid, 0, 0, false, false FROM pg_constraint WHERE contypid = p.object AND p.catalog = 'pg_type'::regclass
+    SELECT tableoid, oid, 0, 0, false, false, false FROM pg_constraint WHERE contypid = p.object AND p.catalog = 'pg_type'::regclass
     UNION ALL
     -- Nothing can take the place of a type or table that is named with its schema, and not like a call.
     SELECT o.catalog, o.oid, o.owner, o.schema, CASE WHEN o.catalog <> 'pg_type'::regclass OR name ~ '\W' THEN true
-      ELSE prosrc ~* format('(?<![.]"?)\m%1$s\M|\m%1$s["\s]*[(/-]', name) END, true
+      ELSE prosrc ~* format('(?<![.]"?)\m%1$s\M|\m%1$s["\s]*[(/-]', name) END, true,
+      -- Nor of a table's bare name, if a temporary view has that name.
+      o.catalog = 'pg_type'::regclass AND proconfig IS NULL AND CASE WHEN name !~ '\W' THEN prosrc !~* format('\m%s["\s]*[(/-]', name) ELSE false END
+        AND EXISTS (SELECT FROM pg_type t JOIN pg_class c ON c.oid = typrelid WHERE t.oid = o.oid AND relkind IN ('r', 'p'))
     FROM objects o, (
-      SELECT prosrc, proargnames, regexp_split_to_array(lower(prosrc), '\W+') AS words FROM pg_proc f JOIN pg_language l ON l.oid = prolang
+      SELECT prosrc, proargnames, proconfig, regexp_split_to_array(lower(prosrc), '\W+') AS words FROM pg_proc f JOIN pg_language l ON l.oid = prolang
       WHERE (f.tableoid, f.oid) = (p.catalog, p.object) AND lanname NOT IN ('c', 'internal') OFFSET 0) AS code
     WHERE p.catalog = 'pg_proc'::regclass
       AND CASE WHEN strpos(lower(prosrc), lower(name)) > 0 THEN lower(name) = ANY (words) OR name ~ '\W' END
@@ -44,7 +47,7 @@ WITH RECURSIVE family (root, member) AS (
   SELECT member, role, 3 FROM planned JOIN pg_namespace n ON n.oid = schema, LATERAL (VALUES (owner), (nspowner)) AS owners (role)
   UNION
   -- They can add an overload that fits better.
-  SELECT member, r.oid, 4 FROM (SELECT DISTINCT member, schema FROM planned WHERE by_name) AS named, pg_roles r
+  SELECT member, r.oid, 4 FROM (SELECT DISTINCT member, schema FROM planned WHERE by_name AND NOT lent) AS named, pg_roles r
   WHERE r.oid >= 16384 AND has_schema_privilege(r.oid, schema, 'CREATE')
 ), usable (role) AS (
   SELECT oid FROM pg_roles WHERE pg_has_role(oid, 'USAGE')
@@ -63,11 +66,17 @@ WITH RECURSIVE family (root, member) AS (
   ORDER BY member, rank, able DESC, rival
 )
 -- In the place of a user whom it cannot act as, it takes a role that may read no rows, if that can plan the query.
-SELECT root, pg_get_userbyid(rival), CASE WHEN able THEN pg_get_userbyid(rival)
+(SELECT root, pg_get_userbyid(rival)::text, CASE WHEN able THEN pg_get_userbyid(rival)::text
   WHEN nobody.oid IN (TABLE usable) AND member NOT IN (
     SELECT member FROM planned LEFT JOIN pg_class c ON (catalog, object) = ('pg_type'::regclass, reltype) AND relkind <> 'c'
     WHERE in_body AND schema <> 0
       AND NOT (has_schema_privilege(nobody.oid, schema, 'USAGE') AND has_table_privilege(nobody.oid, c.oid, 'SELECT') IS NOT FALSE))
-  THEN nobody.rolname ELSE '' END
+  THEN nobody.rolname::text ELSE '' END
 FROM family JOIN ranked USING (member) LEFT JOIN pg_roles nobody ON rolname = 'pg_stat_scan_tables'
-ORDER BY able DESC, rank, rival
+ORDER BY able DESC, rank, rival)
+UNION ALL
+-- With no relation: the names and tables for those views, where a path of closed schemas may not find them.
+(SELECT DISTINCT ON (typname) 0, quote_ident(typname), typrelid::regclass::text FROM planned JOIN pg_type t ON t.oid = object
+WHERE lent AND by_name AND EXISTS (SELECT FROM pg_roles r
+  WHERE r.oid >= 16384 AND has_schema_privilege(r.oid, schema, 'CREATE') AND NOT pg_has_role(r.oid, current_user, 'MEMBER'))
+ORDER BY typname, schema)
