@@ -47,8 +47,8 @@ The stand-in for `set_config` now resets `reprise.login` before it trusts it, an
 
 `--trust logins` turns the rule off. It is off by default, since the code could then take over the test server.
 
-**Left.** The checks read text, so only a user's own login is enforced by the server, and the verdict still says so. Text that lexes otherwise under `standard_conforming_strings = off`, or a `%L` within quotes, may get past them; neither was tried.
-A URL's user who is no superuser gets no such rule: any session of it may `SET ROLE`.
+**Left.** The checks read text, so only a user's own login is enforced by the server, and the verdict still says so. Text under `standard_conforming_strings = off`, and a `%L` within quotes, did get past them, and are now caught:
+`security/backslash-quote-becomes-the-admin` and `literal-within-quotes-becomes-the-admin`. To refuse only where a user would gain is to refuse them all, since every such user lacks some right of the URL's.
 
 **Cost.** One more reading of the definitions as a run begins, and a pass over each new statement's tokens. Not timed.
 

@@ -89,6 +89,7 @@ public final class Enrolment implements FrontDoor.Service {
   private final CompletableFuture<Done> cleared = new CompletableFuture<>();
 
   private @Nullable CompletableFuture<Done> word;
+
   /** Whether a client who names another database than the URL's may reach the captured one. */
   private volatile boolean anyName;
 
@@ -116,7 +117,11 @@ public final class Enrolment implements FrontDoor.Service {
     known = files.contains(KNOWN) && files.contains(stamp());
     earlier =
         persist(
-            () -> lives.announce(life).thenCompose(_ -> new Captures(env, vault).openFolders()).thenCompose(this::compareNames));
+            () ->
+                lives
+                    .announce(life)
+                    .thenCompose(_ -> new Captures(env, vault).openFolders())
+                    .thenCompose(this::compareNames));
     Futures.detach(
         env,
         earlier.thenAccept(
@@ -127,7 +132,8 @@ public final class Enrolment implements FrontDoor.Service {
               folders.forEach(joining::getReady);
             }));
     new PeerWatch(env, lives, proxy, peers).begin(life, earlier, control);
-    proxy.requireClearance(cleared::isDone, () -> anyName, () -> new OffLoop(env).start(this::leaveWord));
+    proxy.requireClearance(
+        cleared::isDone, () -> anyName, () -> new OffLoop(env).start(this::leaveWord));
     control
         .answer(Incarnation.METHOD, _ -> incarnation.name())
         .answer(SERVING_UNRECORDED, this::hearOfUnrecorded)

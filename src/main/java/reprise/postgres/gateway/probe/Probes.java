@@ -108,7 +108,8 @@ public final class Probes {
       Map<String, String> startup,
       Map<String, String> resets) {
     public Held withoutTypes() {
-      return new Held(settings, defaults, unset, prepared, Map.of(), cursors, hidden, startup, resets);
+      return new Held(
+          settings, defaults, unset, prepared, Map.of(), cursors, hidden, startup, resets);
     }
   }
 
@@ -358,7 +359,11 @@ public final class Probes {
       Consumer<Held> found) {
     ask(
         mayReset ? ProbeQuery.STATE_WITH_CUSTOM_DEFAULTS : ProbeQuery.STATE,
-        List.of(String.join(",", own), Boolean.toString(locks), String.join(",", inCode), String.join(",", resets)),
+        List.of(
+            String.join(",", own),
+            Boolean.toString(locks),
+            String.join(",", inCode),
+            String.join(",", resets)),
         failed,
         row -> found.accept(Json.MAPPER.readValue(row.getFirst(), Held.class)));
   }

@@ -169,7 +169,8 @@ public final class Proxy implements FrontDoor.Service {
    * Until it is given, a first request that may be to the captured database waits for it: with
    * {@code anyName}, each one. Any loop may call these.
    */
-  public void requireClearance(BooleanSupplier given, BooleanSupplier anyName, Supplier<CompletableFuture<Done>> clearance) {
+  public void requireClearance(
+      BooleanSupplier given, BooleanSupplier anyName, Supplier<CompletableFuture<Done>> clearance) {
     Worker.Clearance ifCaptured =
         named ->
             given.getAsBoolean()

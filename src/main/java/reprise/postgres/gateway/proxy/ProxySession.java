@@ -546,7 +546,12 @@ final class ProxySession {
         new MessageScreen(recorder, worker, idleQueries, memory.checkInterval, this::advance);
     sessionOpening =
         new SessionOpening(
-            recorder, known, asServed(login, recording), handshake.process(), worker.earlier(), this::advance);
+            recorder,
+            known,
+            asServed(login, recording),
+            handshake.process(),
+            worker.earlier(),
+            this::advance);
     if (!sessionOpening.proceed(idleQueries)) {
       return false;
     }

@@ -21,7 +21,8 @@ import reprise.postgres.raw.SessionState;
  */
 public final class KnownState {
   public static final Probes.Held AT_LOGIN =
-      new Probes.Held(Map.of(), Map.of(), List.of(), Map.of(), Map.of(), List.of(), false, Map.of(), Map.of());
+      new Probes.Held(
+          Map.of(), Map.of(), List.of(), Map.of(), Map.of(), List.of(), false, Map.of(), Map.of());
 
   private final Probes probes;
   private final SessionMemory memory;
@@ -117,8 +118,8 @@ public final class KnownState {
                 rest.parameterTypes(),
                 rest.cursors(),
                 rest.hidden(),
- rest.startup(),
- rest.resets());
+                rest.startup(),
+                rest.resets());
   }
 
   /**

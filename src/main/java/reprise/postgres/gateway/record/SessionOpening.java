@@ -100,7 +100,8 @@ public final class SessionOpening {
         && UnrunStatements.hasNew(
             recording,
             memory.namedStatements(),
-            UnrunStatements.hashOf(login.user(), startupOf(recording, login, held), held.settings()));
+            UnrunStatements.hashOf(
+                login.user(), startupOf(recording, login, held), held.settings()));
   }
 
   /**
@@ -122,7 +123,8 @@ public final class SessionOpening {
       return false;
     }
     var state =
-        new SessionState(login.user(), startupOf(recording, login, held), held.settings(), List.of(), false);
+        new SessionState(
+            login.user(), startupOf(recording, login, held), held.settings(), List.of(), false);
     List<ParsedStatement> statements = List.copyOf(memory.namedStatements());
     Runnable speak =
         () -> {

@@ -80,7 +80,10 @@ public final class Rivals {
     return !all.isEmpty();
   }
 
-  /** One of them, or a role with no right to speak of, to run the queries. With none of them, the session's own user does if it needs views. */
+  /**
+   * One of them, or a role with no right to speak of, to run the queries. With none of them, the
+   * session's own user does if it needs views.
+   */
   public Optional<AsOwner> runner(Set<Integer> xids) {
     if (all.isEmpty()) {
       return muting.map(
