@@ -10,6 +10,8 @@ So did two names for one text between which a column was added and dropped again
 **Fix.** The gateway knows under which name a text last ran. If that was another, the request is marked as newly prepared, and the replay prepares it again.
 Recording the names would keep both plans, but needs a field in every request.
 
+The first fix also prepared a statement again after any failed run of it, and so read its constants under a later `DateStyle`. An independent model-run test of the fix found that.
+
 **Cost.** Such a request's replayed latency includes a Parse, and its statement reaches a generic plan later. The gateway has one more map entry for each prepared text.
 
-**Test.** `replay/tenants-share-a-replayed-statement`.
+**Tests.** `replay/tenants-share-a-replayed-statement`, `replay/failure-prepares-a-statement-again`.

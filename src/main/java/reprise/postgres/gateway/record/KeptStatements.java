@@ -20,7 +20,7 @@ final class KeptStatements {
   /** Those that came while the pool was full. */
   private final List<String> excess = new ArrayList<>(0);
 
-  /** By its text, the named one that has last run with success. */
+  /** By its text, the named one that a replay has prepared last. */
   private final Map<String, ParsedStatement> lastRun = new HashMap<>(0);
 
   private boolean incomplete;
@@ -63,8 +63,14 @@ final class KeptStatements {
   /** Notes a run of a named one. Returns whether it was also the last of its text to run. */
   boolean runsAgain(ParsedStatement statement, boolean succeeded) {
     String text = statement.sql.text();
-    return statement
-        == (succeeded && statement.isKept() ? lastRun.put(text, statement) : lastRun.remove(text));
+    ParsedStatement last = lastRun.get(text);
+    // A replay may leave a failed one out, and so keep the other's.
+    if (last != statement && statement.isKept() && (succeeded || last == null)) {
+      lastRun.put(text, statement);
+    } else if (last != statement) {
+      lastRun.remove(text);
+    }
+    return last == statement;
   }
 
   void removeNamed() {

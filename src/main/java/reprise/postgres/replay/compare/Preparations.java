@@ -74,6 +74,14 @@ public final class Preparations {
                     .orElseGet(Futures::done));
   }
 
+  /** Takes the answer to a PREPARE from before the start that has failed. */
+  public CompletableFuture<Done> failed(long position, String prepare, Answer answer) {
+    return failure(prepare, answer)
+        .filter(_ -> !attempt.ticket.unchanged() && differences.size() < MOST)
+        .map(how -> note(position, prepare, how))
+        .orElseGet(Futures::done);
+  }
+
   private CompletableFuture<Done> note(long position, String statement, String how) {
     String remark =
         "a client prepared `%s` and did not run it, and %s".formatted(marked(statement), how);
@@ -121,10 +129,13 @@ public final class Preparations {
   }
 
   private Optional<String> contrast(Statement statement, Directions directions, Answer answer) {
+    return answer.errorFields().isEmpty()
+        ? answer.description.contrast(statement, directions, attempt.ticket, statement.text())
+        : failure(statement.text(), answer);
+  }
+
+  private Optional<String> failure(String statement, Answer answer) {
     Map<Character, String> error = answer.errorFields();
-    if (error.isEmpty()) {
-      return answer.description.contrast(statement, directions, attempt.ticket, statement.text());
-    }
     String state = error.getOrDefault('C', "");
     boolean excused =
         state.equals(LOCK_TIMED_OUT) || (NOT_FOUND.contains(state) && !mayHaveLost(statement));
@@ -135,7 +146,7 @@ public final class Preparations {
                 .formatted(state, Sensitive.of(error.getOrDefault('M', ""))));
   }
 
-  private boolean mayHaveLost(Statement statement) {
-    return attempt.ticket.untested().changeBehind(statement.text()).isPresent();
+  private boolean mayHaveLost(String statement) {
+    return attempt.ticket.untested().changeBehind(statement).isPresent();
   }
 }

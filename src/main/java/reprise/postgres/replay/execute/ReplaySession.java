@@ -375,12 +375,13 @@ final class ReplaySession implements ReplayBackend.Session {
       tries.add(
           link.finish(answer::noteError)
               .answered
-              .thenApply(
-                  micros -> {
-                    if (answer.outcome(Exchange.NOTHING, micros).failed()) {
-                      holders.add(link.unready.add(prepare));
+              .thenCompose(
+                  _ -> {
+                    if (answer.errorFields().isEmpty()) {
+                      return Futures.done();
                     }
-                    return Done.DONE;
+                    holders.add(link.unready.add(prepare));
+                    return preparations.failed(link.owner.position(), prepare, answer);
                   }));
     }
     return Futures.all(tries).thenCompose(_ -> setUp(link, holders));
