@@ -42,3 +42,23 @@ The hostile replay also took its own sessions for strangers when one waited for 
 
 It leaves one request undecidable in turns, and that is the right answer. One `UPDATE` meets two bad rows, so the order of its scan decides between 23514 and 23505. The rig demands too much there, and the seed still fails.
 Seeds 1058 and 100003 had been reported too, for an undecidable request and an inconclusive planted change. Each had neither in one more run.
+
+## 317 more seeds
+
+Four new ranges have the SQL of the false regressions that independent model-run tests had found. 317 new seeds ran, from 30 to 64 in each range from 80,000 on, and 30 below that. Fixes were made meanwhile, so they ran on seven builds.
+
+| Seeds | Result | Cause |
+|---|---|---|
+| 90009, 90020, 90023, 90027 | mismatches | [a remade identity](bug-identity-remade-since-a-snapshot.md) |
+| 210005 | mismatches | [`IF EXISTS` beside a commit](bug-if-exists-beside-a-commit.md) |
+| 90046 | a lock wait | [a failure that kept a sequence's lock](bug-failure-keeps-a-sequences-lock.md) |
+| 80010, 80018, 80038, 80054 | an inconclusive planted change | [`LOCK` in a routine](bug-lock-in-code-counts-as-a-handler.md) |
+| 512, 90064, 200008 | up to four undecidable requests in turns, as seed 1208 | The open bug that `ordering/order-of-rows-picks-the-error` shows. These still fail the rig. |
+
+Those of the first four rows have no mismatch and no lock wait after their fixes. No planted change gave `consistent`.
+15 seeds' last run gave `inconclusive` for it: 13 have a taint, and in 100509 and 210013 one undecidable request probably kept a race from being settled.
+
+The 35 seeds from 230,000 on imitate a capture in which an insert had once been ordered before the commit that freed its unique value. None of them waited for a lock. That was 1 capture in 119, so they do not rule it out.
+The lock wait of seed 90046 needs a command that locks a sequence. Nothing shows that it is the one that [random rounds](postgres-races.md#table-locks) once gave.
+
+A seed costs about 20 s of processor time with the quick compiler, once logins use one round of SCRAM. With the usual 4,096 rounds, logins were a quarter to a half of two of the JVMs' samples.

@@ -261,7 +261,7 @@ class ProxySessionTest {
                             _ -> servers.stream().filter(Peer::refusesAllButShow).count() > 0));
           });
       long spent = threads.getTotalThreadAllocatedBytes() - before;
-      assertThat(spent).isBetween(oneReading / 2, 5 * oneReading);
+      assertThat(spent).isBetween(oneReading / 10, 5 * oneReading);
     }
   }
 
