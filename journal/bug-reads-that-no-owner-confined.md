@@ -27,6 +27,8 @@ Where no role can plan the query, `Stakes` asks what the owner could gain, and a
 | `COPY table TO`, which plans nothing | It gives no `xmin`, generated columns, materialized views, sequences or ranges of pages. |
 | Check and plan in one step | The server takes in catalog changes at any new lock. |
 
+At first a column's type without `USAGE` failed that view, which an independent model-run test found. Such a column is now copied as its printed text (`security/type-without-usage-fails-a-readers-start`).
+
 **Left.** With only `pg_read_all_data`, an owner who may read every table is not refused, and can gain the closed catalogs: the marked `security/code-made-behind-the-check-reads-the-catalogs`.
 
 **Cost.** Such a URL's rows take the server about twice as long to copy. Some starts are refused until one role is granted.

@@ -32,7 +32,8 @@ public record ScanRange(
 
   /**
    * Sizes are the last VACUUM's or ANALYZE's, which takes no lock. Only 14 scans a range of pages.
-   * XML is copied as text, since printing it drops a declaration and a line break.
+   * XML is copied as text, since printing it drops a declaration and a line break. So is a type
+   * that the user may not use, which the view of {@link AsOwner} could not have.
    */
   private static final String STORED =
       """
@@ -49,8 +50,10 @@ public record ScanRange(
           WHERE attrelid = root AND attnum > 0 AND NOT attisdropped),
         (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
           WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'),
-        (SELECT string_agg(quote_ident(attname) || CASE WHEN typoutput = 'xml_out'::regproc THEN '::pg_catalog.text'
-            WHEN 'xml[]'::regtype IN (atttypid, typbasetype) THEN '::pg_catalog.text[]' ELSE '' END, ', ' ORDER BY attnum)
+        (SELECT string_agg(replace(CASE WHEN typoutput = 'xml_out'::regproc THEN '@::pg_catalog.text'
+            WHEN 'xml[]'::regtype IN (atttypid, typbasetype) THEN '@::pg_catalog.text[]'
+            WHEN has_type_privilege(atttypid, 'USAGE') IS NOT FALSE THEN '@'
+            ELSE 'CASE WHEN pg_catalog.num_nulls(@) = 0 THEN pg_catalog.concat(@) END AS @' END, '@', quote_ident(attname)), ', ' ORDER BY attnum)
           FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
           WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v')
       FROM tree JOIN pg_class c ON c.oid = part JOIN pg_namespace n ON n.oid = relnamespace
