@@ -13,11 +13,12 @@ has_stored() { grep -rqa --include='*durable*' "$1" "$(dirname "$recorder")"/rec
 recorder=$(node recorder-1 dir)
 "$REPRISE" capture stop c >"$W/first-stop.log" 2>&1 &
 stopping=$!
-before_finish() { kill -9 $stopping; }
+before_finish() { jobs -pr | xargs -r kill -9; }
+signal() { [ -n "$(jobs -pr)" ] && kill "-$1" $stopping || fail "set-up: the stop has ended"; }
 await has_stored postgres/answers
 # It runs in short steps, so that it cannot get far past that moment.
-until kill -STOP $stopping && has_stored postgres/needs; do
-  kill -CONT $stopping || fail "set-up: the stop has ended"
+until signal STOP && has_stored postgres/needs; do
+  signal CONT
   sleep 0.01
 done
 crash $stopping

@@ -4,15 +4,17 @@
 servers
 cluster
 agent=$(node agent-1 pid) port=$(node planner-1 port)
-before_finish() { kill -CONT "$agent" "$up"; }
+before_finish() { kill -CONT "$agent"; jobs -pr | xargs -r kill -9; }
 crash "$(node planner-1 pid)"
 kill -STOP "$agent"
 "$REPRISE" up >"$W/up.log" 2>&1 &
 up=$!
-until has_ended $up; do
-  planner=$(ss -Hltnp "sport = :$port" | grep -o 'pid=[0-9]*' | head -1)
+listener() { ss -Hltnp "sport = :$port" | grep -o 'pid=[0-9]*' | head -1; }
+up_runs() { [ -n "$(jobs -pr)" ]; }
+while up_runs; do
+  planner=$(listener)
   sleep 1 # `up` asks it many times a second.
-  if [ -n "$planner" ] && kill -STOP $up 2>/dev/null; then
+  if [ -n "$planner" ] && [ "$(listener)" = "$planner" ] && up_runs && kill -STOP $up 2>/dev/null; then
     grep -q 'nodes are running' "$W/up.log" || trigger crash "${planner#pid=}"
     kill -CONT $up
   fi
