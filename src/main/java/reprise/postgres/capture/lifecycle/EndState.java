@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.state.describe.MadeDefinitions;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,8 @@ record EndState(
     @Nullable Long unlisted,
     @Nullable Map<String, Long> gained,
     Surroundings.@Nullable Change surroundings,
-    @Nullable List<AlteredRelation> altered) {
+    @Nullable List<AlteredRelation> altered,
+    @Nullable MadeDefinitions made) {
   /** No server has more sessions. */
   private static final long UNLISTED_EARLIER = 1 << 18;
 
@@ -57,6 +59,7 @@ record EndState(
         UNLISTED_EARLIER,
         null,
         surroundings,
-        altered);
+        altered,
+        null);
   }
 }

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.state.describe.MadeDefinitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +130,7 @@ final class LastSnapshot {
     CatalogVersions versions = reader.read(CatalogVersions::of);
     Fingerprint fingerprint = reader.read(Fingerprint::of);
     List<AlteredRelation> altered = reader.read(it -> AlteredRelation.since(first, it));
+    MadeDefinitions made = reader.read(it -> MadeDefinitions.since(first.lowestUnseen(), it));
     reader.thaw();
     return new EndState(
         new CaptureBoundary(snapshot, last.catalog(), versions, fingerprint),
@@ -143,7 +145,8 @@ final class LastSnapshot {
         unlisted,
         gained(opening, digests),
         around,
-        altered);
+        altered,
+        made);
   }
 
   /** What cannot be read is left out of the final state. A standby means a gap anyway. */

@@ -79,6 +79,11 @@ public record ChangeReach(List<String> all, Set<String> names, List<String> ever
         .or(() -> everywhere.stream().findFirst());
   }
 
+  /** Whether an object, in words, has changed or uses something that has. */
+  public boolean leadsToChangedDefinition(String object) {
+    return new Definition("", "", "", object.replaceFirst("^the \\w+ ", "")).mayUse(names);
+  }
+
   /** The first changes that a statement whose text is unknown may reach, in words. */
   public Optional<String> fromAnywhere() {
     List<String> changes = Stream.concat(all.stream(), everywhere.stream()).distinct().toList();

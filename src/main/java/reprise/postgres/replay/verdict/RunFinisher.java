@@ -1,5 +1,6 @@
 package reprise.postgres.replay.verdict;
 
+import reprise.postgres.state.describe.MadeDefinitions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -143,6 +144,9 @@ public record RunFinisher(
     if (!contents.uncompared.isEmpty()) {
       notes.add("Not compared: " + String.join(", ", contents.uncompared) + ".");
     }
+    if (earlier == null && format.hasEnd()) {
+      compareDefinitions(database);
+    }
     var positions = new RestoredSequences(database, ticket.run());
     loop.call(() -> vault.get(capture.folder(), Sequences.KEY))
         .filter(_ -> ticket.slice() == null)
@@ -170,6 +174,19 @@ public record RunFinisher(
         String.join(" ", notes),
         doubts(database, disturbances, rows, RowErrors.mayExplainAll(unexplained, causes, last)),
         untested);
+  }
+
+  /** A definition that the user has changed since the restore differs on purpose. */
+  private void compareDefinitions(Database database) {
+    Optional<String> upgrade = ticket.untested().anyUpgrade();
+    MadeDefinitions made =
+        upgrade.isEmpty() ? null : End.read(loop, vault, capture.folder()).made();
+    for (String object : made == null ? List.<String>of() : made.differencesIn(database)) {
+      if (!ticket.untested().reach().leadsToChangedDefinition(object)) {
+        var part = UntestedPart.of(object + ", as a schema change left it", upgrade.orElseThrow());
+        loop.call(() -> new Runs(loop.env(), vault).leaveUntested(ticket.run(), part));
+      }
+    }
   }
 
   /** A refresh that leaves production's rows as they were may still give other ones here. */
