@@ -5,6 +5,9 @@ CREATE TABLE risk (days numeric); INSERT INTO risk VALUES (100);
 DO $$ BEGIN IF (SELECT 0.5 ^ days = 0 FROM risk) THEN ALTER TABLE risk ENABLE ROW LEVEL SECURITY; END IF; END $$
 \expect inconclusive
 \says
+2 parts are untested
+\shows
+the table public.risk, as a schema change left it
 what a DO block does to the schema, where PostgreSQL is
 \again
 \accept

@@ -1,5 +1,9 @@
 package reprise.postgres.order.output;
 
+import reprise.postgres.state.base.RestoredCode.Definition;
+import reprise.postgres.state.base.RestoredCode;
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,16 +28,34 @@ final class LibrarySettings {
 
   private final Set<String> readers;
 
+  /** The views and tables whose queries or policies read one, and the views that use those. */
+  private final Set<String> relations;
+
   LibrarySettings(Catalog catalog) {
     readers =
         catalog.routines().stream()
-            .filter(
-                it ->
-                    READ.matcher(it.body())
-                        .results()
-                        .anyMatch(read -> CustomSettings.isOfLibrary(read.group(1))))
+            .filter(it -> readsOne(it.body()))
             .map(Catalog.Routine::name)
             .collect(Collectors.toSet());
+    List<Definition> all =
+        catalog.relations().stream()
+            .map(it -> new Definition("", "", it.name(), it.onAccess()))
+            .toList();
+    relations =
+        new RestoredCode(all)
+            .withUsers(all.stream().filter(it -> readsOne(it.text())).map(Definition::name).toList());
+  }
+
+  private static boolean readsOne(String code) {
+    return READ.matcher(code).results().anyMatch(it -> CustomSettings.isOfLibrary(it.group(1)));
+  }
+
+  private boolean usesRelation(Effects effects) {
+    return !relations.isEmpty()
+        && Stream.concat(
+                Stream.of(effects.command()),
+                effects.routines().stream().map(it -> Tokens.of(it.body())))
+            .anyMatch(sql -> sql.list().stream().anyMatch(it -> it.isName() && relations.contains(it.name())));
   }
 
   boolean mayDecide(Action action) {
@@ -49,6 +71,9 @@ final class LibrarySettings {
     }
     if (!readers.isEmpty()
         && effects.routines().stream().anyMatch(it -> readers.contains(it.name()))) {
+      return true;
+    }
+    if (usesRelation(effects)) {
       return true;
     }
     boolean usesSettings =
