@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.describe.MadeDefinitions;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +11,7 @@ import reprise.postgres.capture.production.WrittenRows;
 import reprise.postgres.changes.logical.AlteredRelation;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.CaptureBoundary;
+import reprise.postgres.state.describe.MadeDefinitions;
 
 /**
  * The database as the capture left it. Earlier releases did not save what may be null.

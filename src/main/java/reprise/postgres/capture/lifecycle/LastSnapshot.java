@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.describe.MadeDefinitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +34,7 @@ import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.describe.CatalogVersions;
 import reprise.postgres.state.describe.Fingerprint;
+import reprise.postgres.state.describe.MadeDefinitions;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.vault.Vault;
 

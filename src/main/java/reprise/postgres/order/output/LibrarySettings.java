@@ -1,18 +1,18 @@
 package reprise.postgres.order.output;
 
-import reprise.postgres.state.base.RestoredCode.Definition;
-import reprise.postgres.state.base.RestoredCode;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.session.CallArguments;
 import reprise.postgres.sql.text.SetCommand;
 import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.state.base.RestoredCode;
+import reprise.postgres.state.base.RestoredCode.Definition;
 import reprise.postgres.state.describe.CustomSettings;
 
 /**
@@ -43,7 +43,8 @@ final class LibrarySettings {
             .toList();
     relations =
         new RestoredCode(all)
-            .withUsers(all.stream().filter(it -> readsOne(it.text())).map(Definition::name).toList());
+            .withUsers(
+                all.stream().filter(it -> readsOne(it.text())).map(Definition::name).toList());
   }
 
   private static boolean readsOne(String code) {
@@ -55,7 +56,10 @@ final class LibrarySettings {
         && Stream.concat(
                 Stream.of(effects.command()),
                 effects.routines().stream().map(it -> Tokens.of(it.body())))
-            .anyMatch(sql -> sql.list().stream().anyMatch(it -> it.isName() && relations.contains(it.name())));
+            .anyMatch(
+                sql ->
+                    sql.list().stream()
+                        .anyMatch(it -> it.isName() && relations.contains(it.name())));
   }
 
   boolean mayDecide(Action action) {

@@ -1,6 +1,5 @@
 package reprise.postgres.replay.verdict;
 
-import reprise.postgres.state.describe.MadeDefinitions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -42,6 +41,7 @@ import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureFormat;
 import reprise.postgres.state.describe.End;
+import reprise.postgres.state.describe.MadeDefinitions;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.Sequences;
 import reprise.postgres.state.scan.ContentDigests;

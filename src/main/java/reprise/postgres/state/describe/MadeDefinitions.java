@@ -23,7 +23,9 @@ public record MadeDefinitions(Map<String, String> objects) {
     return new MadeDefinitions(new TreeMap<>(database.pairs(query.replace("{new}", isNew))));
   }
 
-  /** Those that another database has otherwise. A command that did not run there shows by itself. */
+  /**
+   * Those that another database has otherwise. A command that did not run there shows by itself.
+   */
   public List<String> differencesIn(Database other) {
     Map<String, String> found = objects.isEmpty() ? Map.of() : read(other, "true").objects;
     return objects.keySet().stream()
