@@ -172,7 +172,8 @@ public record DynamicSql(@Nullable Table triggeredBy, String routine, Map<String
             case "%" -> Optional.of(kind);
             case "L" -> Optional.of(ANY_VALUE);
             case "I" -> identifier(argument);
-            case "s" -> value(argument);
+            // A variable may still be null, which only this prints as nothing.
+            case "s" -> new DynamicSql(triggeredBy, routine, Map.of()).value(argument);
             default -> Optional.empty();
           };
       if (text.isEmpty()) {

@@ -277,7 +277,7 @@ final class Stop {
 
   /** Reads production briefly, under a new snapshot. */
   <T> T visit(Function<SnapshotReader, T> work) {
-    return new SnapshotAttempts(loop)
+    return SnapshotAttempts.after(StartNotes.read(loop, vault, folder), loop)
         .repeat(
             url,
             folder,

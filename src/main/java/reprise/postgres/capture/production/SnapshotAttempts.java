@@ -3,6 +3,7 @@ package reprise.postgres.capture.production;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,13 @@ public final class SnapshotAttempts {
   }
 
   /** See {@link Stakes}. */
+  /** For a stop, which trusts owners as its start did. */
+  public static SnapshotAttempts after(Optional<StartNotes> start, OffLoop loop) {
+    var tries = new SnapshotAttempts(loop);
+    tries.trustOwners(start.map(StartNotes::trustsOwners).orElse(true));
+    return tries;
+  }
+
   public void trustOwners(boolean trusts) {
     trustsOwners = trusts;
   }
