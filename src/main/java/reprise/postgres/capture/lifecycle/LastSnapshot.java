@@ -71,10 +71,11 @@ final class LastSnapshot {
     this.url = url;
     this.vault = vault;
     this.folder = folder;
+    tries = new SnapshotAttempts(loop);
     startNotes = StartNotes.read(loop, vault, folder);
     mostRows =
         RowRecording.mayBeWhole(loop, vault, folder) ? WrittenRows.FEW_ROWS : WrittenRows.MANY_ROWS;
-    tries = SnapshotAttempts.after(startNotes, loop);
+    tries.trustOwners(startNotes.map(StartNotes::trustsOwners).orElse(true));
   }
 
   EndState take(Snapshot first, TableDigests opening, Supplier<ClockWitnesses> witnesses) {

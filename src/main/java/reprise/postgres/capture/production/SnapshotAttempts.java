@@ -43,7 +43,6 @@ public final class SnapshotAttempts {
     this(loop, Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS));
   }
 
-  /** See {@link Stakes}. */
   /** For a stop, which trusts owners as its start did. */
   public static SnapshotAttempts after(Optional<StartNotes> start, OffLoop loop) {
     var tries = new SnapshotAttempts(loop);
@@ -51,6 +50,7 @@ public final class SnapshotAttempts {
     return tries;
   }
 
+  /** See {@link Stakes}. */
   public void trustOwners(boolean trusts) {
     trustsOwners = trusts;
   }
