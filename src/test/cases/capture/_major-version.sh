@@ -1,9 +1,9 @@
-# The whole job on a version of PostgreSQL that the other cases do not use.
+# The whole job, on one version of PostgreSQL.
 
 # works_on MAJOR: with both servers of that version, a capture with row changes replays as `consistent`, whole and in slices,
 # and a changed function gives `regressions`. CONTROL=1 takes 15.
 works_on() {
-  [ -n "${CONTROL:-}" ] || OLD=${TMPDIR:-/tmp}/reprise-postgresql-$1/bin NEW=$OLD PATH=$OLD:$PATH
+  [ -n "${CONTROL:-}" ] || [ "$1" = 15 ] || OLD=${TMPDIR:-/tmp}/reprise-postgresql-$1/bin NEW=$OLD PATH=$OLD:$PATH
   servers '-c wal_level=logical -c max_slot_wal_keep_size=256MB'
   for url in "$DIRECT" "$SERVER"; do q "$url" -c 'CREATE ROLE tally'; done
   setup <<'SQL'
@@ -22,6 +22,7 @@ GRANT USAGE ON SEQUENCE depot_id_seq TO tally;
 INSERT INTO depot (name) VALUES ('north'), ('south');
 INSERT INTO parcel (depot, kg) VALUES (1, 1);
 SQL
+  ! declare -F after_set_up >/dev/null || after_set_up
   cluster
   start
   { repeat 10 'INSERT INTO parcel (depot, kg) VALUES (1 + @ % 2, @) RETURNING *'

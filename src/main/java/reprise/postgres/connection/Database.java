@@ -334,7 +334,7 @@ public final class Database implements AutoCloseable {
   /** Tells this running server from any other, even from a copy of its files. */
   public String serverIdentity() {
     return text(
-        "SELECT system_identifier || '/' || extract(epoch FROM pg_postmaster_start_time())"
+        "SELECT concat(system_identifier, '/', extract(epoch FROM pg_postmaster_start_time()))"
             + " FROM pg_control_system()");
   }
 

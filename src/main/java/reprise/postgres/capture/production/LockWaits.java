@@ -25,7 +25,7 @@ record LockWaits(Database database, String readers, Duration patience) {
         SELECT pid FROM pg_stat_activity
         WHERE starts_with(application_name, ?) AND wait_event_type = 'Lock'
       ), locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE EXISTS (TABLE waiting))
-      SELECT format('%s has locked %s', coalesce('server process ' || held.pid,
+      SELECT format('%s has locked %s', coalesce('server process ' || held.pid::text,
           (SELECT format('the prepared transaction %L', gid) FROM pg_prepared_xacts JOIN locks own
             ON own.transactionid = transaction AND own.virtualtransaction = held.virtualtransaction),
           'a prepared transaction'), held.relation::regclass)

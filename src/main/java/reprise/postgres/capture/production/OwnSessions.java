@@ -12,7 +12,7 @@ public final class OwnSessions {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final String END =
       """
-      SELECT 'server process ' || pid || coalesce(' with the replication slot ' || slot_name, ''),
+      SELECT 'server process ' || pid::text || coalesce(' with the replication slot ' || slot_name, ''),
         pg_terminate_backend(pid)
       FROM pg_stat_activity LEFT JOIN pg_replication_slots ON active_pid = pid
       WHERE starts_with(application_name, ?)

@@ -38,7 +38,7 @@ public final class SnapshotReader implements AutoCloseable {
   /** Changes when any lasting relation, routine, type or schema does. */
   private static final String OBJECTS =
       """
-      SELECT sum(hashtext(oid || ' ' || xmin)) FROM (
+      SELECT sum(hashtext(concat(oid, ' ', xmin))) FROM (
         SELECT oid, xmin, relnamespace FROM pg_class
         UNION ALL SELECT oid, xmin, pronamespace FROM pg_proc
         UNION ALL SELECT oid, xmin, typnamespace FROM pg_type

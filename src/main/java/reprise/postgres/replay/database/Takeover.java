@@ -9,7 +9,7 @@ import reprise.replay.NextAttempt;
 /** Keeps a command that has lost its run from preparing a test database under its successor. */
 public final class Takeover {
   private static final String APPLICATION = "reprise-preparing";
-  private static final String SESSION = "pid || ' ' || backend_start";
+  private static final String SESSION = "concat(pid, ' ', backend_start)";
   private static final String RIVALS =
       " FROM pg_stat_activity WHERE datname = current_database() AND application_name = ? AND pid"
           + " <> pg_backend_pid()";

@@ -34,7 +34,7 @@ final class SettingEdits {
 
   private static final String WRITTEN =
       """
-      SELECT string_agg(file || extract(epoch FROM (pg_stat_file(file, true)).change), ' ' ORDER BY file)
+      SELECT string_agg(file || extract(epoch FROM (pg_stat_file(file, true)).change)::text, ' ' ORDER BY file)
       FROM (SELECT sourcefile FROM pg_file_settings UNION SELECT current_setting('config_file')
         UNION SELECT current_setting('data_directory') || '/postgresql.auto.conf') AS files (file)
       """;

@@ -230,7 +230,7 @@ public final class Adoption {
     progress.accept("verifying the clone");
     var check = new CloneCheck(clone, point);
     check.requireReadable();
-    String system = clone.text("SELECT system_identifier || '/' FROM pg_control_system()");
+    String system = clone.text("SELECT system_identifier::text || '/' FROM pg_control_system()");
     boolean upgraded = !capture.opening().database().startsWith(system);
     check.requireSameSchema(beginning.moment(), upgraded);
     boolean counted = check.requireNoCountedWrites();

@@ -98,8 +98,8 @@ record CatalogColumns(String catalog, List<Column> columns) {
   private static final Map<String, String> EXPRESSIONS =
       Map.of(
           "mapdict",
-          "(SELECT dictname FROM pg_ts_dict WHERE oid = it.mapdict) || ' ' || rank() OVER"
-              + " (PARTITION BY mapcfg, maptokentype ORDER BY mapseqno)",
+          "(SELECT dictname FROM pg_ts_dict WHERE oid = it.mapdict) || ' ' || (rank() OVER"
+              + " (PARTITION BY mapcfg, maptokentype ORDER BY mapseqno))::text",
           // From version 17 on, a partition shows its parent's.
           "attidentity",
           "CASE WHEN attidentity = '' THEN NULL WHEN (SELECT NOT relispartition FROM pg_class WHERE"

@@ -65,7 +65,7 @@ public record RoleList(
       """
       SELECT rolname, (rolcanlogin AND NOT rolsuper)::text,
         concat_ws(' ', CASE WHEN rolcanlogin THEN 'LOGIN' END, CASE WHEN NOT rolinherit THEN 'NOINHERIT' END,
-          'CONNECTION LIMIT ' || rolconnlimit, 'VALID UNTIL ' || quote_literal(rolvaliduntil)),
+          'CONNECTION LIMIT ' || rolconnlimit::text, 'VALID UNTIL ' || quote_literal(rolvaliduntil::text)),
         concat_ws(' ', CASE WHEN rolsuper THEN 'SUPERUSER' END, CASE WHEN rolcreaterole THEN 'CREATEROLE' END,
           CASE WHEN rolcreatedb THEN 'CREATEDB' END, CASE WHEN rolreplication THEN 'REPLICATION' END,
           CASE WHEN rolbypassrls THEN 'BYPASSRLS' END)

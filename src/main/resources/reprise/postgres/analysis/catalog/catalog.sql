@@ -219,7 +219,7 @@ WITH RECURSIVE spaces AS (
     SELECT proname AS name, proretset AS returns_set, ARRAY(
       SELECT word || field FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames)
           WITH ORDINALITY AS parameters (type, parameter, place),
-        LATERAL (VALUES (parameter), ('$' || place)) AS words (word),
+        LATERAL (VALUES (parameter), ('$' || place::text)) AS words (word),
         LATERAL (SELECT '', type UNION ALL SELECT '.' || attname, atttypid
           FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE t.oid = type AND type >= 16384) AS fields (field, held)
       WHERE word <> '' AND held IN (TABLE floats) AND lanname IN ('sql', 'plpgsql') ORDER BY 1) AS floats

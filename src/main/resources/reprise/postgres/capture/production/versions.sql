@@ -18,9 +18,9 @@ SELECT oid, fact, of_file FROM family LEFT JOIN pg_class c USING (oid), LATERAL 
       WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
     ARRAY(SELECT inhrelid FROM pg_inherits JOIN pg_class heir ON heir.oid = inhrelid
       WHERE inhparent = c.oid AND heir.relpersistence <> 't' ORDER BY 1)), false
-  UNION ALL SELECT 'index ' || indexrelid, false FROM pg_index WHERE indrelid = c.oid
-  UNION ALL SELECT 'constraint ' || oid, false FROM pg_constraint WHERE conrelid = c.oid
-  UNION ALL SELECT 'trigger ' || oid, false FROM pg_trigger WHERE tgrelid = c.oid
+  UNION ALL SELECT 'index ' || indexrelid::text, false FROM pg_index WHERE indrelid = c.oid
+  UNION ALL SELECT 'constraint ' || oid::text, false FROM pg_constraint WHERE conrelid = c.oid
+  UNION ALL SELECT 'trigger ' || oid::text, false FROM pg_trigger WHERE tgrelid = c.oid
   UNION ALL SELECT concat('rule ', oid, ' ', xmin), false FROM pg_rewrite WHERE ev_class = c.oid
   UNION ALL SELECT concat('label ', oid, ' ', enumlabel), false FROM pg_enum WHERE family.oid = 0
 ) AS facts (fact, of_file)

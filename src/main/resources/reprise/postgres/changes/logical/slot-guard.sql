@@ -79,9 +79,9 @@ BEGIN
       -- So the spare holds back nothing that the slot does not.
       BEGIN
         copies := copies + 1;
-        PERFORM pg_copy_logical_replication_slot(original, original || '_' || copies, true);
+        PERFORM pg_copy_logical_replication_slot(original, original || '_' || copies::text, true);
         PERFORM pg_drop_replication_slot(spare);
-        spare := original || '_' || copies;
+        spare := original || '_' || copies::text;
         copied := (slot.restart_lsn, slot.catalog_xmin)::text;
       EXCEPTION WHEN undefined_object THEN
         NULL; -- Its sender has just ended.

@@ -105,7 +105,7 @@ BEGIN
     CONTINUE WHEN NOT (rights.is_trusted OR rights.is_able) OR EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
       WHERE attrelid = relation AND NOT has_schema_privilege(rights.owner, typnamespace, 'USAGE'));
     code := reprise.table_code(relation);
-    routine := 'reprise.table_' || relation::oid;
+    routine := 'reprise.table_' || relation::oid::text;
     -- A plan that was made for an empty table would scan it ever after.
     EXECUTE format('CREATE FUNCTION %s(text, jsonb, text[], tid) RETURNS reprise.found_row LANGUAGE plpgsql SECURITY %s'
       ' SET enable_seqscan = off SET search_path = %s AS %L', routine,

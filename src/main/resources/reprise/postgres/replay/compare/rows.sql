@@ -44,7 +44,7 @@ BEGIN
       AND has_schema_privilege(relowner, relnamespace, 'USAGE')
       AND (SELECT bool_and(has_table_privilege(relowner, c.oid, it)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) AS it)
   INTO owner, runner, is_trusted, is_able
-  FROM pg_class c JOIN pg_roles r ON r.oid = relowner LEFT JOIN pg_proc ON proname = ('run_as_' || relowner)::name
+  FROM pg_class c JOIN pg_roles r ON r.oid = relowner LEFT JOIN pg_proc ON proname = ('run_as_' || relowner::text)::name
     AND pronamespace = 'reprise'::regnamespace AND proowner = relowner AND prosecdef
   WHERE c.oid = relation;
 END $$;

@@ -28,7 +28,7 @@ BEGIN
     UNION SELECT datdba FROM pg_database WHERE datname = current_database()
   LOOP
     CONTINUE WHEN pg_has_role(owner, current_user, 'MEMBER') OR owner::text ^@ 'pg_';
-    runner := 'run_as_' || owner::oid;
+    runner := 'run_as_' || owner::oid::text;
     BEGIN
       EXECUTE format(create_as, runner, 'DEFINER', path);
       CALL reprise.hand_over(('reprise.' || runner)::regproc, owner);

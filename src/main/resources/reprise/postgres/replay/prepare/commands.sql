@@ -55,7 +55,7 @@ BEGIN
     UNION ALL
     -- A copy asks for values under its own name, and an heir under its root's, if it has just one.
     SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', made, attname,
-      regexp_replace(fill, $$(reprise\.take\(+')\d+$$, $$\1$$ || made::oid))
+      regexp_replace(fill, $$(reprise\.take\(+')\d+$$, $$\1$$ || made::oid::text))
     FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum, pg_get_expr(adbin, adrelid) AS fill
     WHERE adrelid = made AND strpos(fill, 'reprise.take(') > 0
       AND (attinhcount = 0 OR (SELECT count(*) > 1 FROM pg_inherits WHERE inhrelid = made))

@@ -45,7 +45,7 @@ BEGIN
       format('SELECT pg_catalog.has_database_privilege(%s)', (
         SELECT string_agg(CASE WHEN n = cardinality(types) - 1 AND type = 'text'::regtype
           THEN format('CASE $%s WHEN %L THEN pg_catalog.current_database()::text ELSE $%1$s END', n, database)
-          ELSE '$' || n END, ', ' ORDER BY n)
+          ELSE '$' || n::text END, ', ' ORDER BY n)
         FROM reprise.production, unnest(types) WITH ORDINALITY AS arguments (type, n))));
   END LOOP;
 END $$;

@@ -17,7 +17,7 @@ WITH spaces AS (
 )
 SELECT 'routine', p.oid::regprocedure::text, proname::text, CASE WHEN prokind = 'a'
   THEN (SELECT a::text FROM pg_aggregate a WHERE aggfnoid = p.oid) ELSE pg_get_functiondef(p.oid) END
-  || CASE WHEN prosecdef THEN ' -- runs as ' || proowner ELSE '' END
+  || CASE WHEN prosecdef THEN ' -- runs as ' || proowner::text ELSE '' END
 FROM pg_proc p WHERE pronamespace IN (TABLE spaces)
 UNION ALL
 SELECT 'operator', oid::regoperator::text, oprname, oprcode::regprocedure::text

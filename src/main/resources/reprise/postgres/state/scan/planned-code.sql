@@ -28,7 +28,7 @@ UNION ALL
 SELECT 'routine', proname, CASE WHEN lanname <> 'sql' THEN '' WHEN prosrc <> '' THEN prosrc
     ELSE substring(pg_get_functiondef(oid) FROM '\n((BEGIN ATOMIC|RETURN ).*)$') END,
   pg_get_expr(proargdefaults, 0),
-  array_to_string(proargnames || ARRAY(SELECT '$' || generate_series(1, pronargs)), chr(31))
+  array_to_string(proargnames || ARRAY(SELECT '$' || generate_series(1, pronargs)::text), chr(31))
 FROM lesser WHERE EXISTS (TABLE uses)
 UNION ALL
 SELECT 'caller', name, '', '', '' FROM (
