@@ -71,11 +71,10 @@ final class LastSnapshot {
     this.url = url;
     this.vault = vault;
     this.folder = folder;
-    tries = new SnapshotAttempts(loop);
     startNotes = StartNotes.read(loop, vault, folder);
     mostRows =
         RowRecording.mayBeWhole(loop, vault, folder) ? WrittenRows.FEW_ROWS : WrittenRows.MANY_ROWS;
-    tries.trustOwners(startNotes.map(StartNotes::trustsOwners).orElse(true));
+    tries = SnapshotAttempts.after(startNotes, loop);
   }
 
   EndState take(Snapshot first, TableDigests opening, Supplier<ClockWitnesses> witnesses) {
