@@ -225,6 +225,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A password that no gateway knew stayed in results](bug-unseen-passwords-stay-in-results.md)
 - [Outputs without values showed strings that looked like names](bug-values-pass-for-names.md)
 - [A parameter of an indexed function refused the start](bug-word-in-an-indexed-function-refuses-the-start.md)
+- [SQL that PL/Tcl computes, or that `xpath_table` joins, reached the test server](bug-computed-sql-in-other-languages.md)
+- [A renewal that was cut off left a key beside another's certificate](bug-renewal-splits-a-pair.md)
 
 ### Production's clients on PostgreSQL
 
@@ -334,6 +336,16 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [The stop's JSON did not tell of lost row changes](bug-stop-hides-lost-row-changes.md)
 - [A salvage on the store trusted the clock](bug-store-salvage-kept-torn-transactions.md)
 - [A transaction that was prepared at the start made a gap](bug-transaction-prepared-at-the-start.md)
+- [A Close message for a cursor from `DECLARE` went unrecorded](bug-close-message-goes-unrecorded.md)
+- [A gateway that was started after the window made a gap](bug-gateway-restarted-after-the-window.md)
+- [A gateway with an older URL served unrecorded](bug-gateway-with-an-older-url.md)
+- [An implicit cast to text failed every start](bug-implicit-casts-to-text.md)
+- [A pooler's reload just behind an answer lost reads](bug-name-is-repointed-behind-an-answer.md)
+- [No capture could start on PostgreSQL 13](bug-postgresql-13-cannot-be-captured.md)
+- [A salvage ran through a crash whose WAL had been recycled](bug-salvage-spans-a-crash-that-no-wal-shows.md)
+- [`--trust owners` hid a bypassing write](bug-trusted-owners-hide-a-bypassing-write.md)
+- [Two gateways' sessions were merged in a complete capture](bug-two-gateways-share-a-seat.md)
+- [A write to a table that the catalog lacks hung every stop](bug-write-to-an-unlisted-table-hung-the-stop.md)
 
 ### Cuts and slices
 
@@ -377,6 +389,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A sliced run forgot a crash of the test server](bug-slice-forgot-a-crash.md)
 - [A sliced run was resumed on another server](bug-sliced-resume-on-another-server.md)
 - [A stretch hid a migration's wrong rows](bug-stretch-hides-a-migrations-wrong-rows.md)
+- [Behind a cut, a view found an extension's setting undefined](bug-cut-forgets-a-library-that-a-view-reads.md)
+- [A resumed run left some of a lost attempt's rows uncompared](bug-lost-rows-were-not-compared.md)
 
 ### Hidden regressions
 
@@ -425,6 +439,13 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [The loss of a minor notice was `consistent`](bug-lost-minor-notice.md)
 - [A minor version counted as no change](bug-minor-version-was-no-change.md)
 - [Statements of idle and unfinished sessions were never checked](bug-unrun-statement-of-a-session-that-stalls.md)
+- [Accepted dynamic SQL hid an upgrade](bug-accepted-dynamic-sql-hid-an-upgrade.md)
+- [The replay's cache hid a shard's one wrong row](bug-cache-hides-one-wrong-read.md)
+- [A definition that a new version made otherwise was never compared](bug-definition-made-otherwise.md)
+- [A plain replay passed over an edited text search mapping](bug-plain-replay-passes-over-a-search-mapping.md)
+- [A role that a user gained before the restore was no change](bug-role-gained-before-the-restore.md)
+- [A setting that was changed and changed back during a run went unnoticed](bug-setting-changed-back-during-a-run.md)
+- [An uncommon extension's setting was no change](bug-uncommon-extensions-setting.md)
 
 ### The store
 
@@ -463,6 +484,10 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A restore differed from production, and nothing looked](bug-restore-differs-unnoticed.md)
 - [Every replay was refused just after its own restore](bug-restored-rows-refuse-every-replay.md)
 - [A store node that woke from a pause spoilt a restore](bug-waking-store-node-spoils-a-restore.md)
+- [A sequencer whose disk hung stopped all commits](bug-hung-disk-stops-the-store.md)
+- [Old versions took up to twice their share of the heap](bug-old-versions-outgrow-their-share.md)
+- [An insert overwrote its transaction's earlier row](bug-remade-table-reuses-row-ids.md)
+- [A restored store was recorded into a stopped capture](bug-restored-store-goes-on-recording.md)
 
 ### Commands, nodes and runs
 
@@ -520,6 +545,18 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A damaged checkpoint that was never confirmed ended a run](bug-damaged-unconfirmed-checkpoint-ends-a-run.md)
 - [A template kept a passing failure](bug-template-keeps-a-passing-failure.md)
 - [A word in a column's name ended a run](bug-word-in-a-columns-name-ends-a-run.md)
+- [`cancel` could not end a replay that planned or restored](bug-cancel-misses-a-replay-that-prepares.md)
+- [A case's clean-up killed another test's process](bug-clean-up-kills-another-test.md)
+- [One old `PREPARE` ended every replay](bug-earlier-prepare-ends-every-replay.md)
+- [A recorder with a full disk called itself current](bug-full-recorder-calls-itself-current.md)
+- [An invalid unique index refused an upgraded clone](bug-invalid-index-spoils-an-upgraded-clone.md)
+- [A few large pages filled a small agent's heap](bug-large-first-pages-fill-an-agent.md)
+- [A login trigger that writes makes adopt refuse every clone](bug-login-audit-refuses-a-clone.md)
+- [A restore crashed the test server on a generated column with no stored values](bug-restore-crashes-on-a-missing-generated-value.md)
+- [`status` called a busy node on another machine unresponsive](bug-status-blames-a-busy-node-elsewhere.md)
+- [A repeated stop failed with "other bytes"](bug-stop-that-another-build-began.md)
+- [Stored code on an identity's sequence ended a replay](bug-stored-code-holds-an-identitys-sequence.md)
+- [`up` exited 0 beside a node that kept dying](bug-up-succeeds-beside-a-dead-node.md)
 
 ### False regressions and needless doubts
 
@@ -646,3 +683,34 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [What followed from a late clock was a mismatch](bug-what-a-clock-decides.md)
 - [A view on an identity's sequence ended a replay](bug-view-on-an-identitys-sequence.md)
 - [Without row changes, an index function's write is not ordered](bug-index-function-writes-unseen.md)
+- [A chained transaction lost a read-only mode that a setting had made](bug-chain-lost-a-read-only-setting.md)
+- [A compiled set-returning function in VALUES counted as one row](bug-compiled-set-counted-as-one-row.md)
+- [Deallocating a parsed statement failed in a replay](bug-deallocate-of-a-parsed-statement.md)
+- [A bypassing detach was missed if its partition was dropped with an attached one](bug-detach-hidden-by-a-later-drop.md)
+- [Everyday dynamic SQL put every later read in doubt](bug-dynamic-sql-hid-a-planted-change.md)
+- [A failed transaction kept its lock on a sequence](bug-failure-keeps-a-sequences-lock.md)
+- [Floats that reached a sum through variables counted as exact](bug-floats-summed-through-variables.md)
+- [A bypassing COPY FREEZE gave a mismatch](bug-frozen-rows-were-a-mismatch.md)
+- [A command under an old snapshot missed an identity's stand-in](bug-identity-remade-since-a-snapshot.md)
+- [`IF EXISTS` skipped its work before a commit, and was replayed after it](bug-if-exists-beside-a-commit.md)
+- [A routine that locks a table was taken to catch lock timeouts](bug-lock-in-code-counts-as-a-handler.md)
+- [A comment hid a disabled login trigger's `SET`](bug-login-triggers-set-behind-a-comment.md)
+- [More commands met the stand-ins](bug-more-commands-met-the-stand-ins.md)
+- [Without a superuser, a table that the run made had no guard](bug-new-table-had-no-guard-without-a-superuser.md)
+- [A table with two million written rows gave no generated values](bug-no-values-from-large-tables.md)
+- [The notices of a function in a join's filter followed the plan](bug-notices-in-a-joins-filter.md)
+- [One text under two names was one statement in a replay](bug-one-text-under-two-names.md)
+- [A filter that dynamic SQL may lack narrowed its read](bug-optional-filter-loses-an-edge.md)
+- [A pooler's login gave false regressions](bug-pooler-changes-the-login.md)
+- [A binary COPY with a quoted format lost its doubt](bug-quoted-binary-copy.md)
+- [A quoted built-in name lost its stand-in](bug-quoted-built-in-names.md)
+- [A reserved block of keys was undecidable](bug-reserved-block-was-in-doubt.md)
+- [Four more things that a dump lacks passed the fingerprint](bug-restore-misses-later-edits.md)
+- [A restore compared citext as text](bug-restore-takes-another-operator.md)
+- [Two rows with one hash could lose an edge](bug-row-hashes-could-lose-an-edge.md)
+- [A holder that left in its transaction was rolled back too early](bug-skipped-holder-left-too-early.md)
+- [A slow commit of a deploy outside a block gave a false regression](bug-slow-implicit-commit-of-a-deploy.md)
+- [A stale unnamed statement was a regression](bug-stale-unnamed-statement.md)
+- [An unlogged table from after the window put every table in doubt](bug-unlogged-table-after-the-window.md)
+- [A change to an upgraded clone's rights or rules went unnoticed](bug-upgraded-clones-rights.md)
+- [A time constant is read under the zone of its Parse](bug-zone-changes-after-a-parse.md)

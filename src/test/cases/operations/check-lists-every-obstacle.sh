@@ -26,7 +26,7 @@ r check --json >"$W/check.json" 2>"$W/check.log"
 ! grep -hE 'LOG: +(statement|execute)' "$W"/{production,test}.log || fail "check changed something"
 for url in "$DIRECT" "$root"; do q "$url" -c 'ALTER ROLE admin RESET log_statement'; done
 jq -r '.problems[] | "\(.blocks) \(.what) => \(.fix)"' "$W/check.json" | tee "$W/problems"
-for wanted in 'true .*may not read public.t.* => .*pg_read_all_data' 'true .* => on production.*BYPASSRLS' 'true .*clock_timestamp' \
+for wanted in 'true .*may not read public.t.* => .*pg_read_all_data, pg_stat_scan_tables' 'true .* => on production.*BYPASSRLS' 'true .*clock_timestamp' \
   'true .* => .*CREATEDB' 'true .*lacks the roles shop => .*reprise roles' 'true .*extension dblink' 'true the test server.* => .*BYPASSRLS' \
   'false .*max_slot_wal_keep_size' 'false .*REPLICATION' 'false .*pg_read_binary_file' 'false .*session_replication_role'; do
   grep -q "^$wanted" "$W/problems" || fail "check does not list: $wanted"

@@ -256,6 +256,27 @@ class ResumingIT {
     assertThat(result.get("reason").asString()).doesNotContain("went on from production's rows");
   }
 
+  @Test
+  void aRunThatWentOnFromACutSaysSo() throws Exception {
+    rig.reset("CREATE TABLE marker (); CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE later (id int PRIMARY KEY)");
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection client = rig.connect()) {
+                Rig.execute(client, "INSERT INTO t VALUES (1)");
+                Rig.execute(client, "TABLE marker");
+                Rig.execute(client, "INSERT INTO later VALUES (1)");
+              }
+            });
+    replayUpToMarker(capture);
+    rig.test.crash();
+    rig.test.startAgain();
+
+    JsonNode result = rig.expectConsistent(rig.replay(capture, "--resume"));
+
+    assertThat(result.get("reason").asString()).contains("went on from production's rows at request");
+  }
+
   private static void replayUpToMarker(String capture) {
     long marker =
         rig.cluster
