@@ -258,7 +258,9 @@ class ResumingIT {
 
   @Test
   void aRunThatWentOnFromACutSaysSo() throws Exception {
-    rig.reset("CREATE TABLE marker (); CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE later (id int PRIMARY KEY)");
+    rig.reset(
+        "CREATE TABLE marker (); CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE later (id int"
+            + " PRIMARY KEY)");
     String capture =
         rig.capture(
             () -> {
@@ -274,7 +276,8 @@ class ResumingIT {
 
     JsonNode result = rig.expectConsistent(rig.replay(capture, "--resume"));
 
-    assertThat(result.get("reason").asString()).contains("went on from production's rows at request");
+    assertThat(result.get("reason").asString())
+        .contains("went on from production's rows at request");
   }
 
   private static void replayUpToMarker(String capture) {
