@@ -9,7 +9,7 @@ start_g
 serve "$GW"
 { r drain production-gateway-1 && r up; } >"$W/again.log" 2>&1 || fail "set-up: $(tail -1 "$W/again.log")"
 serve "$GW"
-await confirmed 60
+eventually confirmed 60 || fail "the recorders lack requests: $(r capture show g --json | jq -c '[.requests, .gaps]') $(tail -4 "$W/cluster/logs/production-gateway-1.log")"
 pg "$OLD/pg_ctl" -s -D "$W/production" -m immediate stop
 start_server "$OLD" production "$PP"
 serve "$GW"

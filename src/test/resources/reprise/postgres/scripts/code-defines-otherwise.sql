@@ -17,6 +17,9 @@ CREATE OR REPLACE FUNCTION kg() RETURNS int LANGUAGE sql AS 'SELECT 2 - 1'
 CREATE OR REPLACE FUNCTION open_depot() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE UNLOGGED TABLE scan_2 (id text); END'
 \expect inconclusive
 \says
+2 parts are untested
+\shows
+the table public.scan_2, as a schema change left it
 what code does to the schema, where it may meet a change (open_depot
 \again
 \test
