@@ -413,3 +413,25 @@ A second independent model-run reading found those two mended cases as strict or
 | `GeneratedWorkloadIT`, as it was before 5d6339ad | Seeds 2 and 3 are back. Every seed's planted change must give `regressions`, and all but seed 3 have under 5% undecidable. All but those two have no taint. |
 | Seeds 2 and 3 | That commit also changed the grammar, and they now have SQL that taints. Each may have only its one cause, which `ordering/trigger-adds-modulo` and `ordering/interleaved-keys-of-deleted-rows` show as expected failures. Seed 3 keeps the bound of 20%, since its lost keys gave from 0.5% to 3% by chance. |
 | `prepared-statements-stall-the-start` | A test in `ProxySessionTest` starts a capture on a real worker with 80 sessions of different names, and bounds the bytes that all threads allocate by five readings of their 500 statements. |
+
+## Changes that came with version 11 of the captures
+
+An independent model-run reading compared each changed test with its earlier form, up to 7af7a597. It ran none.
+
+| Change | As strict? |
+|---|---|
+| `code-made-behind-the-check-gets-a-readers-rights` has no marker. It expects the function to run as `pg_stat_scan_tables`, not as its owner, and opens its schema to all. | **No.** That is one of the URL's roles, and the old set-up is not raced. The case does race the start too, and now demands that the role cannot read a table or `pg_authid`. Race once without the grant. |
+| `check-lists-every-obstacle` also grants `pg_stat_scan_tables`. It failed without. | Yes, once mended: it now demands that `check` advises that grant. The old grants no longer do for a start. |
+| `index-expression-writes.sql+direct` may be skipped, since its write is now a gap. | Yes, once mended: `direct-write-under-a-writing-index` demands the gap. Its `+rows` variants are back. |
+| `ResumingIT` no longer expects the note "never compared", which is gone. | Yes, once mended: new tests demand that such rows are written again, and the note that is left. |
+| `lost-copy-data-is-a-regression` expects a refusal of a whole replay. | Stricter. A stretch must still be `inconclusive`, and all name the piece. |
+| The promises' checker expects exit 4 after a crashed process of an unchanged test server. | Yes. The manual already said so. The reason must name the crash, and the other demands stay. |
+| `upgrade-defines-otherwise.sql` and `code-defines-otherwise.sql` look for their old text in the report, not the reason. | Yes. The verdicts are the same, and they also demand a second untested part. |
+| `ShardSampleTest` became `ShardChecksTest`. | Stricter. Every cached read must reach a shard. The test of the sample's thinning went with the sample. |
+| `GeneratedWorkloadIT` and its rig | Stricter, with more seeds and tighter bounds. Earlier seeds keep their workloads. Only new kinds, from 200,000 on, allow more errors and doubts. |
+| Eight other markers are gone. | Stricter. Their cases are the same but for comments. |
+| `restored-later-edits.sql+no-superuser` is left out, and `hidden-code-of-tables.sql+direct` may be skipped. | Yes. Both scripts are new. |
+| More in three cases of restores and clones, and in several Java tests. `BuiltinsIT` and a test of `FingerprintIT` run on 13 to 18. | Stricter. |
+| `ReplayTest` expects `cancel`'s new advice. Clean-ups signal only their own processes. `salvage-ends-at-a-restart` has another message for the same wait. | Yes. Elsewhere only signatures, comments and recorded durations changed. |
+
+Afterwards the first case was given that race. Its function must fail there, and never run as the URL's user.
