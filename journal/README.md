@@ -714,3 +714,4 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [An unlogged table from after the window put every table in doubt](bug-unlogged-table-after-the-window.md)
 - [A change to an upgraded clone's rights or rules went unnoticed](bug-upgraded-clones-rights.md)
 - [A time constant is read under the zone of its Parse](bug-zone-changes-after-a-parse.md)
+- [`capture show` left out a drained gateway's last requests](bug-drained-gateways-last-requests-were-not-counted.md)

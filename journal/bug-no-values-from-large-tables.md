@@ -9,3 +9,5 @@
 **Cost.** Without row changes, a stop copies more rows from production, for longer. That was not measured. The temporary files are larger.
 
 **Test.** `ordering/generated-value-among-millions-of-rows`.
+
+**A fault of that fix.** CI found that `capture/generated-keys-fill-the-stops-heap` ran out of memory. Each table now had four structures that stay on the heap up to 4 MiB. They move to a file at 256 KiB instead.

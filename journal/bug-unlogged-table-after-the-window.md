@@ -8,4 +8,8 @@
 
 **Fix.** Only the tables of the window's ends count, and those that its WAL shows being made. The present ones are still searched for rows.
 
+That was not enough, as a full run showed: the WAL is read a little past the window. A table that it shows being made now counts only if a commit within the window changed the catalog.
+
+**Left.** Beside a migration in the window, one that is made in the stop's first seconds still gives the doubt.
+
 **Test.** `capture/unlogged-table-after-the-window-is-a-doubt`. It pauses the stop once the gateways seal. On a machine so busy that the stop ends first, it passes without its trigger.

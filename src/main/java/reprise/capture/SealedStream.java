@@ -64,7 +64,14 @@ public record SealedStream(List<String> blocks, List<Gap> gaps) {
   /** Adds what is confirmed of a stream to the counts of a capture that is recording. */
   public static CompletableFuture<Manifest> countInto(
       Manifest capture, Vault vault, String folder, String name) {
-    return latestNote(vault, folder, name)
+    // No note follows the requests that a stream confirms as it seals.
+    return vault
+        .get(folder, CaptureLayout.SEALS + name)
+        .thenCompose(
+            seal ->
+                seal.isPresent()
+                    ? completedFuture(seal.map(it -> Seal.CODEC.decode(it).totals()))
+                    : latestNote(vault, folder, name))
         .thenApply(note -> note.map(capture::plusCounts).orElse(capture));
   }
 

@@ -64,6 +64,7 @@ final class BypassCheck {
   private final Supplier<Stream<String>> statements;
   private final boolean minimalLog;
   private final XidSummary recordedXids;
+  private boolean windowChangedCatalog;
   private final BypassReach reach;
   private final Set<String> decoded;
   private final BitSet mayBeAnalyses = new BitSet();
@@ -132,7 +133,8 @@ final class BypassCheck {
         tables,
         Cause.POSSIBLE_BYPASS,
         "a transaction of another client was open at the start");
-    judgeUnlogged(log.madeUnlogged());
+    // The trail may reach past the window, and does not tell which commit made the table.
+    judgeUnlogged(log.madeUnlogged() && windowChangedCatalog);
     return new Finding(gap, gapXid, call, gap == null ? doubts() : List.of());
   }
 
@@ -238,6 +240,7 @@ final class BypassCheck {
 
   private void judge(WalTransaction writer, boolean dropped) {
     long xid = recordedXids.widen(writer.xid());
+    windowChangedCatalog |= recordedXids.endsInWindow(xid) && !writer.mayBeAnalysis() && writer.has(Mark.CATALOG);
     if (gap != null || !recordedXids.isBypassCommit(xid)) {
       return;
     }

@@ -14,7 +14,7 @@ import reprise.model.Failure;
 
 /** Zeroed memory that takes no heap if it is large, since it then lies in a temporary file. */
 public final class SpillSpace {
-  private static final int MOST_BYTES_ON_HEAP = 4 << 20;
+  private static final int MOST_BYTES_ON_HEAP = 256 << 10;
 
   private SpillSpace() {}
 

@@ -49,7 +49,11 @@ public record XidSummary(
 
   /** Whether the ID ended in the window, and no probe showed it as a recorded commit's. */
   public boolean isBypassCommit(long xid) {
-    return last.sees(xid) && !first.sees(xid) && !recorded.get(bit(xid));
+    return endsInWindow(xid) && !recorded.get(bit(xid));
+  }
+
+  public boolean endsInWindow(long xid) {
+    return last.sees(xid) && !first.sees(xid);
   }
 
   /**
