@@ -162,6 +162,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [The speed targets on PostgreSQL, and their floors](postgres-targets.md)
 - [What safer recording and ordering cost](costs-of-safer-recording.md)
 - [What exact rules cost](costs-of-exact-rules.md)
+- [What checked reads cost](costs-of-checked-reads.md)
 - [PostgreSQL figures of earlier builds](earlier-postgres-figures.md)
 
 ### Testing

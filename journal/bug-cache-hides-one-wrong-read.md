@@ -15,6 +15,6 @@
 **Fix.** `ShardChecks` repeats each cached read on its shard, at the same snapshot. The scheduler lets later steps go on, and gives the lane the result once the check is back.
 A difference is that request's mismatch, with SQLSTATE XX001. Pending checks have a limit, beyond which reads wait for the shards. The sample is gone.
 
-**Cost.** One message to a shard for each read, off the critical path. It was not timed.
+**Cost.** One message to a shard for each read, off the critical path. On 32 cores, that is [less than runs differ](costs-of-checked-reads.md#replay-on-the-store).
 
 **Tests.** `judging/cache-hides-one-wrong-read` and `ShardChecksTest`, which replaces the test of the sample's rate.
