@@ -240,7 +240,8 @@ final class BypassCheck {
 
   private void judge(WalTransaction writer, boolean dropped) {
     long xid = recordedXids.widen(writer.xid());
-    windowChangedCatalog |= recordedXids.endsInWindow(xid) && !writer.mayBeAnalysis() && writer.has(Mark.CATALOG);
+    windowChangedCatalog |=
+        recordedXids.endsInWindow(xid) && !writer.mayBeAnalysis() && writer.has(Mark.CATALOG);
     if (gap != null || !recordedXids.isBypassCommit(xid)) {
       return;
     }
