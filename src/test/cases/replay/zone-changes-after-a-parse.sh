@@ -14,4 +14,4 @@ for step in steps[::-1] if os.environ.get("CONTROL") else steps:
 print(a.say(bind("", "p"), execute(""), SYNC))
 PY
 stop
-expect 'consistent|inconclusive'
+no_false_alarm 1

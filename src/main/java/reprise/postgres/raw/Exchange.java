@@ -136,7 +136,9 @@ public final class Exchange {
     /** A goodbye's session goes on in a gap. A statement may have run beside sessions that did. */
     NEAR_GAP,
     /** It was only prepared, in a transaction that its session's records leave open. */
-    LEFT_OPEN
+    LEFT_OPEN,
+    /** Since its Parse, it has run under other settings for reading a time. */
+    PARSED_UNDER_OTHER_TIMES
   }
 
   /**

@@ -72,7 +72,7 @@ public enum Doubt {
       Reach.SERVER),
   EARLIER_ZONE(
       "has a time with no zone in a routine or a prepared statement, which its session may have"
-          + " read under another time zone"),
+          + " read under another time zone or DateStyle"),
   STORED_TIME("casts stored text to a time, from a column that holds a word such as now"),
   BEFORE_BASE(
       "belongs to a transaction that was open at the start, and saw older rows than the base"),

@@ -35,6 +35,9 @@ public final class TimeUse {
   /** So has a routine that it calls. */
   public boolean callsZonedTime;
 
+  /** Its own text has a date whose order of fields depends on {@code DateStyle}. */
+  public boolean hasStyledDate;
+
   /** It is a COPY into a column that may hold a date or a time. */
   public boolean copiesTimes;
 

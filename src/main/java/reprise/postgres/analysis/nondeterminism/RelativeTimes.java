@@ -18,6 +18,10 @@ public final class RelativeTimes {
   private static final Pattern ZONE =
       Pattern.compile("(?i):\\d\\d(\\.\\d+)?\\s*([-+]\\d|z\\b)|\\b(utc|gmt)\\b");
 
+  private static final Pattern YEAR_FIRST = Pattern.compile("\\D*\\d{4}");
+  private static final Pattern STYLED =
+      Pattern.compile("(?i)(?<![\\d:])\\d\\d?[-/. ](\\d\\d?|[a-z]{3,})[-/. ]\\d");
+
   private RelativeTimes() {}
 
   /** For a string that is known to become a time, or something that holds one. */
@@ -28,6 +32,11 @@ public final class RelativeTimes {
   /** Whether such a string has a date, and leaves its zone to the session. */
   public static boolean lacksZone(String text) {
     return DATE.matcher(text).find() && !ZONE.matcher(text).find();
+  }
+
+  /** Whether such a string has a date that does not begin with a whole year. */
+  public static boolean needsStyle(String text) {
+    return STYLED.matcher(text).find() && !YEAR_FIRST.matcher(text).lookingAt();
   }
 
   /** For a string of any type: whether it has such a word, and no other that a time lacks. */

@@ -128,6 +128,8 @@ public final class Terms {
     if (value.expr() instanceof Expr.Parameter(int number) && !scope.context.nested()) {
       effects.times.parameters.add(number - 1);
     } else if (value.expr() instanceof Expr.Constant constant) {
+      effects.times.hasStyledDate |=
+          !scope.context.nested() && RelativeTimes.needsStyle(constant.source());
       if (RelativeTimes.isInTime(constant.source())) {
         effects.doubts.add(Doubt.VOLATILE);
       } else if (zoned && RelativeTimes.lacksZone(constant.source())) {

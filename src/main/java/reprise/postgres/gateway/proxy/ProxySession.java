@@ -154,7 +154,7 @@ final class ProxySession {
     this.client = client;
     this.server = server;
     this.login = login;
-    memory = new SessionMemory(worker.commons.statements());
+    memory = new SessionMemory(worker.commons.statements(), reported);
     large = new LargeRequests(worker.env, worker.commons.budget(), waiting, new ForRoom());
     whereabouts = new Whereabouts(worker.commons.database(), named);
     toClient = client.wire()::forward;

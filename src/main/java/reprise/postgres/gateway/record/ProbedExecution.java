@@ -753,6 +753,10 @@ public final class ProbedExecution {
     if (prepared.named && !recorder.memory.runsAgain(prepared, !outcome.failed())) {
       exchange.set(Exchange.Flag.NEWLY_PREPARED, true);
     }
+    if (prepared.named && !recorder.reported.timeReading().equals(prepared.timeReading)) {
+      prepared.timeReading = null;
+      exchange.set(Exchange.Flag.PARSED_UNDER_OTHER_TIMES, true);
+    }
     if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY)) {
       exchange.start = batchedStart();
     }

@@ -21,6 +21,7 @@ import reprise.postgres.gateway.probe.CheckInterval;
 import reprise.postgres.gateway.statement.KeywordPattern;
 import reprise.postgres.gateway.statement.ParsedStatement;
 import reprise.postgres.gateway.statement.StatementPool;
+import reprise.postgres.gateway.wire.ReportedSettings;
 import reprise.postgres.sql.text.SettingSearch;
 import reprise.postgres.sql.text.Sql;
 import reprise.postgres.sql.text.Tokens;
@@ -40,6 +41,7 @@ public final class SessionMemory {
   private static final Pattern SETS_UP = Pattern.compile("(?i)\\s*(set|show|begin|start)\\b");
 
   private final KeptStatements confirmed;
+  private final ReportedSettings reported;
 
   /** Parsed statements whose answer is still due. Later requests may already use them. */
   private final Map<String, ParsedStatement> unconfirmed = new HashMap<>();
@@ -64,7 +66,8 @@ public final class SessionMemory {
   /** Whether it has had a {@code statement_timeout}, or has named one. */
   boolean usesTimeout;
 
-  public SessionMemory(StatementPool pool) {
+  public SessionMemory(StatementPool pool, ReportedSettings reported) {
+    this.reported = reported;
     confirmed = new KeptStatements(pool);
   }
 
@@ -324,6 +327,7 @@ public final class SessionMemory {
         public void reply(Frame frame) {
           unconfirmed.remove(name, prepared);
           if (frame.type() == '1') {
+            prepared.timeReading = reported.timeReading();
             confirmed.put(name, prepared);
           }
           next.reply(frame);

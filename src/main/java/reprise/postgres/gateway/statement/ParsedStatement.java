@@ -44,6 +44,9 @@ public final class ParsedStatement {
   /** Whether it was parsed before the capture that is recording. */
   public boolean earlier;
 
+  /** How the server read times at its Parse, until it has run under other settings. */
+  public @Nullable String timeReading = "";
+
   /** Whether a capture has those parameters with an execution that succeeded. */
   public boolean parametersRecorded;
 

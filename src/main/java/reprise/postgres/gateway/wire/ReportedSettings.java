@@ -23,6 +23,7 @@ public final class ReportedSettings {
   private String serverEncoding = "";
   private String readingAtLogin = "";
   private String userAtLogin = "";
+  private String timeReading = "";
 
   /** Whether those have changed in the open transaction. */
   private boolean readingChanged;
@@ -38,6 +39,8 @@ public final class ReportedSettings {
             version = Integer.parseInt("0" + status.value().split("\\D", 2)[0]);
         case "client_encoding" -> clientEncoding = status.value();
         case "server_encoding" -> serverEncoding = status.value();
+        case "TimeZone", "DateStyle" ->
+            timeReading = reported.get("TimeZone") + " " + reported.get("DateStyle");
         default -> {}
       }
       readingChanged |= !before.equals(reading());
@@ -79,7 +82,12 @@ public final class ReportedSettings {
     return standardStrings + clientEncoding;
   }
 
-  /** Whether one of those settings has this value. */
+  /** The settings by which the server reads a time. */
+  public String timeReading() {
+    return timeReading;
+  }
+
+  /** Whether one of the settings for text has this value. */
   public boolean readsWith(String value) {
     return value.equalsIgnoreCase(standardStrings)
         || value.replace("-", "").equalsIgnoreCase(clientEncoding);

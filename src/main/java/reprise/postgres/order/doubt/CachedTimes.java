@@ -7,12 +7,13 @@ import java.util.Objects;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.SetCommand;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
 import reprise.postgres.sql.text.ZoneChanges;
 
-/** Finds the statements that may use a time which their session read under another time zone. */
+/** Finds the statements that may use a time which their session read under other settings. */
 final class CachedTimes {
   private CachedTimes() {}
 
@@ -38,10 +39,14 @@ final class CachedTimes {
         zones.set(text + arguments, inCode);
       }
     }
+    // The server reads a constant at the Parse, and a replay parses at the first run.
+    boolean parsedOtherwise =
+        action.call.is(Exchange.Flag.PARSED_UNDER_OTHER_TIMES)
+            && (effects.times.hasZonedTime || effects.times.hasStyledDate);
     if (!action.footprint.cachesZonedTime()) {
-      return false;
+      return parsedOtherwise;
     }
     zones.noteCode();
-    return zones.changed();
+    return parsedOtherwise || zones.changed();
   }
 }

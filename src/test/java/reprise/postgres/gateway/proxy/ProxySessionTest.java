@@ -43,6 +43,7 @@ import reprise.postgres.gateway.statement.StatementPool;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.gateway.wire.MemoryBudget;
 import reprise.postgres.gateway.wire.OutgoingMessage;
+import reprise.postgres.gateway.wire.ReportedSettings;
 import reprise.postgres.raw.SessionState;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -132,7 +133,7 @@ class ProxySessionTest {
     "DISCARD ALL, DISCARD ALL, false"
   })
   void aDeallocatedStatementIsForgotten(String sql, String tag, boolean kept) {
-    var memory = new SessionMemory(commons().statements());
+    var memory = new SessionMemory(commons().statements(), new ReportedSettings());
     memory
         .listener(
             OutgoingMessage.frameOf(new Frontend.Parse("pdo_1", "SELECT 1", List.of())), _ -> {})

@@ -11,6 +11,7 @@ import reprise.postgres.gateway.proxy.ProxyTest;
 import reprise.postgres.gateway.redact.PasswordExposures;
 import reprise.postgres.gateway.statement.StatementPool;
 import reprise.postgres.gateway.statement.StatementShapes;
+import reprise.postgres.gateway.wire.ReportedSettings;
 import reprise.runtime.Futures;
 
 class SessionOpeningTest {
@@ -55,7 +56,7 @@ class SessionOpeningTest {
         new SessionSecrets(
             new StatementShapes(ProxyTest.SURVEY),
             new PasswordExposures(_ -> Futures.done()),
-            new SessionMemory(new StatementPool(0, _ -> {})));
+            new SessionMemory(new StatementPool(0, _ -> {}), new ReportedSettings()));
     return SessionOpening.prepares(Map.of(query, List.of(names)), secrets);
   }
 }
