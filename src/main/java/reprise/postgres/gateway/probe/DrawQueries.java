@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
 import reprise.postgres.gateway.statement.Deallocation;
@@ -57,7 +58,7 @@ public final class DrawQueries {
       long[] reads,
       Consumer<Frame> failed,
       Consumer<Probes.Timing> found) {
-    if (ofTarget == null && sequences.size() <= FEW_SEQUENCES) {
+    if (areFew(sequences, ofTarget)) {
       askEach(
           ProbeQuery.BEFORE_DRAW,
           sequences,
@@ -70,34 +71,65 @@ public final class DrawQueries {
     }
     probes.ask(
         ProbeQuery.PICK_DRAWS,
-        ofTarget == null
-            ? List.of("pg_catalog.pg_class", "", array(sequences))
-            : List.of(ofTarget.table(), ofTarget.byTable(), array(sequences)),
+        withTable(ofTarget, array(sequences)),
         failed,
         _ -> {});
     probes.ask(ProbeQuery.BEFORE_DRAWS, List.of(), failed, row -> found.accept(timing(row)));
   }
 
-  /** {@code mayTry} is false if not every user may run PL/pgSQL. */
+  /** Finds out whether {@code currval} would fail. It needs PL/pgSQL. */
+  public void tryDraws(
+      List<Long> sequences, @Nullable TableSequences ofTarget, Consumer<Frame> failed) {
+    if (areFew(sequences, ofTarget)) {
+      for (int i = 0; i < sequences.size(); i++) {
+        if (needsATry(defined.contains(sequences.get(i)))) {
+          probes.ask(ProbeQuery.LIST_DRAW, arguments(sequences, i), failed, _ -> {});
+          probes.ask(ProbeQuery.TRY_DRAWS, List.of(), failed, _ -> {});
+        }
+      }
+    } else if (needsATry(ofTarget == null && defined.containsAll(sequences))) {
+      probes.ask(ProbeQuery.LIST_DRAWS, List.of(), failed, _ -> {});
+      probes.ask(ProbeQuery.TRY_DRAWS, List.of(), failed, _ -> {});
+    }
+  }
+
+  /**
+   * In the place of {@link #tryDraws}: leaves a draw unknown unless the session has that sequence's
+   * value, or the statement is {@code sure} to have drawn from it.
+   */
+  public void spareDraws(
+      List<Long> sequences,
+      @Nullable TableSequences ofTarget,
+      @Nullable TableSequences sure,
+      Consumer<Frame> failed) {
+    if (areFew(sequences, ofTarget)) {
+      for (int i = 0; i < sequences.size(); i++) {
+        if (needsATry(defined.contains(sequences.get(i)))) {
+          probes.ask(
+              ProbeQuery.SPARE_DRAW,
+              withTable(sure, sequences.get(i).toString(), standing(i)),
+              failed,
+              _ -> {});
+        }
+      }
+    } else if (needsATry(ofTarget == null && defined.containsAll(sequences))) {
+      List<Long> known = deallocation.isPossible() ? List.of() : List.copyOf(defined);
+      probes.ask(ProbeQuery.SPARE_DRAWS, withTable(sure, array(known)), failed, _ -> {});
+    }
+  }
+
+  /** Call it behind {@link #tryDraws} or {@link #spareDraws}. */
   public void afterDraws(
       List<Long> sequences,
       @Nullable TableSequences ofTarget,
       long[] reads,
-      boolean mayTry,
       Consumer<Frame> failed,
       BiConsumer<Long, Probes.Drawn> found) {
     if (probes.keepsCommand() && (ofTarget != null || !defined.containsAll(sequences))) {
       // To try currval first would begin a command, so these draws stay unknown.
       return;
     }
-    if (ofTarget == null && sequences.size() <= FEW_SEQUENCES) {
-      for (int i = 0; mayTry && i < sequences.size(); i++) {
-        tryDraws(
-            defined.contains(sequences.get(i)),
-            ProbeQuery.LIST_DRAW,
-            arguments(sequences, i),
-            failed);
-      }
+    if (areFew(sequences, ofTarget)) {
       askEach(
           ProbeQuery.AFTER_DRAW,
           sequences,
@@ -112,13 +144,6 @@ public final class DrawQueries {
                     row.get(2) == null ? null : number(row.get(2), 0)));
           });
       return;
-    }
-    if (mayTry) {
-      tryDraws(
-          ofTarget == null && defined.containsAll(sequences),
-          ProbeQuery.LIST_DRAWS,
-          List.of(),
-          failed);
     }
     probes.ask(
         ProbeQuery.AFTER_DRAWS,
@@ -142,16 +167,29 @@ public final class DrawQueries {
                     }));
   }
 
-  private void tryDraws(
-      boolean areDefined, ProbeQuery list, List<String> arguments, Consumer<Frame> failed) {
-    if (!probes.keepsCommand() && (deallocation.isPossible() || !areDefined)) {
-      probes.ask(list, arguments, failed, _ -> {});
-      probes.ask(ProbeQuery.TRY_DRAWS, List.of(), failed, _ -> {});
-    }
+  private static boolean areFew(List<Long> sequences, @Nullable TableSequences ofTarget) {
+    return ofTarget == null && sequences.size() <= FEW_SEQUENCES;
+  }
+
+  private boolean needsATry(boolean areDefined) {
+    return !probes.keepsCommand() && (deallocation.isPossible() || !areDefined);
+  }
+
+  private static List<String> withTable(@Nullable TableSequences table, String... rest) {
+    return Stream.concat(
+            table == null
+                ? Stream.of("pg_catalog.pg_class", "")
+                : Stream.of(table.table(), table.byTable()),
+            Stream.of(rest))
+        .toList();
   }
 
   private static List<String> arguments(List<Long> sequences, int i) {
-    return List.of(sequences.get(i).toString(), "reprise.reads" + i, "reprise.file" + i);
+    return List.of(sequences.get(i).toString(), "reprise.reads" + i, standing(i));
+  }
+
+  private static String standing(int i) {
+    return "reprise.file" + i;
   }
 
   private Probes.Drawn drawn(long sequence, long count, @Nullable Long last) {

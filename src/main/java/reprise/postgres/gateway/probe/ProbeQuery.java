@@ -104,6 +104,24 @@ public enum ProbeQuery {
           .formatted(Texts.MAY_BE_DRAWN, Texts.READS)),
 
   /**
+   * Without {@link #TRY_DRAWS}, these two empty the standing of each sequence that may have no
+   * {@code currval}: all but those of the table, and for many also those in $3.
+   */
+  SPARE_DRAW(
+      """
+      SELECT CASE WHEN $3::pg_catalog.oid <> ALL (%s) THEN pg_catalog.set_config($4, '', true) END
+      """
+          .formatted(Texts.OF_THE_TABLE)),
+  SPARE_DRAWS(
+      """
+      SELECT pg_catalog.set_config('reprise.files', ARRAY(
+        SELECT CASE WHEN s = ANY (pg_catalog.array_cat(%s, $3::pg_catalog.oid[])) THEN file END
+        FROM ROWS FROM (pg_catalog.unnest(%s::pg_catalog.oid[]), pg_catalog.unnest(%s::pg_catalog.text[]))
+          AS noted (s, file))::pg_catalog.text, true) IS NULL
+      """
+          .formatted(Texts.OF_THE_TABLE, Texts.noted("sequences"), Texts.noted("files"))),
+
+  /**
    * These two list the sequences for {@link #TRY_DRAWS}, and name the setting of their standing.
    */
   LIST_DRAW(Texts.listing("SELECT $1::pg_catalog.oid WHERE " + Texts.MAY_HAVE_DRAWN, "$3")),

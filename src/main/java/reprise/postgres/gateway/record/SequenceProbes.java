@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.probe.SequencePositions;
+import reprise.postgres.gateway.statement.ListedRows;
 import reprise.postgres.gateway.statement.TableSequences;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.sql.text.Tokens;
 
 /**
  * The probes that tell what one Execute took from sequences. They lock a sequence only once the
@@ -63,16 +65,30 @@ final class SequenceProbes {
   }
 
   /** Returns a list that the replies will fill. */
-  List<Exchange.Draw> probeAfter(Consumer<Frame> failed) {
+  List<Exchange.Draw> probeAfter(Tokens sql, Consumer<Frame> failed) {
+    if (recorder.recording.planned != 0) {
+      recorder.probes.draws.tryDraws(sequences, ofTarget, failed);
+    } else if (!onlyDraws(sql)) {
+      TableSequences sure =
+          ListedRows.ofAnyLength(sql, recorder.recording.hazards.sequences().serials());
+      recorder.probes.draws.spareDraws(sequences, ofTarget, sure, failed);
+    }
     var found = new ArrayList<Exchange.Draw>();
     recorder.probes.draws.afterDraws(
         sequences,
         ofTarget,
         reads,
-        recorder.recording.planned != 0,
         failed,
         (sequence, drawn) -> found.add(draw(sequence, drawn)));
     return found;
+  }
+
+  /** Whether it is an ORM's call for a key, which reads a sequence in no other way. */
+  private static boolean onlyDraws(Tokens sql) {
+    int end = sql.is(5, "as") ? 7 : 5;
+    return sql.is(0, "select", "nextval", "(")
+        && sql.is(4, ")")
+        && sql.size() == end + (sql.is(end, ";") ? 1 : 0);
   }
 
   /** Call it once the replies are in. */

@@ -7,16 +7,24 @@ import org.jspecify.annotations.Nullable;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.sql.text.Tokens;
 
-/**
- * An INSERT of several listed rows, which is sure to draw for each serial column that it leaves
- * out.
- */
-final class ListedRows {
+/** An INSERT of listed rows, which is sure to draw for each serial column that it leaves out. */
+public final class ListedRows {
   private static final Set<String> CUTS = Tokens.words("limit offset fetch except intersect");
 
   private ListedRows() {}
 
+  /** For one of several rows. */
   static @Nullable TableSequences of(Tokens sql, Map<String, List<Hazards.Serial>> serials) {
+    return drawnBy(sql, serials, true);
+  }
+
+  public static @Nullable TableSequences ofAnyLength(
+      Tokens sql, Map<String, List<Hazards.Serial>> serials) {
+    return drawnBy(sql, serials, false);
+  }
+
+  private static @Nullable TableSequences drawnBy(
+      Tokens sql, Map<String, List<Hazards.Serial>> serials, boolean several) {
     int name = TableSequences.target(sql);
     int list = name + (sql.is(name + 1, "as") ? 3 : 1);
     boolean named = sql.is(list, "(");
@@ -26,7 +34,7 @@ final class ListedRows {
     int values = named ? list + sql.inside(list).size() + 2 : list;
     Tokens first = sql.inside(values + 1);
     if (!sql.is(values, "values", "(")
-        || !sql.is(values + first.size() + 3, ",")
+        || (several && !sql.is(values + first.size() + 3, ","))
         || sql.find(values, CUTS) < sql.size()
         || (!named && first.has("*"))) {
       return null;
