@@ -69,11 +69,7 @@ public final class DrawQueries {
           });
       return;
     }
-    probes.ask(
-        ProbeQuery.PICK_DRAWS,
-        withTable(ofTarget, array(sequences)),
-        failed,
-        _ -> {});
+    probes.ask(ProbeQuery.PICK_DRAWS, withTable(ofTarget, array(sequences)), failed, _ -> {});
     probes.ask(ProbeQuery.BEFORE_DRAWS, List.of(), failed, row -> found.accept(timing(row)));
   }
 

@@ -549,7 +549,8 @@ public final class ProbedExecution {
   }
 
   private void probeAfter(OutgoingMessage piece) {
-    List<Exchange.Draw> drawn = draws == null ? List.of() : draws.probeAfter(tokens(), failed(piece));
+    List<Exchange.Draw> drawn =
+        draws == null ? List.of() : draws.probeAfter(tokens(), failed(piece));
     if (shape.mayWriteAtCommit()) {
       recorder.probes.assignXid(failed(piece));
     }

@@ -169,8 +169,8 @@ final class QuerySplitter {
 
     current = query.statement(next);
     var execution = new ProbedExecution(recorder, current);
-    if (rules.isDue()) {
-      return rules.send(execution);
+    if (rules.isDue(next, execution)) {
+      return rules.send(next, offset, execution);
     }
     if (!rules.hasPassed()) {
       return giveUp();
@@ -296,6 +296,11 @@ final class QuerySplitter {
 
   /** From PostgreSQL 18 on, the check has opened an implicit block that a Query would not end. */
   private List<OutgoingMessage> giveUp() {
+    if (next > 0) {
+      String rest = String.join("", query.parts.subList(next, query.parts.size()));
+      recorder.passRest(new Sql(rest, query.whole.foreign()), offset, RuleCheck.FAILED);
+      return List.of();
+    }
     if (settings.isAtLeast(18) && !pipe.isSettled()) {
       return List.of(SessionRecorder.OWN_SYNC);
     }

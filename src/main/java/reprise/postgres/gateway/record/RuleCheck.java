@@ -2,33 +2,40 @@ package reprise.postgres.gateway.record;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import reprise.pgwire.Frontend;
 import reprise.postgres.gateway.statement.SimpleQuery;
 import reprise.postgres.gateway.wire.OutgoingMessage;
 
 /**
- * Looks for new rules that return rows, ahead of a Query's writes that can have no block. Those go
- * as extended messages, for which the server drops such rows.
+ * Looks for new rules that return rows, ahead of a Query whose writes can have no block, and again
+ * ahead of each later write. Those go as extended messages, for which the server drops such rows.
  */
 final class RuleCheck {
   static final String FAILED =
       "behind a pooler, a simple query's write may have met a new rule that returns rows";
+  private static final OutgoingMessage FLUSH =
+      new OutgoingMessage(Frontend.Signal.FLUSH, OutgoingMessage.Audience.PROXY);
 
   private final SessionRecorder recorder;
-  private boolean due;
+  private final boolean needed;
+  private int checkedPart = -1;
   private boolean passed;
 
   RuleCheck(SessionRecorder recorder, SimpleQuery query) {
     this.recorder = recorder;
-    passed =
-        recorder.mayOpenBlock()
-            || IntStream.range(0, query.parts.size())
-                .noneMatch(
+    needed =
+        !recorder.mayOpenBlock()
+            && IntStream.range(0, query.parts.size())
+                .anyMatch(
                     part -> recorder.recording.shapes.of(query.readAhead(part)).mayMeetRules());
-    due = !passed && recorder.recording.planned != 0;
+    passed = !needed;
   }
 
-  boolean isDue() {
-    return due;
+  boolean isDue(int part, ProbedExecution next) {
+    return needed
+        && recorder.recording.planned != 0
+        && part != checkedPart
+        && (part == 0 || next.shape.mayMeetRules());
   }
 
   /** Ask once all is answered. */
@@ -36,17 +43,23 @@ final class RuleCheck {
     return passed;
   }
 
-  /** Returns what must follow. A first write takes its locks ahead, and so keeps new rules out. */
-  List<OutgoingMessage> send(ProbedExecution first) {
-    due = false;
-    boolean writes = first.shape.mayMeetRules();
+  /**
+   * Returns what must follow. A write takes its locks ahead, and so keeps new rules out.
+   *
+   * @param offset as in {@link OutgoingMessage}
+   */
+  List<OutgoingMessage> send(int part, int offset, ProbedExecution next) {
+    checkedPart = part;
+    passed = false;
+    var own =
+        new OutgoingMessage(
+            SessionRecorder.OWN_SYNC.frame(), OutgoingMessage.Audience.PROXY, offset, false);
+    boolean writes = next.shape.mayMeetRules();
     if (writes) {
-      first.lockTables(SessionRecorder.OWN_SYNC);
+      next.lockTables(own);
     }
     recorder.probes.noOtherAnswers(
-        recorder.recording.hazards.answering(),
-        first.failed(SessionRecorder.OWN_SYNC),
-        none -> passed = none);
-    return writes ? List.of() : List.of(SessionRecorder.OWN_SYNC);
+        recorder.recording.hazards.answering(), next.failed(own), none -> passed = none);
+    return List.of(writes ? FLUSH : SessionRecorder.OWN_SYNC);
   }
 }

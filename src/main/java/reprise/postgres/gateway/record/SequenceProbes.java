@@ -75,11 +75,7 @@ final class SequenceProbes {
     }
     var found = new ArrayList<Exchange.Draw>();
     recorder.probes.draws.afterDraws(
-        sequences,
-        ofTarget,
-        reads,
-        failed,
-        (sequence, drawn) -> found.add(draw(sequence, drawn)));
+        sequences, ofTarget, reads, failed, (sequence, drawn) -> found.add(draw(sequence, drawn)));
     return found;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.pgwire.Backend;
@@ -293,6 +294,14 @@ public final class SessionRecorder {
     splitter = null;
     passUnrecorded(
         new OutgoingMessage(query.whole.query(), OutgoingMessage.Audience.CLIENT), cause);
+  }
+
+  /** Gives up a query whose earlier parts have run, in a pipeline that is still open. */
+  void passRest(Sql rest, int offset, String cause) {
+    splitter = null;
+    settings.release(client);
+    var query = new RestOfAQuery(rest, offset);
+    passUnrecorded(query.piece, cause, query::isTheClients);
   }
 
   public boolean probeWouldBeginPipeline() {
@@ -732,8 +741,18 @@ public final class SessionRecorder {
   }
 
   private void passUnrecorded(OutgoingMessage piece, String cause) {
+    passUnrecorded(piece, cause, _ -> true);
+  }
+
+  private void passUnrecorded(OutgoingMessage piece, String cause, Predicate<Frame> shown) {
     sessionLog.gap(cause);
     probes.forget();
-    pipe.send(piece.frame(), reply -> ready(piece, reply));
+    pipe.send(
+        piece.frame(),
+        reply -> {
+          if (shown.test(reply)) {
+            ready(piece, reply.type() == 'E' ? piece.placed(reply) : reply);
+          }
+        });
   }
 }
