@@ -96,7 +96,6 @@ public final class SessionOpening {
       Recording recording, KnownState known, SessionState login, SessionMemory memory) {
     Probes.Held held = known.held();
     return held != null
-        && !held.hidden()
         && UnrunStatements.hasNew(
             recording,
             memory.namedStatements(),
@@ -105,8 +104,8 @@ public final class SessionOpening {
   }
 
   /**
-   * The greeting of a session that may hold advisory locks would put others' in doubt. So a proxy
-   * with its settings and no locks speaks for its statements, and leaves at once.
+   * The greeting of a session that may hold advisory locks or temporary tables would raise doubts.
+   * So a proxy with only its settings speaks for its statements, and leaves at once.
    *
    * @return false if it holds none, and can speak for itself
    */
@@ -119,7 +118,7 @@ public final class SessionOpening {
       SessionMemory memory,
       EarlierStatements earlier) {
     Probes.Held held = known.held();
-    if (held == null || !recording.advisoryLockers.contains(process)) {
+    if (held == null || !(held.hidden() || recording.advisoryLockers.contains(process))) {
       return false;
     }
     var state =
