@@ -8,6 +8,22 @@
 
 **Cost.** One login for each such name and gateway. A seal waits up to 5 s for it.
 
-**Left.** A name counts as unmoved if that login fails or gets no answer in time. Otherwise every database that is closed to the URL's user would make a gap.
+## A name that is closed, busy or pointed away again
 
-**Test.** `proxy/poolers-name-is-repointed-behind-an-answer`.
+That login counted a failure as "unmoved", since otherwise every database that is closed to the URL's user would make a gap. And it came only at the stop.
+
+**Fix.** Production has evidence of its own: a pooler that moves a name must open a server process there, after the session's last answer and before its last reply. So once a session has been idle for a second,
+`StrayWatch` lists production's processes. With none from that span, the reads were elsewhere. With one, the login under the name decides, and a login that fails is a gap.
+
+| Not taken | Why |
+|---|---|
+| Send the question in one packet with each request | PgBouncer then gives both one server, but other poolers need not, and a request with no Sync could lose its server. |
+| Ask behind each transaction, and hold the reply back | A pooler that ends the session for that wait would leave a commit unknown to its client. |
+| Log in under the name each second | A closed database would log a failure each time. |
+
+**Cost.** Behind a pooler, one more login at a start, and up to one a second while sessions of other databases go idle. A session of a closed name makes a needless gap if production gained a process during its last transaction.
+
+**Left.** No sampling sees two reloads that fall between two looks. A session's own later answer also clears a look that could not tell, or a closed name would make gaps in ordinary use.
+Without `pg_read_all_stats`, a reload that also changes the name's user is seen only by the login.
+
+**Tests.** `proxy/poolers-name-is-repointed-behind-an-answer`, `-for-a-while`, `poolers-closed-name-is-repointed`, `-for-a-plain-user`, and the marked `poolers-closed-name-is-repointed-and-back`.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.gateway.proxy.Whereabouts.Place;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -31,10 +32,38 @@ public final class CapturedDatabase {
   /** What {@link #IDENTITY} gives there for one capture, or nothing if it could not be asked. */
   record Identity(CompletableFuture<String> text) {}
 
+  /** All sessions share its answers, and one login is under way at a time. */
+  private final class Question<T> {
+    private final Supplier<T> ask;
+    private final T otherwise;
+    private @Nullable CompletableFuture<T> latest;
+    private long askedNanos;
+
+    Question(Supplier<T> ask, T otherwise) {
+      this.ask = ask;
+      this.otherwise = otherwise;
+    }
+
+    synchronized CompletableFuture<T> answer(long afterNanos) {
+      if (latest != null && askedNanos - afterNanos >= 0) {
+        return latest;
+      }
+      if (latest != null && !latest.isDone()) {
+        return latest.thenCompose(_ -> answer(afterNanos));
+      }
+      askedNanos = env.nanoTime();
+      latest = within(ask, otherwise);
+      return latest;
+    }
+  }
+
   private final Env env;
   private final ServerUrl url;
   private volatile @Nullable Identity identity;
-  private final Map<String, CompletableFuture<Boolean>> reached = new ConcurrentHashMap<>();
+  private final Map<String, Question<String>> byName = new ConcurrentHashMap<>();
+  private final Question<ServerProcesses> processes =
+      new Question<>(this::list, ServerProcesses.UNKNOWN);
+  private volatile ServerProcesses listed = ServerProcesses.UNKNOWN;
   private @Nullable CompletableFuture<Boolean> pooled;
 
   CapturedDatabase(Env env, ServerUrl url) {
@@ -44,8 +73,12 @@ public final class CapturedDatabase {
 
   /** A capture is about to start. */
   void expectCapture(boolean behindAPooler) {
-    reached.clear();
+    byName.clear();
     identity = behindAPooler ? new Identity(ask(it -> it.text(IDENTITY), "")) : null;
+    if (behindAPooler) {
+      // A later list is compared with this one.
+      Futures.detach(env, processes.answer(env.nanoTime()));
+    }
   }
 
   /** That for the latest capture. Null if only the URL's name leads there. */
@@ -53,17 +86,28 @@ public final class CapturedDatabase {
     return identity;
   }
 
-  /** Whether a pooler's name leads there. It is asked once, as a capture ends. */
-  CompletableFuture<Boolean> isReachedBy(String name) {
+  /** Where a pooler's name leads, by a login from after that moment. */
+  CompletableFuture<Place> placeOf(String name, long afterNanos) {
     Identity known = identity;
     if (known == null) {
-      return CompletableFuture.completedFuture(false);
+      return CompletableFuture.completedFuture(Place.ELSEWHERE);
     }
-    return reached.computeIfAbsent(
-        name,
-        _ ->
-            within(() -> Database.askAnyServer(url.withDatabase(name), IDENTITY), "")
-                .thenCombine(known.text(), (found, own) -> !found.isEmpty() && found.equals(own)));
+    return byName
+        .computeIfAbsent(
+            name,
+            _ -> new Question<>(() -> Database.askAnyServer(url.withDatabase(name), IDENTITY), ""))
+        .answer(afterNanos)
+        .thenCombine(
+            known.text(),
+            (found, own) ->
+                found.isEmpty() || own.isEmpty()
+                    ? Place.UNTOLD
+                    : found.equals(own) ? Place.CAPTURED : Place.ELSEWHERE);
+  }
+
+  /** As {@link ServerProcesses#mayHaveGained}, by a list from after those moments. */
+  CompletableFuture<Boolean> mayHaveGained(String user, long fromNanos, long toNanos) {
+    return processes.answer(toNanos).thenApply(it -> it.mayHaveGained(user, fromNanos, toNanos));
   }
 
   /** For a gateway that has yet to hear of a capture. */
@@ -72,6 +116,14 @@ public final class CapturedDatabase {
       pooled = ask(Database::isPooled, true);
     }
     return pooled;
+  }
+
+  private ServerProcesses list() {
+    long asked = env.nanoTime();
+    String text = Database.askAnyServer(url, ServerProcesses.QUERY);
+    ServerProcesses now = listed.followedBy(text, asked, env.nanoTime());
+    listed = now;
+    return now;
   }
 
   private <T> CompletableFuture<T> ask(Function<Database, T> question, T otherwise) {

@@ -54,8 +54,6 @@ final class ProxySession {
 
   private static final Loss UNTOLD =
       Loss.unrecordable("the server did not say which database a pooler's name stands for");
-  private static final Loss MOVED =
-      Loss.unrecordable("a pooler may have moved a session to the captured database");
   private static final Loss FORGOTTEN =
       Loss.unrecordable(
           "a client ran a prepared statement that did not fit in the gateway's heap: raise its"
@@ -99,6 +97,7 @@ final class ProxySession {
   private final SessionMemory memory;
   private final LargeRequests large;
   private final Whereabouts whereabouts;
+  private final StrayWatch strays;
   private final ReportedSettings reported = new ReportedSettings();
   private final UnsentMessages waiting = new UnsentMessages();
   private final CompletableFuture<Done> over = new CompletableFuture<>();
@@ -157,6 +156,13 @@ final class ProxySession {
     memory = new SessionMemory(worker.commons.statements(), reported);
     large = new LargeRequests(worker.env, worker.commons.budget(), waiting, new ForRoom());
     whereabouts = new Whereabouts(worker.commons.database(), named);
+    String name = client.parameters().getOrDefault("database", "");
+    strays =
+        new StrayWatch(
+            worker,
+            whereabouts,
+            name.isEmpty() ? client.parameters().getOrDefault("user", "") : name,
+            reported::userAtLogin);
     toClient = client.wire()::forward;
     pipe =
         new Pipe(
@@ -217,35 +223,16 @@ final class ProxySession {
           locating = false;
           OptionalLong since = whereabouts.strayedSince();
           if (recording != null && since.isPresent()) {
-            recording.prolong(MOVED, recording.clock.at(since.getAsLong()));
+            recording.prolong(StrayWatch.MOVED, recording.clock.at(since.getAsLong()));
           }
           advance();
         },
         worker.env);
   }
 
-  /**
-   * As a recording ends. Its latest requests may have met a pooler's reload, so a session of the
-   * gateway's own asks where their name leads now.
-   */
+  /** As a recording ends. Its latest requests may have met a pooler's reload. */
   CompletableFuture<Done> vouch(Recording recording) {
-    OptionalLong since = whereabouts.unvouchedSince();
-    if (since.isEmpty()) {
-      return Futures.done();
-    }
-    String name = client.parameters().getOrDefault("database", "");
-    return worker
-        .commons
-        .database()
-        .isReachedBy(name.isEmpty() ? client.parameters().getOrDefault("user", "") : name)
-        .thenApplyAsync(
-            moved -> {
-              if (moved) {
-                recording.prolong(MOVED, recording.clock.at(since.getAsLong()));
-              }
-              return Done.DONE;
-            },
-            worker.env);
+    return strays.vouch(recording);
   }
 
   /** That of its open transaction. */
@@ -744,7 +731,7 @@ final class ProxySession {
     if (frame.type() != 'X') {
       prolongGap();
       if (isInAWindow()) {
-        whereabouts.passing(worker.env.nanoTime());
+        strays.passing();
       }
     }
     StateChanges changes = worker.stateChanges();
@@ -1024,6 +1011,9 @@ final class ProxySession {
           recorder.pipeline.observe(frame);
         }
         pipe.received(frame);
+        if (frame.type() == 'Z' && pipe.isIdle()) {
+          strays.idle();
+        }
         if (frame.type() == 'Z' && pipe.status() == 'I' && isBusy()) {
           // The next transaction was sent ahead.
           busySince = worker.env.nanoTime();
@@ -1061,7 +1051,10 @@ final class ProxySession {
       memory.close();
       waiting.clear();
       client.wire().close();
-      worker.ended(ProxySession.this);
+      Recording recording = worker.recording();
+      // Until then, the recording's end waits for it too.
+      (recording == null ? Futures.done() : vouch(recording))
+          .whenComplete((_, _) -> worker.ended(ProxySession.this));
       client.ended().run();
     }
   }

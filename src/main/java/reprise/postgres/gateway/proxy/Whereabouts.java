@@ -40,6 +40,7 @@ final class Whereabouts {
   private Place found = Place.UNASKED;
   private @Nullable String answer;
   private int tries;
+  private long askedNanos;
   private long answeredNanos;
 
   /** Whether the request that waits has had its question, however slow the gateway is. */
@@ -98,7 +99,14 @@ final class Whereabouts {
   }
 
   OptionalLong unvouchedSince() {
-    return passed;
+    return passed.isPresent() && Objects.equals(askedFor, database.identity())
+        ? passed
+        : OptionalLong.empty();
+  }
+
+  /** A reload that its latest answer did not show came after this. */
+  long askedNanos() {
+    return askedNanos;
   }
 
   private boolean mayMove() {
@@ -124,11 +132,13 @@ final class Whereabouts {
     askedFor = identity;
     found = Place.UNASKED;
     answer = null;
+    long sent = env.nanoTime();
     return idleQueries
         .askAnyServer(CapturedDatabase.IDENTITY, hasUnnamedStatement, this::hear)
         .whenComplete(
             (_, _) -> {
               found = judge(identity.text().resultNow());
+              askedNanos = found == Place.ELSEWHERE ? sent : askedNanos;
               answeredNanos = env.nanoTime();
             });
   }
