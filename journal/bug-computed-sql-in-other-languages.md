@@ -10,6 +10,6 @@
 
 **Cost.** Requests that reach PL/Tcl, PL/v8, PL/Lua, PL/Java or PL/Rust are undecidable.
 
-**Left.** An earlier release's capture did not put those requests in doubt, so cutting their code off would give false regressions. It trusts those languages as before.
+An earlier release's capture [needs `--trust`](bug-earlier-captures-trusted-languages.md).
 
 **Tests.** `security/unfenced-language-is-cut-off`, in which PL/pgSQL's handler stands in for PL/Tcl's, and `security/joined-pieces-reach-the-server`.

@@ -10,6 +10,6 @@ Found by an independent model-run test of resuming.
 
 **Cost.** No session can see another's token, so a user's own session that began since then is ended too.
 
-**Left.** From reading: later logins skip that check (`ReplayAttempt.hasRightDatabase`), so a waking gateway can still open a new session.
+At first [later logins skipped that check](bug-earlier-run-opens-a-session.md).
 
 **Tests.** `replay/earlier-run-writes-to-an-unguarded-table`.

@@ -29,7 +29,7 @@ Where no role can plan the query, `Stakes` asks what the owner could gain, and a
 
 At first a column's type without `USAGE` failed that view, which an independent model-run test found. Such a column is now copied as its printed text (`security/type-without-usage-fails-a-readers-start`).
 
-**Left.** With only `pg_read_all_data`, an owner who may read every table is not refused, and can gain the closed catalogs: the marked `security/code-made-behind-the-check-reads-the-catalogs`.
+At first [the closed catalogs did not count](bug-reader-gave-the-closed-catalogs-away.md).
 
 **Cost.** Such a URL's rows take the server about twice as long to copy. Some starts are refused until one role is granted.
 

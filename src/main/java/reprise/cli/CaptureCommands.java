@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.CaptureSource;
@@ -90,13 +91,7 @@ final class CaptureCommands {
             "On PostgreSQL, copy no rows. You recover a physical clone for `adopt` instead.")
     boolean noCopy;
 
-    // Lets a start go on where no query can be confined. Off, since a table's owner could then read
-    // all that production's URL may. See journal/bug-reads-that-no-owner-confined.md.
-    @Option(
-        names = "--trust",
-        paramLabel = "owners",
-        description = "On PostgreSQL, read tables whose owners' code could get the URL's rights.")
-    String trusted = "";
+    @Mixin OwnersTrust trust = new OwnersTrust();
 
     @Override
     CompletableFuture<Reply> run(Context context) {
@@ -112,10 +107,8 @@ final class CaptureCommands {
       if (noCopy) {
         source.withoutCopy();
       }
-      if (trusted.equals("owners")) {
+      if (trust.isGiven()) {
         source.trustOwners();
-      } else if (!trusted.isEmpty()) {
-        throw Failure.badInput("a start's --trust takes only the word owners");
       }
       context.progress().update("saving the base", 0, 0, "");
       return captures(context)

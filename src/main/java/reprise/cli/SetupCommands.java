@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import reprise.model.Failure;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.Problems;
@@ -29,14 +30,20 @@ final class SetupCommands {
           "List what would stop or weaken a capture or a replay. Exits 3 if something would stop"
               + " it.")
   static final class Check extends ClusterCommand {
+    @Mixin OwnersTrust trust = new OwnersTrust();
+
     @Override
     CompletableFuture<Reply> run(Context context) {
+      boolean trustsOwners = trust.isGiven();
       Env env = context.env();
       Cluster cluster = context.cluster();
       Vault vault = Vaults.connect(env, cluster);
       context.progress().update("checking the servers", 0, 0, "");
       return env.offload(
-              () -> cluster.usesPostgres() ? Checkup.of(env, cluster, vault) : new Problems())
+              () ->
+                  cluster.usesPostgres()
+                      ? Checkup.of(env, cluster, vault, trustsOwners)
+                      : new Problems())
           .thenApply(
               found ->
                   new Reply(

@@ -23,14 +23,14 @@ public final class Checkup {
   private Checkup() {}
 
   /** Those that block come first. Use it off the loop. */
-  public static Problems of(Env env, Cluster cluster, Vault vault) {
+  public static Problems of(Env env, Cluster cluster, Vault vault, boolean trustsOwners) {
     var found = new Problems();
     try (Database production =
         ServerUrl.find(cluster, Node.Side.PRODUCTION)
             .flatMap(url -> reach(url, found))
             .orElse(null)) {
       if (production != null) {
-        found.attempt(true, REACH, () -> ProductionCheck.ofServer(production, found));
+        found.attempt(true, REACH, () -> ProductionCheck.ofServer(production, trustsOwners, found));
         ProductionCheck.ofGateways(env, cluster, vault, production, found);
       }
       checkTestSide(cluster, production, found);

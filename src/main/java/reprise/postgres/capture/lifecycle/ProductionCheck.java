@@ -28,7 +28,7 @@ public final class ProductionCheck {
 
   private ProductionCheck() {}
 
-  public static void ofServer(Database production, Problems found) {
+  public static void ofServer(Database production, boolean trustsOwners, Problems found) {
     found.attempt(
         true,
         "capture from a primary of version 13 or later, with track_counts = on and no schema named"
@@ -60,7 +60,7 @@ public final class ProductionCheck {
     found.attempt(
         true,
         "see \"Users' code on production\" in docs/reference/postgres-restore.md",
-        () -> Rivals.ofAll(production, new Stakes(false), true).requireNoneForbidden());
+        () -> Rivals.ofAll(production, new Stakes(trustsOwners), true).requireNoneForbidden());
     for (String code : PlannedCode.tablesOf(production).values()) {
       found.blocks(
           "reading a table would run another user's code with the rights of production's URL: "

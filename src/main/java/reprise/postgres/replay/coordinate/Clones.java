@@ -47,6 +47,8 @@ public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster
               server,
               ServerUrl.find(cluster, Node.Side.PRODUCTION).orElse(null),
               capture.opening().database());
+          new UndoubtedLanguages(Beginning.read(loop, vault, capture.folder()), trusted)
+              .requireTrustIn(loop, vault, capture.folder());
           var templates = new Templates(cluster);
           var adoption =
               Adoption.begin(
@@ -57,8 +59,7 @@ public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster
                   database,
                   stage -> loop.env().execute(() -> progress.update(stage, 0, 0, "")));
           String name = Objects.requireNonNullElse(database, adoption.usualName());
-          var format = Beginning.read(loop, vault, capture.folder()).format();
-          BaseState state = adoption.run(templates, name, format.trusting(trusted), !inPlace);
+          BaseState state = adoption.run(templates, name, trusted, !inPlace);
           if (inPlace) {
             name = useUp(server, templates, capture, state);
           }

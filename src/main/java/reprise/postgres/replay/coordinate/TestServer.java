@@ -176,10 +176,7 @@ public final class TestServer implements TestDatabase {
                   });
           List<String> leftOut =
               new Bases(server, templates, capture, beginning, archive)
-                  .make(
-                      name,
-                      beginning.format().trusting(trusted),
-                      old -> OldRestores.makeRoom(server, old));
+                  .make(name, trusted, old -> OldRestores.makeRoom(server, old));
           try (var database = new Database(url.withDatabase(name))) {
             AsRestored.keep(
                 database,
@@ -285,6 +282,7 @@ public final class TestServer implements TestDatabase {
     for (String code : trusted) {
       loop.call(() -> new Runs(env, vault).note(asked.wholeRun(), Runs.TRUSTS + code));
     }
+    new UndoubtedLanguages(beginning, trusted).requireTrustIn(database);
     Disturbances.watch(database, token);
     AsRestored.followUpgrade(database, () -> definitionsOf(capture, beginning));
     var asRestored = new AsRestored(database);
@@ -315,7 +313,7 @@ public final class TestServer implements TestDatabase {
     var replaced = new ReplacedValues(asRestored, production, test, settings);
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, token);
-    Remotes.cutInReplays(database, beginning.format().trusting(trusted));
+    Remotes.cutInReplays(database, trusted);
     Optional<RowUse> rows = RowUse.read(loop, vault, capture.folder());
     rows.ifPresent(it -> RowFunctions.install(database, capture.folder(), it.allTables()));
     rows.filter(it -> it.strays() > 0 || start != null)
@@ -403,8 +401,7 @@ public final class TestServer implements TestDatabase {
   private RestoredCode definitionsOf(Manifest capture, Beginning beginning) {
     Archive archive = Archive.of(loop, vault, capture);
     try (var server = new Database(url)) {
-      return new Restore(server, Restore.scratchName(), beginning, archive)
-          .definitions(beginning.format().trusting(trusted));
+      return new Restore(server, Restore.scratchName(), beginning, archive).definitions(trusted);
     }
   }
 
@@ -597,6 +594,7 @@ public final class TestServer implements TestDatabase {
     requireSockets(needs.connections());
     RowUse.read(loop, vault, capture.folder()).ifPresent(it -> it.requireAllowedOn(server));
     Beginning beginning = Beginning.read(loop, vault, capture.folder());
+    new UndoubtedLanguages(beginning, trusted).requireTrustIn(loop, vault, capture.folder());
     var users = new Users(server, beginning, needs);
     users.requireRoles();
     return new Accepted(beginning, users);

@@ -404,8 +404,9 @@ final class ReplaySession implements ReplayBackend.Session {
             });
   }
 
+  /** Without a superuser each session asks, since no guard may stop it under a later run. */
   private CompletableFuture<?> requireRightDatabase(ReplayConnection link) {
-    if (attempt.hasRightDatabase) {
+    if (attempt.hasRightDatabase && !attempt.ticket.databaseName().borrowsRoles()) {
       return Futures.done();
     }
     var answer = new Answer(Pipe.UNHEARD);

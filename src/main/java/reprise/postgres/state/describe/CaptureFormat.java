@@ -1,6 +1,5 @@
 package reprise.postgres.state.describe;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -30,13 +29,9 @@ public record CaptureFormat(int version) {
     return version > 1;
   }
 
-  /** Adds the languages whose requests its stop did not put in doubt, as it does for cut code. */
-  public Set<String> trusting(Set<String> named) {
-    var all = new HashSet<>(named);
-    if (version < 11) {
-      all.addAll(List.of("pltcl", "plv8", "pllua", "pljava", "plrust"));
-    }
-    return all;
+  /** The languages whose requests its stop did not put in doubt, as it does for cut code. */
+  public Set<String> undoubtedLanguages() {
+    return version < 11 ? Set.of("pltcl", "plv8", "pllua", "pljava", "plrust") : Set.of();
   }
 
   /** A sentence for a verdict, or none. */

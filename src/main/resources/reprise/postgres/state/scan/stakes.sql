@@ -14,5 +14,9 @@ SELECT gain FROM pg_roles me, pg_roles rival, LATERAL (
   SELECT 'the right to call ' || p.oid::regprocedure FROM pg_proc p
   WHERE (proacl IS NOT NULL OR prosecdef) AND has_function_privilege(p.oid, 'EXECUTE')
     AND NOT (has_function_privilege(rival.oid, p.oid, 'EXECUTE') AND has_schema_privilege(rival.oid, pronamespace, 'USAGE'))
+  UNION ALL
+  -- pg_read_all_data opens the closed catalogs too.
+  SELECT 'the right to read ' || c.oid::regclass FROM pg_class c
+  WHERE c.oid < 16384 AND relkind IN ('r', 'v') AND has_table_privilege(c.oid, 'SELECT') AND NOT has_table_privilege(rival.oid, c.oid, 'SELECT')
 ) AS gains (gain)
 WHERE me.rolname = current_user AND rival.rolname = ? LIMIT 1
