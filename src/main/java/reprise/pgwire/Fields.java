@@ -1,5 +1,6 @@
 package reprise.pgwire;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -11,6 +12,8 @@ import reprise.model.Failure;
 
 /** The protocol's building blocks. Malformed input throws a {@link Failure}. */
 public final class Fields {
+  private static final String FOREIGN = "\uFFFD";
+
   private Fields() {}
 
   /** A string that ends in a zero byte. */
@@ -29,6 +32,27 @@ public final class Fields {
 
   public static void string(ByteWriter out, String text) {
     out.raw(text.getBytes(UTF_8)).int8(0);
+  }
+
+  /**
+   * The name of a statement or a portal, which is in its client's encoding. One that is not UTF-8
+   * gets a mark and then a character for each byte, so that it stays apart and can be sent again.
+   */
+  public static String name(ByteReader in) {
+    int start = in.position();
+    String name = string(in);
+    return name.contains(FOREIGN)
+        ? FOREIGN + new String(in.array(), start, in.position() - 1 - start, ISO_8859_1)
+        : name;
+  }
+
+  public static void name(ByteWriter out, String name) {
+    out.raw(bytesOf(name)).int8(0);
+  }
+
+  /** A {@link #name} as its client sent it. */
+  public static byte[] bytesOf(String name) {
+    return name.startsWith(FOREIGN) ? name.substring(1).getBytes(ISO_8859_1) : name.getBytes(UTF_8);
   }
 
   /** A counted list of values, as in Bind and DataRow. Null is SQL's NULL. */

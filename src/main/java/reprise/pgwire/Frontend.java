@@ -14,17 +14,17 @@ public sealed interface Frontend extends Message {
     Frontend message =
         switch (frame.type()) {
           case 'Q' -> new Query(Fields.string(in));
-          case 'P' -> new Parse(Fields.string(in), Fields.string(in), Fields.oids(in));
+          case 'P' -> new Parse(Fields.name(in), Fields.string(in), Fields.oids(in));
           case 'B' ->
               new Bind(
-                  Fields.string(in),
-                  Fields.string(in),
+                  Fields.name(in),
+                  Fields.name(in),
                   Fields.formats(in),
                   Fields.values(in),
                   Fields.formats(in));
-          case 'D' -> new Describe(isPortal(in), Fields.string(in));
-          case 'E' -> new Execute(Fields.string(in), in.int32());
-          case 'C' -> new Close(isPortal(in), Fields.string(in));
+          case 'D' -> new Describe(isPortal(in), Fields.name(in));
+          case 'E' -> new Execute(Fields.name(in), in.int32());
+          case 'C' -> new Close(isPortal(in), Fields.name(in));
           case 'S' -> Signal.SYNC;
           case 'H' -> Signal.FLUSH;
           case 'X' -> Signal.TERMINATE;
@@ -89,7 +89,7 @@ public sealed interface Frontend extends Message {
 
     @Override
     public void writeBody(ByteWriter out) {
-      Fields.string(out, name);
+      Fields.name(out, name);
       Fields.string(out, text);
       Fields.oids(out, parameterTypes);
     }
@@ -109,8 +109,8 @@ public sealed interface Frontend extends Message {
 
     @Override
     public void writeBody(ByteWriter out) {
-      Fields.string(out, portal);
-      Fields.string(out, statement);
+      Fields.name(out, portal);
+      Fields.name(out, statement);
       Fields.formats(out, parameterFormats);
       Fields.values(out, arguments);
       Fields.formats(out, resultFormats);
@@ -125,7 +125,7 @@ public sealed interface Frontend extends Message {
 
     @Override
     public void writeBody(ByteWriter out) {
-      Fields.string(out.int8(portal ? 'P' : 'S'), name);
+      Fields.name(out.int8(portal ? 'P' : 'S'), name);
     }
   }
 
@@ -138,7 +138,7 @@ public sealed interface Frontend extends Message {
 
     @Override
     public void writeBody(ByteWriter out) {
-      Fields.string(out, portal);
+      Fields.name(out, portal);
       out.int32(maxRows);
     }
   }
@@ -151,7 +151,7 @@ public sealed interface Frontend extends Message {
 
     @Override
     public void writeBody(ByteWriter out) {
-      Fields.string(out.int8(portal ? 'P' : 'S'), name);
+      Fields.name(out.int8(portal ? 'P' : 'S'), name);
     }
   }
 

@@ -84,6 +84,7 @@ public enum Doubt {
   CAUGHT_LOOKUP(
       "may catch the error for a tablespace or a subscription, which no restore makes",
       Reach.SCHEMA),
+  CAUGHT_CANCEL("may catch its own cancel or timeout, which a replay does not repeat"),
   INHERITED("depends on rows that an undecidable write may have changed"),
   AFTER_UNREPLAYED("may need a role or an index that is not replayed", Reach.SERVER),
   LOST_OBJECT("may need an object that an undecidable request made or dropped", Reach.SCHEMA),

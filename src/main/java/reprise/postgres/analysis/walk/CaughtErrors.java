@@ -15,6 +15,8 @@ final class CaughtErrors {
       Tokens.words("others serialization_failure transaction_rollback 40001 40000");
   private static final Set<String> DEADLOCKS =
       Tokens.words("others deadlock_detected transaction_rollback 40P01 40000");
+  private static final Set<String> CANCELS =
+      Tokens.words("query_canceled operator_intervention 57014 57000");
 
   private static final Pattern RAISES_ROW = Pattern.compile("(?i)\\braise\\s[^;]*,\\s*new\\b");
 
@@ -34,6 +36,11 @@ final class CaughtErrors {
 
   static boolean includeDeadlocks(Tokens code) {
     return include(code, DEADLOCKS);
+  }
+
+  /** OTHERS does not catch a cancel. */
+  static boolean includeCancels(Tokens code) {
+    return include(code, CANCELS);
   }
 
   private static boolean include(Tokens code, Set<String> conditions) {

@@ -239,6 +239,9 @@ public final class Routines {
         code.catches() && CaughtErrors.includeConflicts(Tokens.of(text));
     effects.handlers.catchesDeadlocks |=
         code.catches() && CaughtErrors.includeDeadlocks(Tokens.of(text));
+    if (code.catches() && CaughtErrors.includeCancels(Tokens.of(text))) {
+      effects.doubts.add(Doubt.CAUGHT_CANCEL);
+    }
     var order = new Order[1];
     var context = Scope.Context.of(schema, code, routine, floats, triggeredBy);
     CodeEffects trace = analysis.trace(() -> order[0] = steps(code, context, firstRow));

@@ -243,7 +243,7 @@ final class MessageScreen {
       if (recorder == null) {
         return null;
       }
-      ParsedStatement bound = recorder.statement(Fields.string(in));
+      ParsedStatement bound = recorder.statement(Fields.name(in));
       return bound == null || recorder.recording.shapes.knows(bound.shapeKey()) ? null : bound.sql;
     } catch (Failure malformed) {
       return null;

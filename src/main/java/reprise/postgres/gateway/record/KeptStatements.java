@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.gateway.statement.ParsedStatement;
 import reprise.postgres.gateway.statement.StatementPool;
+import reprise.postgres.sql.text.Tokens;
 
 /** A session's statements that the server has parsed, as far as the gateway has room for them. */
 final class KeptStatements {
@@ -50,6 +51,15 @@ final class KeptStatements {
     ParsedStatement removed = byName.remove(name);
     if (removed != null) {
       release(removed);
+    }
+  }
+
+  /** SQL cuts a long name, as the server does, and a client may have given the whole one. */
+  void removeAsSqlNames(String name) {
+    if (name.length() < Tokens.MAX_NAME) {
+      remove(name);
+    } else {
+      List.copyOf(byName.keySet()).stream().filter(it -> it.startsWith(name)).forEach(this::remove);
     }
   }
 

@@ -64,7 +64,7 @@ public final class PipelinedWrites {
       }
       case 'B' -> {
         Fields.string(in);
-        ParsedStatement statement = recorder.statement(Fields.string(in));
+        ParsedStatement statement = recorder.statement(Fields.name(in));
         yield statement == null ? null : recorder.recording.shapes.of(statement);
       }
       case 'D' -> in.int8() == 'P' ? unrunPortal(in) : null;
@@ -74,7 +74,7 @@ public final class PipelinedWrites {
   }
 
   private StatementShapes.@Nullable Shape unrunPortal(ByteReader name) {
-    ProbedExecution portal = recorder.sessionLog.transaction.portal(Fields.string(name));
+    ProbedExecution portal = recorder.sessionLog.transaction.portal(Fields.name(name));
     return portal == null || portal.hasRun() ? null : portal.shape;
   }
 }

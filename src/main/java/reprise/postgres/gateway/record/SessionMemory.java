@@ -93,7 +93,7 @@ public final class SessionMemory {
     if (first.type() != 'P') {
       return next;
     }
-    String name = Fields.string(first.body());
+    String name = Fields.name(first.body());
     return reply -> {
       if (reply.type() == '1') {
         confirmed.forget(name);
@@ -181,8 +181,8 @@ public final class SessionMemory {
   void tagged(String tag, Tokens sql) {
     switch (tag) {
       case "DEALLOCATE ALL", "DISCARD ALL" -> confirmed.removeNamed();
-      case "DEALLOCATE" -> confirmed.remove(sql.name(sql.find(0, Set.of(";")) - 1));
-      case "PREPARE" -> confirmed.remove(sql.name(1));
+      case "DEALLOCATE" -> confirmed.removeAsSqlNames(sql.name(sql.find(0, Set.of(";")) - 1));
+      case "PREPARE" -> confirmed.removeAsSqlNames(sql.name(1));
       default -> {}
     }
   }
@@ -229,7 +229,7 @@ public final class SessionMemory {
     try {
       ByteReader in = frame.body();
       String first = Fields.string(in);
-      ParsedStatement bound = frame.type() == 'B' ? statement(Fields.string(in)) : null;
+      ParsedStatement bound = frame.type() == 'B' ? statement(Fields.name(in)) : null;
       return frame.type() == 'Q' ? first : bound == null ? null : bound.sql.text();
     } catch (Failure malformed) {
       return null;
@@ -253,7 +253,7 @@ public final class SessionMemory {
   /** Reads a Parse message, and notes its statement. */
   Parsing parsing(Frame parse) {
     ByteReader in = parse.body();
-    String name = Fields.string(in);
+    String name = Fields.name(in);
     Sql sql = Sql.read(in);
     var types = new ArrayList<Integer>();
     for (int left = in.int16() & 0xFFFF; left > 0; left--) {

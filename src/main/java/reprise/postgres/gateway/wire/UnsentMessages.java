@@ -118,7 +118,7 @@ public final class UnsentMessages {
 
   private static boolean haveOnePortal(Frame bind, Frame execute) {
     try {
-      return Fields.string(bind.body()).equals(Fields.string(execute.body()));
+      return Fields.name(bind.body()).equals(Fields.name(execute.body()));
     } catch (Failure malformed) {
       return false;
     }

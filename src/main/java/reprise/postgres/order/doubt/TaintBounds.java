@@ -101,7 +101,7 @@ final class TaintBounds {
         beyondPartitions |= UnfollowedCode.definesBeyondPartitions(text);
       }
     }
-    boolean writes = !Collections.disjoint(commands, OF_ROWS);
+    boolean writes = !Collections.disjoint(commands, OF_ROWS) || onlyTruncates(footprint, words);
     boolean defines = !Collections.disjoint(words, OF_SCHEMA);
     if (prefixes.contains("")
         || (defines ? beyondPartitions && !schema.changesOnlyPartitions() : !writes)) {
@@ -122,6 +122,14 @@ final class TaintBounds {
     }
     tables.add(Taints.TRANSIENT);
     return tables;
+  }
+
+  /** A TRUNCATE is ordered as a schema change, but code that could be read names its tables. */
+  private static boolean onlyTruncates(Footprint footprint, Set<String> words) {
+    return words.contains("truncate")
+        && !words.contains("cascade")
+        && !words.contains("execute")
+        && !footprint.doubts.contains(Doubt.UNREADABLE);
   }
 
   private static boolean isEverything(Touch touch) {

@@ -23,7 +23,7 @@ public record Tokens(List<Token> list) {
   private static final Pattern QUOTABLE =
       Pattern.compile("now|(next|set|curr|last)val|format|current_setting|(pg|lo|has|set)_\\w+");
 
-  private static final int MAX_NAME = 63;
+  public static final int MAX_NAME = 63;
   private static final int MAX_WRAPS = 64;
 
   /** The keywords that can go on from an AS, as in PREPARE and CREATE TABLE. */
