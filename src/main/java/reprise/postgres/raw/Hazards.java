@@ -23,6 +23,7 @@ import reprise.sqltext.Token;
  * @param pooled whether a pooler stands between the gateways and the server
  * @param planned what {@link #PLANNED} gave, or 0 if not every user may ask that
  * @param committing the same for {@link #COMMITTING}
+ * @param custom a digest of the value that a new session has of each custom setting that code names
  */
 public record Hazards(
     Set<String> stateful,
@@ -36,7 +37,8 @@ public record Hazards(
     boolean deallocatesUnnamed,
     boolean pooled,
     long planned,
-    long committing) {
+    long committing,
+    Map<String, String> custom) {
   /**
    * No sequence has this OID. Among a statement's draws, it says that the {@link
    * Sequences#namesakes} which are left out gave nothing.

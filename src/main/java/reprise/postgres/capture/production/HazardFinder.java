@@ -23,6 +23,7 @@ import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
 import reprise.postgres.state.base.Passwords;
+import reprise.postgres.state.describe.CustomSettings;
 
 /** Works out a database's {@link Hazards}. It goes by names alone, and errs towards more. */
 public final class HazardFinder {
@@ -129,7 +130,8 @@ public final class HazardFinder {
         database.column(CALLED_UNNAMED).stream().anyMatch(hints.deallocating()::contains),
         database.isPooled(),
         anyoneMayAsk ? database.number(Hazards.PLANNED) : 0,
-        anyoneMayAsk ? database.number(Hazards.COMMITTING) : 0);
+        anyoneMayAsk ? database.number(Hazards.COMMITTING) : 0,
+        CustomSettings.of(database, catalog, List.of()));
   }
 
   /** Probes run with each client's rights. */

@@ -27,7 +27,10 @@ public final class KnownState {
   private final Probes probes;
   private final SessionMemory memory;
 
-  /** The names of the settings that the client asked for at its login, in lower case. */
+  /** The settings that the client asked for at its login. */
+  private final Map<String, String> askedFor;
+
+  /** Their names, in lower case. */
   private final List<String> wished;
 
   private Probes.@Nullable Held held = AT_LOGIN;
@@ -45,10 +48,9 @@ public final class KnownState {
   private boolean lostOwnRight;
 
   public KnownState(Probes probes, SessionMemory memory, @Nullable SessionState login) {
+    askedFor = login == null ? Map.of() : login.askedFor();
     wished =
-        login == null
-            ? List.of()
-            : login.askedFor().keySet().stream()
+        askedFor.keySet().stream()
                 .filter(name -> name.matches("[\\w.]+"))
                 .map(name -> name.toLowerCase(Locale.ROOT))
                 .toList();
@@ -80,7 +82,8 @@ public final class KnownState {
   public void ask(Hints hints, Hazards hazards, Consumer<Frame> failed) {
     var names = new ArrayList<>(List.of("session_authorization", "role"));
     names.addAll(memory.customSettings);
-    List<String> resets = hazards.pooled() ? wished : List.of();
+    var resets = new ArrayList<>(OwnSettings.OF_A_POOLER);
+    resets.addAll(hazards.pooled() ? wished : List.of());
     resets.stream().filter(name -> name.contains(".")).forEach(names::add);
     // A question that failed has not looked at the locks.
     askedOfLocks = locksInDoubt || (held == null && askedOfLocks);
@@ -96,30 +99,31 @@ public final class KnownState {
     if (mayReset) {
       probes.withoutJit(failed);
     }
-    probes.state(names, hints.settings(), resets, mayReset, askedOfLocks, failed, this::take);
+    probes.state(names, hints.settings(), resets, mayReset, askedOfLocks, failed, it -> take(it, hazards));
   }
 
   /** The names mean just these statements only now, in the order of the server's replies. */
-  private void take(Probes.Held answer) {
+  private void take(Probes.Held answer, Hazards hazards) {
     memory.noteTypes(answer.parameterTypes());
     Probes.Held rest = answer.withoutTypes();
     var unset = new ArrayList<>(rest.unset());
     hasOwnRight = unset.remove(ProbeQuery.MAY_RESET) && !lostOwnRight;
     lostOwnRight = false;
+    var own = new OwnSettings(rest, askedFor, memory, hazards);
     // With that right, the next question gets the defaults that this one has left open.
     held =
         hasOwnRight
             ? null
             : new Probes.Held(
-                rest.settings(),
-                rest.defaults(),
+                own.settings,
+                own.defaults,
                 unset,
                 rest.prepared(),
                 rest.parameterTypes(),
                 rest.cursors(),
                 rest.hidden(),
                 rest.startup(),
-                rest.resets());
+                own.resets);
   }
 
   /**

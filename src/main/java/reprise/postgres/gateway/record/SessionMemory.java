@@ -52,6 +52,12 @@ public final class SessionMemory {
   /** Whether its own SQL may have set others too. */
   boolean computesSettings;
 
+  /** Whether it has sent any SQL. */
+  boolean hasSentSql;
+
+  /** Whether that may have chosen an order of day and month. */
+  boolean ordersDates;
+
   final ZoneChanges zones = new ZoneChanges(false, false);
   public final CheckInterval checkInterval = new CheckInterval();
 
@@ -89,6 +95,7 @@ public final class SessionMemory {
 
   /** Takes the first part of a message that passes unread. */
   private Pipe.Listener unread(Frame first, Pipe.Listener next) {
+    hasSentSql = true;
     computesSettings |= first.type() == 'Q' || first.type() == 'P' || setsByParameter;
     if (first.type() != 'P') {
       return next;
@@ -285,6 +292,8 @@ public final class SessionMemory {
   }
 
   void noteSettings(String text) {
+    hasSentSql = true;
+    ordersDates |= OwnSettings.mayOrderDates(text);
     checkInterval.note(text);
     if (!zones.changed() && ZoneChanges.mayBeIn(text)) {
       zones.set(text, text.contains("$"));

@@ -1,5 +1,10 @@
 package reprise.postgres.state.describe;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,6 +51,16 @@ public final class CustomSettings {
   /** Whether a library defines the setting, as it is loaded. */
   public static boolean isOfLibrary(String name) {
     return OF_LIBRARY.matcher(name).matches();
+  }
+
+  /** As {@link #of} gives it, for a name in lower case. */
+  public static String digestOf(String name, String value) {
+    try {
+      byte[] text = (name + "=" + value).getBytes(UTF_8);
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(text));
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException(impossible);
+    }
   }
 
   /** A digest of each value that this session has, since one may be a secret. */

@@ -52,7 +52,8 @@ public class ProxyTest {
               false,
               false,
               0,
-              0),
+              0,
+              Map.of()),
           START);
 
   private static final Node NODE =

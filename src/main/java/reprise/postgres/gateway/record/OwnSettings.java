@@ -1,0 +1,87 @@
+package reprise.postgres.gateway.record;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.raw.Hazards;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.state.describe.CustomSettings;
+
+/**
+ * Tells what a session has set from what it has of its server. A replay sets the first again, and
+ * must leave the second to the test server, whose defaults may be the change under test.
+ */
+final class OwnSettings {
+  private static final String DATE_STYLE = "DateStyle";
+
+  /** A pooler sets these for each client, to the server's value if the client gave none. */
+  static final List<String> OF_A_POOLER =
+      List.of("datestyle", "intervalstyle", "timezone", "standard_conforming_strings");
+
+  private static final Pattern NAMED = Pattern.compile(DATE_STYLE, Pattern.CASE_INSENSITIVE);
+
+  /** What may give DateStyle an order of day and month. */
+  private static final Pattern ORDER = Pattern.compile("(?i)\\$|\\b(mdy|dmy|ymd|us|(non)?euro\\w*|german)\\b");
+
+  final Map<String, String> settings;
+  final Map<String, String> defaults;
+  final Map<String, String> resets;
+
+  /** {@code asked} has the settings of the client's start-up. */
+  OwnSettings(Probes.Held held, Map<String, String> asked, SessionMemory memory, Hazards hazards) {
+    settings = new LinkedHashMap<>(held.settings());
+    defaults = new LinkedHashMap<>(held.defaults());
+    resets = new LinkedHashMap<>(held.resets());
+    held.settings()
+        .forEach(
+            (name, value) -> {
+              boolean untouched = !asked.containsKey(name) && !memory.hasSentSql;
+              if (untouched && value.equals(resets.get(name))) {
+                settings.remove(name);
+              }
+            });
+    defaults.entrySet().removeIf(it -> !asked.containsKey(it.getKey()) && isServers(it, hazards));
+    settings
+        .entrySet()
+        .removeIf(
+            it ->
+                isServers(it, hazards)
+                    && !asked.containsKey(it.getKey())
+                    && memory.customSettings.stream().noneMatch(it.getKey()::equalsIgnoreCase)
+                    && isAtItsDefault(it, held));
+    if (!memory.ordersDates && !memory.computesSettings && !ORDER.matcher(asked.getOrDefault(DATE_STYLE, "")).find()) {
+      leaveOrderOfDates(asked.containsKey(DATE_STYLE));
+    }
+  }
+
+  static boolean mayOrderDates(String sql) {
+    return (sql.contains("tyle") || sql.contains("TYLE")) && NAMED.matcher(sql).find() && ORDER.matcher(sql).find();
+  }
+
+  /** The server lists no custom setting, and so does not say that its files gave the value. */
+  private static boolean isServers(Map.Entry<String, String> setting, Hazards hazards) {
+    String name = setting.getKey().toLowerCase(Locale.ROOT);
+    return CustomSettings.digestOf(name, setting.getValue()).equals(hazards.custom().get(name));
+  }
+
+  private static boolean isAtItsDefault(Map.Entry<String, String> setting, Probes.Held held) {
+    String name = setting.getKey().toLowerCase(Locale.ROOT);
+    return setting.getValue().equals(held.defaults().get(name))
+        || held.unset().contains(SessionState.DEFAULT_OF + name);
+  }
+
+  /** The server shows a style such as ISO together with its own order. */
+  private void leaveOrderOfDates(boolean isAsked) {
+    String order = Objects.requireNonNullElse(resets.get(DATE_STYLE), "").replaceFirst("^\\w+", "");
+    if (!order.isEmpty()) {
+      settings.computeIfPresent(DATE_STYLE, (_, value) -> value.replace(order, ""));
+      if (isAsked) {
+        resets.computeIfPresent(DATE_STYLE, (_, value) -> value.replace(order, ""));
+      }
+    }
+  }
+}
