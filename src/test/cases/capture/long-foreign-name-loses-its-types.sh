@@ -1,5 +1,5 @@
 # A statement's name has 63 bytes or more beyond ASCII. It is prepared and never described, and its column is widened before the capture.
-# Right: no mismatch. Cause: the server cuts that name, so a gateway does not ask for its parameters' types.
+# Right: no mismatch.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers; setup -c 'CREATE TABLE t (n int)'
 clients <<'PY'
@@ -10,4 +10,4 @@ if TRIGGER: run(b, 'ALTER TABLE t ALTER n TYPE bigint')
 start()
 assert link.exec_prepared(name, [b'\0\0\0\7'], [1]).command_tuples == 1
 PY
-no_false_alarm 1
+expect consistent

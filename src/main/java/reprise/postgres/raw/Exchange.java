@@ -115,7 +115,7 @@ public final class Exchange {
     DESCRIBED,
     /** It came in the extended protocol, with no name or parameter to show that. */
     EXTENDED,
-    /** It got its {@link #keptParameters} before the capture began. */
+    /** It was parsed under a name before the capture began. */
     PREPARED_EARLIER,
     /**
      * The text of its result may show floats rounded. Only a write that returns rows has this flag.

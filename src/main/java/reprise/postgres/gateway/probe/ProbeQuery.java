@@ -283,8 +283,9 @@ public enum ProbeQuery {
             SELECT name, pg_catalog.current_setting(name, true) AS value FROM (
               SELECT name FROM listed WHERE source = 'session'
               UNION ALL SELECT key FROM custom WHERE value <> given
-              UNION ALL SELECT name FROM asked WHERE own
-                OR pg_catalog.lower(name) <> ALL (SELECT key FROM custom WHERE value = given)) AS names
+              UNION ALL SELECT name FROM asked
+                WHERE pg_catalog.lower(name) <> ALL (SELECT pg_catalog.lower(name) FROM listed) AND (own
+                  OR pg_catalog.lower(name) <> ALL (SELECT key FROM custom WHERE value = given))) AS names
             ) AS known WHERE value IS NOT NULL),
           'defaults', (SELECT coalesce(pg_catalog.json_object_agg(name, reset_val), '{}')
             FROM (SELECT name, reset_val FROM listed WHERE older AND reset_val IS NOT NULL
@@ -298,10 +299,11 @@ public enum ProbeQuery {
             SELECT statement, pg_catalog.array_agg(name) AS names
             FROM pg_catalog.pg_prepared_statements WHERE from_sql
               AND NOT (SELECT too_large FROM prepares) GROUP BY statement) AS queries),
-          'parameter_types', (SELECT coalesce(pg_catalog.json_object_agg(name,
+          'parameter_types', (SELECT coalesce(pg_catalog.json_object_agg(
+              pg_catalog.encode(pg_catalog.decode(pg_catalog.replace(name, pg_catalog.chr(92),
+                pg_catalog.repeat(pg_catalog.chr(92), 2)), 'escape'), 'hex'),
               parameter_types::pg_catalog.oid[]::pg_catalog.int4[]), '{}')
-            FROM pg_catalog.pg_prepared_statements WHERE NOT from_sql AND (name ~ '^[ -~]+$'
-              OR pg_catalog.octet_length(name) < 63 AND pg_catalog.current_setting('server_encoding') = 'UTF8')),
+            FROM pg_catalog.pg_prepared_statements WHERE NOT from_sql),
           'cursors', ARRAY(SELECT name FROM pg_catalog.pg_cursors WHERE is_holdable AND name ~ '^[ -~]{1,59}$'),
           'hidden', EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable AND NOT name ~ '^[ -~]{1,59}$')
             OR (SELECT too_large FROM prepares)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -208,13 +209,17 @@ public final class SessionMemory {
     confirmed.remove("");
   }
 
-  /** Takes the types that the server has for its statements' parameters, by their cut names. */
+  /**
+   * Takes the types that the server has for its statements' parameters, by their names in hex. It
+   * may have cut a long one within a character.
+   */
   void noteTypes(Map<String, List<Integer>> types) {
     confirmed.forEach(
-        (name, it) ->
-            it.listedParameters =
-                List.copyOf(
-                    types.getOrDefault(name.substring(0, Math.min(name.length(), 63)), List.of())));
+        (name, it) -> {
+          byte[] bytes = Fields.bytesOf(name);
+          String cut = HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, Tokens.MAX_NAME));
+          it.listedParameters = List.copyOf(types.getOrDefault(cut, List.of()));
+        });
   }
 
   /** See {@link KeptStatements#runsAgain}. */

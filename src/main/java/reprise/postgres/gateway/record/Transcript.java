@@ -148,8 +148,7 @@ public final class Transcript {
     exchange.modifiers = result.modifiers();
     exchange.warnings = prepared.warnings;
     exchange.keptParameters = prepared.keptParameters();
-    exchange.set(
-        Exchange.Flag.PREPARED_EARLIER, prepared.earlier && !exchange.keptParameters.isEmpty());
+    exchange.set(Exchange.Flag.PREPARED_EARLIER, prepared.earlier);
     if (!outcome.failed() && !prepared.parametersRecorded) {
       exchange.describedParameters = prepared.describedParameters;
       prepared.parametersRecorded = !prepared.describedParameters.isEmpty();
