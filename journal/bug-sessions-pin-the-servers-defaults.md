@@ -22,4 +22,4 @@ The server lists an extension's setting, so that counts only if its source is th
 
 **Cost.** One more query at a start. Not timed.
 
-**Tests.** `judging/open-session-pins-a-servers-custom-setting` and `judging/pooler-pins-the-date-order`. Each also has a session that did set the value, and must keep it.
+**Tests.** `judging/open-session-pins-a-servers-custom-setting` and `judging/pooler-pins-the-date-order`. Each also has a session that did set the value, and must keep it. `judging/open-session-pins-an-extensions-setting`. All three failed on 79ff76b.

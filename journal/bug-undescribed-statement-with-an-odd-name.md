@@ -8,6 +8,7 @@ Found by a model's reading of the code, and shown by a case.
 
 **Fix.** In a UTF-8 database it reads all whole names, and it looks a long one up by its start.
 
-**Left open.** A name that is not ASCII, if it is also that long, or the client or the database has another encoding.
+That left a long name beyond ASCII, and other encodings. The start now reads every name as bytes, which needs no conversion.
+If client and database spell a name differently, or a pooler renames it, the types stay unknown. An error in the arguments of such a statement from before the start is then undecidable.
 
-**Test.** `replay/undescribed-statement-with-an-odd-name`.
+**Tests.** `replay/undescribed-statement-with-an-odd-name`, `capture/long-foreign-name-loses-its-types` and `replay/earlier-statement-of-unknown-types`.

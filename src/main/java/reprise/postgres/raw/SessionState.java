@@ -22,6 +22,7 @@ import reprise.model.Codec;
  * @param changedZone true if it had changed its time zone after it read code. Never before format
  *     6.
  * @param cursors the names of those that it held. None before format 9.
+ * @param fresh true if it has settings though it had sent no SQL. Never before format 12.
  */
 public record SessionState(
     String user,
@@ -31,7 +32,8 @@ public record SessionState(
     boolean hidden,
     List<String> unsure,
     Boolean changedZone,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cursors) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cursors,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) Boolean fresh) {
   /** Stands for the custom settings whose names are not known. */
   public static final String ANY_SETTING = "*";
 
@@ -46,6 +48,7 @@ public record SessionState(
   public SessionState {
     unsure = Objects.requireNonNullElse(unsure, List.of());
     changedZone = Objects.requireNonNullElse(changedZone, false);
+    fresh = Objects.requireNonNullElse(fresh, false);
     cursors = Objects.requireNonNullElse(cursors, List.of());
   }
 
@@ -55,7 +58,7 @@ public record SessionState(
       Map<String, String> settings,
       List<String> prepared,
       boolean hidden) {
-    this(user, startup, settings, prepared, hidden, List.of(), false, List.of());
+    this(user, startup, settings, prepared, hidden, List.of(), false, List.of(), false);
   }
 
   /** All that the client's start-up set. */
@@ -78,6 +81,6 @@ public record SessionState(
 
   public SessionState as(String other) {
     return new SessionState(
-        other, startup, settings, prepared, hidden, unsure, changedZone, cursors);
+        other, startup, settings, prepared, hidden, unsure, changedZone, cursors, fresh);
   }
 }

@@ -177,7 +177,8 @@ public final class SessionOpening {
             held.hidden() || recorder.recording.advisoryLockers.contains(process),
             unsure,
             recorder.memory.zones.changed(),
-            held.cursors());
+            held.cursors(),
+            !recorder.memory.hasSentSql && !held.settings().isEmpty());
     hello.arguments = List.of(SessionState.CODEC.encode(state));
     recorder.sessionLog.append(hello);
     recorder.memory.namedStatements().forEach(ParsedStatement::meetCapture);

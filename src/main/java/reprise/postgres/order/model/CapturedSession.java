@@ -106,8 +106,8 @@ public final class CapturedSession {
   public CapturedSession(long id, SessionState state) {
     this.id = id;
     this.state = state;
-    // Only a session that was open at the start has settings.
-    zones = new ZoneChanges(!state.settings().isEmpty(), state.changedZone());
+    // Only a session that was open at the start, or is behind a pooler, has settings.
+    zones = new ZoneChanges(!state.settings().isEmpty() && !state.fresh(), state.changedZone());
     prepared = new PreparedTexts(state.prepared());
     searchPath =
         new SearchPath(
