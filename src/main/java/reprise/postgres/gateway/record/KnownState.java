@@ -51,9 +51,9 @@ public final class KnownState {
     askedFor = login == null ? Map.of() : login.askedFor();
     wished =
         askedFor.keySet().stream()
-                .filter(name -> name.matches("[\\w.]+"))
-                .map(name -> name.toLowerCase(Locale.ROOT))
-                .toList();
+            .filter(name -> name.matches("[\\w.]+"))
+            .map(name -> name.toLowerCase(Locale.ROOT))
+            .toList();
     this.probes = probes;
     this.memory = memory;
   }
@@ -99,7 +99,8 @@ public final class KnownState {
     if (mayReset) {
       probes.withoutJit(failed);
     }
-    probes.state(names, hints.settings(), resets, mayReset, askedOfLocks, failed, it -> take(it, hazards));
+    probes.state(
+        names, hints.settings(), resets, mayReset, askedOfLocks, failed, it -> take(it, hazards));
   }
 
   /** The names mean just these statements only now, in the order of the server's replies. */

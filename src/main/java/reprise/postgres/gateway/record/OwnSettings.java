@@ -25,7 +25,8 @@ final class OwnSettings {
   private static final Pattern NAMED = Pattern.compile(DATE_STYLE, Pattern.CASE_INSENSITIVE);
 
   /** What may give DateStyle an order of day and month. */
-  private static final Pattern ORDER = Pattern.compile("(?i)\\$|\\b(mdy|dmy|ymd|us|(non)?euro\\w*|german)\\b");
+  private static final Pattern ORDER =
+      Pattern.compile("(?i)\\$|\\b(mdy|dmy|ymd|us|(non)?euro\\w*|german)\\b");
 
   final Map<String, String> settings;
   final Map<String, String> defaults;
@@ -53,13 +54,17 @@ final class OwnSettings {
                     && !asked.containsKey(it.getKey())
                     && memory.customSettings.stream().noneMatch(it.getKey()::equalsIgnoreCase)
                     && isAtItsDefault(it, held));
-    if (!memory.ordersDates && !memory.computesSettings && !ORDER.matcher(asked.getOrDefault(DATE_STYLE, "")).find()) {
+    if (!memory.ordersDates
+        && !memory.computesSettings
+        && !ORDER.matcher(asked.getOrDefault(DATE_STYLE, "")).find()) {
       leaveOrderOfDates(asked.containsKey(DATE_STYLE));
     }
   }
 
   static boolean mayOrderDates(String sql) {
-    return (sql.contains("tyle") || sql.contains("TYLE")) && NAMED.matcher(sql).find() && ORDER.matcher(sql).find();
+    return (sql.contains("tyle") || sql.contains("TYLE"))
+        && NAMED.matcher(sql).find()
+        && ORDER.matcher(sql).find();
   }
 
   /** The server lists no custom setting, and so does not say that its files gave the value. */
