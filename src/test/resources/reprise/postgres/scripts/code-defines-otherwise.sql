@@ -27,4 +27,7 @@ CREATE FUNCTION share() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN GRANT S
 CREATE EVENT TRIGGER share ON ddl_command_end WHEN TAG IN ('CREATE TABLE') EXECUTE FUNCTION share()
 \expect inconclusive
 \says
+2 parts are untested
+\shows
+the table public.scan_2, as a schema change left it
 what code does to the schema, where it may meet a change (share

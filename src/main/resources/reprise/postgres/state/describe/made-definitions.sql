@@ -53,8 +53,7 @@ parts (name, version, fact, catalog, id) AS (
   SELECT * FROM parts WHERE name IN (SELECT name FROM parts WHERE {new})
 ), uses AS (
   SELECT name, classid, refclassid, refobjid, refobjsubid FROM wanted JOIN pg_depend ON classid = catalog AND objid = id
-)
-SELECT name, to_hex(hashtextextended(string_agg(fact, ' ' ORDER BY fact COLLATE "C") COLLATE "C", 0)) FROM (
+), facts AS (
   SELECT name, fact FROM wanted
   UNION SELECT name, nspname || '.' || proname FROM uses
     JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid) JOIN spaces n ON n.oid = pronamespace
@@ -63,4 +62,37 @@ SELECT name, to_hex(hashtextextended(string_agg(fact, ' ' ORDER BY fact COLLATE 
   UNION SELECT uses.name, r.name || '.' || attname FROM uses
     JOIN relations r ON (r.tableoid, r.oid) = (refclassid, refobjid) JOIN pg_attribute ON attrelid = r.oid AND attnum = refobjsubid
   WHERE uses.name !~ '^the table '
-) AS facts GROUP BY name
+), columns AS (
+  SELECT name, a.*, relowner, relispartition FROM wanted JOIN pg_class c ON c.tableoid = catalog AND c.oid = id
+    JOIN pg_attribute a ON attrelid = c.oid WHERE attnum > 0 AND NOT attisdropped AND relkind NOT IN ('i', 'I')
+), grants (name, place, owner, list) AS (
+  SELECT name, NULL, relowner, relacl FROM wanted JOIN pg_class c ON c.tableoid = catalog AND c.oid = id
+  UNION ALL SELECT name, attname, relowner, attacl FROM columns
+  UNION ALL SELECT name, NULL, proowner, coalesce(proacl, acldefault('f', proowner))
+    FROM wanted JOIN pg_proc p ON p.tableoid = catalog AND p.oid = id
+  UNION ALL SELECT name, NULL, typowner, coalesce(typacl, acldefault('T', typowner))
+    FROM wanted JOIN pg_type t ON t.tableoid = catalog AND t.oid = id
+), trees (name, tree) AS (
+  SELECT name, adbin::text FROM wanted JOIN pg_attrdef d ON d.tableoid = catalog AND d.oid = id
+  UNION ALL SELECT name, conbin::text FROM wanted JOIN pg_constraint k ON k.tableoid = catalog AND k.oid = id
+  UNION ALL SELECT name, concat(indexprs, indpred) FROM wanted JOIN pg_index ON catalog = 'pg_class'::regclass::oid AND indexrelid = id
+  UNION ALL SELECT name, concat(ev_qual, ev_action) FROM wanted JOIN pg_rewrite r ON r.tableoid = catalog AND r.oid = id
+  UNION ALL SELECT name, concat(polqual, polwithcheck) FROM wanted JOIN pg_policy p ON p.tableoid = catalog AND p.oid = id
+  UNION ALL SELECT name, tgqual::text FROM wanted JOIN pg_trigger g ON g.tableoid = catalog AND g.oid = id
+), -- Captures before format 12 lack these.
+details AS (
+  -- Version 17 adds MAINTAIN to ALL.
+  SELECT name, concat_ws(' ', place, coalesce(rolname, 'public'), privilege_type, is_grantable) AS fact
+  FROM grants, aclexplode(nullif(list, '{}')) LEFT JOIN pg_roles r ON r.oid = grantee WHERE grantee <> owner AND privilege_type <> 'MAINTAIN'
+  -- From version 17 on, partitions show their parent's identity.
+  UNION SELECT name, concat(attname, ' ', kind) FROM columns, LATERAL (SELECT {identity}) AS identity (kind) WHERE kind <> '' AND NOT relispartition
+  -- No dependency on a built-in is stored. Versions widen their parameters, and stand-ins add casts and replace clocks.
+  UNION SELECT name, concat(proname, ' ', typname)
+  FROM trees, regexp_matches(tree, ':(?:funcid|aggfnoid|winfnoid) ([0-9]+) :[a-z]+type ([0-9]+)', 'g') AS called
+    JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_type t ON t.oid = called[2]::oid
+  WHERE p.oid < 16384 AND provolatile <> 'v' AND pronargs > 0 AND proname <> 'has_database_privilege'
+    AND p.oid NOT IN (SELECT castfunc FROM pg_cast)
+)
+SELECT name, to_hex(hashtextextended(string_agg(fact, ' ' ORDER BY fact COLLATE "C") FILTER (WHERE NOT is_detail) COLLATE "C", 0)),
+  to_hex(hashtextextended(concat(string_agg(fact, ' ' ORDER BY fact COLLATE "C") FILTER (WHERE is_detail)) COLLATE "C", 0))
+FROM (SELECT *, false FROM facts UNION ALL SELECT *, true FROM details) AS told (name, fact, is_detail) GROUP BY name
