@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.TableDigests;
+import reprise.postgres.capture.production.LastWrite;
 import reprise.postgres.capture.production.SubclassFlags;
 import reprise.postgres.capture.production.Surroundings;
 import reprise.postgres.capture.production.WrittenRows;
@@ -38,7 +39,8 @@ record EndState(
     @Nullable Map<String, Long> gained,
     Surroundings.@Nullable Change surroundings,
     @Nullable List<AlteredRelation> altered,
-    @Nullable MadeDefinitions made) {
+    @Nullable MadeDefinitions made,
+    @Nullable List<LastWrite> lastWrites) {
   /** No server has more sessions. */
   private static final long UNLISTED_EARLIER = 1 << 18;
 
@@ -60,6 +62,7 @@ record EndState(
         null,
         surroundings,
         altered,
+        null,
         null);
   }
 }

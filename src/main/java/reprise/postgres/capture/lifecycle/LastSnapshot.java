@@ -14,6 +14,7 @@ import reprise.model.TableDigests;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.footprint.RowBalance;
 import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.capture.production.LastWrite;
 import reprise.postgres.capture.production.SnapshotAttempts;
 import reprise.postgres.capture.production.SnapshotReader;
 import reprise.postgres.capture.production.StartNotes;
@@ -94,6 +95,7 @@ final class LastSnapshot {
     Set<Long> contended = TableScans.families(present, tries.contended, logged);
     Map<String, SurvivingRows.Wanted> wanted =
         inventory == null ? Map.of() : SurvivingRows.wanted(new Schema(inventory.catalog()));
+    List<LastWrite> lastWrites = LastWrite.since(first.clock(), present);
     reader.lock(contended, tries.failures());
     long asked = loop.env().nanoTime();
     Snapshot snapshot = reader.freeze();
@@ -145,7 +147,8 @@ final class LastSnapshot {
         gained(opening, digests),
         around,
         altered,
-        made);
+        made,
+        lastWrites);
   }
 
   /** What cannot be read is left out of the final state. A standby means a gap anyway. */

@@ -36,6 +36,7 @@ import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.state.base.Passwords;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.End;
+import reprise.postgres.state.describe.FailedBypasses;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.Sequences;
@@ -221,6 +222,7 @@ final class Stop {
         saved.find().orElseGet(() -> runPass(beginning, ending, streams, saved));
     Ordering.Summary summary = order.summary();
     report("looking for writes that bypassed the gateways", 0, 0);
+    var trail = new WalCommits(loop, vault, GatewayControl.rawFolder(folder));
     BypassCheck.Finding bypass =
         visit(
             reader ->
@@ -231,15 +233,19 @@ final class Stop {
                         ending,
                         () -> streams.stream().flatMap(RawBlocks::texts),
                         order.decodedTables())
-                    .find(
-                        new WalCommits(loop, vault, GatewayControl.rawFolder(folder)), beginning));
+                    .find(trail, beginning));
     if (bypass.gap() != null) {
       gap.accept(bypass);
     }
+    var finder = new FailedBypassFinder(summary.recordedXids(), ending, streams);
+    List<String> tried = bypass.gap() == null ? finder.tables(trail, this) : List.of();
     Optional<CaptureSource.Closing> agreed = agreedClosing();
     if (agreed.isPresent()) {
       // What it has read of the raw folder may not have been whole, so it saves nothing.
       return agreed.get();
+    }
+    if (!tried.isEmpty()) {
+      once(FailedBypasses.KEY, FailedBypasses.CODEC, () -> new FailedBypasses(tried));
     }
     RowUse use = summary.rows();
     if (use != null && gaps.isEmpty()) {

@@ -67,6 +67,7 @@ public final class WalCommits {
    * @param from where it begins, or 0 for the first
    * @param open the transactions that had written and not ended at {@code position}
    * @param times those of the commits that changed the catalog
+   * @param undone as {@link #undone()} gives them
    */
   private record Part(
       long from,
@@ -75,18 +76,19 @@ public final class WalCommits {
       List<WalTransaction> commits,
       boolean madeUnlogged,
       List<Move> moves,
-      List<CommitTime> times) {
+      List<CommitTime> times,
+      List<WalTransaction> undone) {
     static final Codec<Part> CODEC = new Codec<>(Part::write, Part::read);
 
     private void write(ByteWriter out) {
       out.varint(0).varint(from).varint(position);
       out.list(open, WalTransaction.CODEC).list(commits, WalTransaction.CODEC).bool(madeUnlogged);
-      out.list(moves, Move.CODEC).list(times, CommitTime.CODEC);
+      out.list(moves, Move.CODEC).list(times, CommitTime.CODEC).list(undone, WalTransaction.CODEC);
     }
 
     /**
      * Before format 5, a part began with its position, which is never 0. Before 9, it had no moves
-     * or times.
+     * or times, and before 12 nothing undone.
      */
     private static Part read(ByteReader in) {
       long position = in.varint();
@@ -98,13 +100,15 @@ public final class WalCommits {
               in.list(WalTransaction.CODEC),
               in.bool(),
               in.hasMore() ? in.list(Move.CODEC) : List.of(),
-              in.hasMore() ? in.list(CommitTime.CODEC) : List.of())
+              in.hasMore() ? in.list(CommitTime.CODEC) : List.of(),
+              in.hasMore() ? in.list(WalTransaction.CODEC) : List.of())
           : new Part(
               0,
               position,
               in.list(WalTransaction.OLD_CODEC),
               in.list(WalTransaction.OLD_CODEC),
               false,
+              List.of(),
               List.of(),
               List.of());
     }
@@ -134,7 +138,7 @@ public final class WalCommits {
                     new WalTransaction(
                         Integer.parseUnsignedInt(xid), WalTransaction.Mark.EARLY.bit(), 0))
             .toList();
-    save(new Part(0, position, List.of(), early, false, List.of(), List.of()));
+    save(new Part(0, position, List.of(), early, false, List.of(), List.of(), List.of()));
   }
 
   /** Takes the positions that gateways get as their first bounds, just after they were read. */
@@ -157,6 +161,11 @@ public final class WalCommits {
   /** Those of the commits that changed the catalog. Some may come twice. */
   public Stream<CommitTime> times() {
     return parts().flatMap(part -> part.times.stream());
+  }
+
+  /** The transactions and subtransactions that wrote rows in vain. Some may come twice. */
+  public Stream<WalTransaction> undone() {
+    return parts().flatMap(part -> part.undone.stream());
   }
 
   /** The lives that have left a {@link ServingNotice}. */
@@ -236,7 +245,7 @@ public final class WalCommits {
     var wal = new WalFiles(database, from.position);
     long deadline = System.nanoTime() + ROUND.toNanos();
     wal.look();
-    while (wal.position() < goal && commits.size() < MAX_COMMITS) {
+    while (wal.position() < goal && commits.size() + decoder.undone.size() < MAX_COMMITS) {
       ByteBuffer record = wal.next();
       if (record != null) {
         int known = commits.size();
@@ -267,7 +276,8 @@ public final class WalCommits {
         commits,
         decoder.madeUnlogged,
         decoder.sequences.all(),
-        times);
+        times,
+        decoder.undone);
   }
 
   /**

@@ -104,6 +104,9 @@ final class WalDecoder {
 
   final SequenceMoves sequences = new SequenceMoves();
 
+  /** The transactions and subtransactions that wrote rows, and were rolled back. */
+  final List<WalTransaction> undone = new ArrayList<>();
+
   /** The lives that have left a {@link ServingNotice}. */
   final Set<String> serving = new LinkedHashSet<>();
 
@@ -165,7 +168,10 @@ final class WalDecoder {
         if (operation == COMMIT || operation == COMMIT_PREPARED) {
           commits.accept(end(xid, info, record));
         } else if (operation == ABORT || operation == ABORT_PREPARED) {
-          end(xid, info, record);
+          WalTransaction writer = end(xid, info, record);
+          if (writer.has(Mark.ROWS)) {
+            undone.add(writer);
+          }
         }
       }
       case STORAGE_MANAGER -> {

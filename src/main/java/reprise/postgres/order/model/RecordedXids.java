@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Request;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.footprint.RowBalance;
 import reprise.postgres.raw.Snapshot;
@@ -20,6 +22,9 @@ import reprise.postgres.sql.text.Verb;
 public final class RecordedXids {
   /** Covers the time from a statement's last reply to the end of its commit. */
   private static final long SLACK_MICROS = 100_000;
+
+  /** A server sends an error before it rolls back. */
+  private static final long ROLLBACK_MICROS = 1_000_000;
 
   /** What a recorded transaction may have done under IDs that no probe showed. */
   public enum Unseen {
@@ -33,7 +38,10 @@ public final class RecordedXids {
     ANALYZES,
 
     /** A statement whose answer was lost with its session. */
-    UNANSWERED
+    UNANSWERED,
+
+    /** Writes that were rolled back, whole or to a savepoint. */
+    UNDONE
   }
 
   /** {@code until} is the server's clock when the transaction had ended. */
@@ -59,6 +67,9 @@ public final class RecordedXids {
   /** By time, an ID below which no later transaction gets one. */
   private final TreeMap<Long, Long> lowestNext = new TreeMap<>();
 
+  /** All that claim {@link Unseen#UNDONE} at the moment, as one, since they can be many. */
+  private @Nullable Claim undoing;
+
   private long notedAt;
   private Snapshot latest;
   private boolean drops;
@@ -79,6 +90,9 @@ public final class RecordedXids {
 
   /** Call it once the order is complete. */
   public XidSummary summary() {
+    if (undoing != null) {
+      grant(undoing);
+    }
     return new XidSummary(
         first,
         latest,
@@ -137,6 +151,7 @@ public final class RecordedXids {
       return;
     }
     noteShown(transaction);
+    claimUndone(transaction);
     if (transaction.committed && transaction.xid != 0) {
       recorded.set(bit(transaction.xid));
       drops |= transaction.mayDrop;
@@ -175,18 +190,58 @@ public final class RecordedXids {
     }
   }
 
+  private void claimUndone(CapturedTransaction transaction) {
+    if (transaction.committingCall != null) {
+      undo(transaction.committingCall.call.start, Long.MAX_VALUE);
+    } else if ((!transaction.committed || transaction.nests || transaction.rollsBackTo)
+        && transaction.actions.stream().anyMatch(RecordedXids::mayHaveWritten)) {
+      // The server rolls such a one back once it finds the session gone.
+      boolean left =
+          transaction.lostAt != 0
+              || (transaction.end == null
+                  && !transaction.committed
+                  && !transaction.commitFailed
+                  && !transaction.doomed);
+      undo(
+          transaction.actions.getFirst().call.start,
+          left ? Long.MAX_VALUE : endOf(transaction) + ROLLBACK_MICROS);
+    }
+  }
+
+  private static boolean mayHaveWritten(Action action) {
+    return action.failed()
+        || action.kind() == Request.Kind.WRITE
+        || action.footprint.effects.mayWrite();
+  }
+
+  private void undo(long since, long until) {
+    long lowest = lowestAt(since);
+    undoing =
+        undoing == null
+            ? new Claim(Unseen.UNDONE, lowest, until)
+            : new Claim(
+                Unseen.UNDONE, Math.min(lowest, undoing.lowest), Math.max(until, undoing.until));
+  }
+
   private void claim(Unseen work, Action action) {
-    CapturedTransaction transaction = action.transaction;
+    claims.add(
+        new Claim(work, lowestAt(action.call.start), endOf(action.transaction) + SLACK_MICROS));
+  }
+
+  private long lowestAt(long time) {
+    return Objects.requireNonNull(lowestNext.floorEntry(time)).getValue();
+  }
+
+  private static long endOf(CapturedTransaction transaction) {
     long until = Math.max(transaction.closing, transaction.actions.getLast().call.end);
-    until = Math.max(until, transaction.end == null ? transaction.lostAt : transaction.end.end);
-    long lowest = Objects.requireNonNull(lowestNext.floorEntry(action.call.start)).getValue();
-    claims.add(new Claim(work, lowest, until + SLACK_MICROS));
+    return Math.max(until, transaction.end == null ? transaction.lostAt : transaction.end.end);
   }
 
   /** Takes a transaction that had not ended at the last snapshot. */
   public void accountForOpen(CapturedTransaction transaction) {
     noteShown(transaction);
     claimUnseenWork(transaction);
+    claimUndone(transaction);
     observe(latest);
   }
 
@@ -198,11 +253,23 @@ public final class RecordedXids {
       lowestNext.put(notedAt, snapshot.xmax());
     }
     for (Claim claim : claims) {
-      if (claim.lowest < snapshot.xmax()) {
-        claimed(claim.work).set(bit(claim.lowest), bit(snapshot.xmax()));
-      }
+      grant(claim);
     }
     claims.removeIf(claim -> claim.until < snapshot.clock());
+    Claim undone = undoing;
+    if (undone != null && (undone.lowest < snapshot.xmax() || undone.until < snapshot.clock())) {
+      grant(undone);
+      undoing =
+          undone.until < snapshot.clock()
+              ? null
+              : new Claim(undone.work, snapshot.xmax(), undone.until);
+    }
+  }
+
+  private void grant(Claim claim) {
+    if (claim.lowest < latest.xmax()) {
+      claimed(claim.work).set(bit(claim.lowest), bit(latest.xmax()));
+    }
   }
 
   private BitSet claimed(Unseen work) {

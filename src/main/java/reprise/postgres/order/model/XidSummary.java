@@ -52,6 +52,17 @@ public record XidSummary(
     return endsInWindow(xid) && !recorded.get(bit(xid));
   }
 
+  /**
+   * Whether an ID that was rolled back can be no recorded request's. One from {@code lowestUnseen}
+   * on may be that of a subtransaction in a statement that outlasts the capture.
+   */
+  public boolean isBypassRollback(long xid) {
+    return xid >= first.xmax()
+        && xid < last.lowestUnseen()
+        && !passedAGateway(xid)
+        && !mayBe(Unseen.UNDONE, xid);
+  }
+
   public boolean endsInWindow(long xid) {
     return last.sees(xid) && !first.sees(xid);
   }

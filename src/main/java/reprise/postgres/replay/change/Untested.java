@@ -178,6 +178,17 @@ public record Untested(
     return reach.from(statement).map(this::meets).or(this::anyUpgrade);
   }
 
+  /** What a write whose statement no capture has leaves untested. */
+  public List<UntestedPart> partsOfBypass(String table) {
+    return Stream.concat(anyUpgrade().stream(), reach.fromAnywhere().map(this::meets).stream())
+        .map(change -> partOfBypass(table, change))
+        .toList();
+  }
+
+  public static UntestedPart partOfBypass(String table, String change) {
+    return UntestedPart.of("the writes to " + table + " that passed no gateway", change);
+  }
+
   private String meets(String change) {
     return "it may meet a change (%s, edition %s)".formatted(change, edition);
   }

@@ -41,6 +41,7 @@ import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureFormat;
 import reprise.postgres.state.describe.End;
+import reprise.postgres.state.describe.FailedBypasses;
 import reprise.postgres.state.describe.MadeDefinitions;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.Sequences;
@@ -147,6 +148,9 @@ public record RunFinisher(
     if (earlier == null && format.hasEnd()) {
       compareDefinitions(database);
     }
+    FailedBypasses.read(loop, vault, capture.folder()).tables().stream()
+        .flatMap(table -> ticket.untested().partsOfBypass(table).stream())
+        .forEach(this::leaveUntested);
     var positions = new RestoredSequences(database, ticket.run());
     loop.call(() -> vault.get(capture.folder(), Sequences.KEY))
         .filter(_ -> ticket.slice() == null)
@@ -183,10 +187,14 @@ public record RunFinisher(
         upgrade.isEmpty() ? null : End.read(loop, vault, capture.folder()).made();
     for (String object : made == null ? List.<String>of() : made.differencesIn(database)) {
       if (!ticket.untested().reach().leadsToChangedDefinition(object)) {
-        var part = UntestedPart.of(object + ", as a schema change left it", upgrade.orElseThrow());
-        loop.call(() -> new Runs(loop.env(), vault).leaveUntested(ticket.run(), part));
+        leaveUntested(
+            UntestedPart.of(object + ", as a schema change left it", upgrade.orElseThrow()));
       }
     }
+  }
+
+  private void leaveUntested(UntestedPart part) {
+    loop.call(() -> new Runs(loop.env(), vault).leaveUntested(ticket.run(), part));
   }
 
   /** A refresh that leaves production's rows as they were may still give other ones here. */
@@ -214,8 +222,7 @@ public record RunFinisher(
         .untested()
         .upgradeBehind(view)
         .map(it -> UntestedPart.of("the refresh of " + view, it))
-        .ifPresent(
-            it -> loop.call(() -> new Runs(loop.env(), vault).leaveUntested(ticket.run(), it)));
+        .ifPresent(this::leaveUntested);
     return true;
   }
 
