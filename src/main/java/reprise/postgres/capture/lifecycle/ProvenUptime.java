@@ -9,7 +9,8 @@ import reprise.postgres.raw.Exchange;
 /**
  * Finds how long a server is known to have run without a crash, where its WAL was read only in
  * part. A crash ends every session, so one that got answers before and after a moment vouches for
- * it.
+ * it. Behind a pooler a session can outlive a crash, until its next probe finds another server
+ * process and ends its records. So only probed answers count.
  */
 final class ProvenUptime {
   private record Answered(long from, long to) {
@@ -35,7 +36,9 @@ final class ProvenUptime {
         || record.is(Exchange.Flag.ABANDONED)) {
       return;
     }
-    sessions.merge(record.session, new Answered(record.start, record.end), Answered::and);
+    if (record.before != null || record.after != null) {
+      sessions.merge(record.session, new Answered(record.start, record.end), Answered::and);
+    }
     if (record.xid != 0 && record.xid <= lastReadXid) {
       readUntil = Math.max(readUntil, record.start);
     }

@@ -1,0 +1,13 @@
+# A salvage ran through a crash behind a pooler
+
+**Found by** reading, as what [an earlier fix](bug-salvage-spans-a-crash-that-no-wal-shows.md) left.
+
+**How it showed.** A session in transaction mode outlived a crash, and then sent `BEGIN` and `COMMIT`. Another had read an emptied unlogged table by then, which gave `regressions`.
+
+**Cause.** Any answer vouched for the server's uptime.
+
+**Wrong guess.** The first test had that session go on with its queries, and passed. Their probe finds another server process, which ends the session's records.
+
+**Fix.** So only answers with a probe vouch.
+
+**Test.** `capture/salvage-spans-a-crash-behind-a-pooler`.
