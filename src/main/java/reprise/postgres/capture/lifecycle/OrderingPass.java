@@ -162,7 +162,8 @@ final class OrderingPass {
         new UpkeepFinder(beginning.moment(), ending.moment())
             .find(
                 Objects.requireNonNullElse(ending.altered(), List.of()),
-                new WalCommits(loop, vault, GatewayControl.rawFolder(folder))));
+                new WalCommits(loop, vault, GatewayControl.rawFolder(folder))),
+        beginning.shell().extensionSettings());
   }
 
   private List<BaseParts.Load> loads() {

@@ -82,9 +82,10 @@ public final class Ordering {
    * @param authors learns which request made which
    * @param cuts learns what slices need to know
    * @param mends whether statements in doubt are to be mended with them
+   * @param extensionSettings the names of those that the database's extensions define
    */
   public record Rows(
-      RowIndex index, Authors authors, CutIndexWriter cuts, boolean mends, UpkeepSchedule upkeep) {}
+      RowIndex index, Authors authors, CutIndexWriter cuts, boolean mends, UpkeepSchedule upkeep, List<String> extensionSettings) {}
 
   /** The event that first needs a statement. */
   private record FirstEvent(Action action, Runnable work) implements Runnable {
@@ -152,7 +153,7 @@ public final class Ordering {
             new ClockJumps(first.clock(), jumps),
             rows == null
                 ? null
-                : new Indexing(rows.authors, new CutSurvey(schema, rows.index, rows.cuts)),
+                : new Indexing(rows.authors, new CutSurvey(schema, rows.index, rows.cuts, rows.extensionSettings)),
             causeTaints::placed,
             batches);
     doubts =

@@ -93,14 +93,14 @@ public final class CutSurvey {
   /** The place of the latest statement that may have changed the schema. */
   private long redefined;
 
-  public CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index) {
+  public CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index, List<String> extensionSettings) {
     this.schema = schema;
     this.rows = rows;
     this.index = index;
     keys = rows.keys.withRedefined();
     unfollowed = new UnfollowedCode(schema.catalog());
     redefinitions = new Redefinitions(unfollowed);
-    libraries = new LibrarySettings(schema.catalog());
+    libraries = new LibrarySettings(schema.catalog(), extensionSettings);
     undecoded =
         schema.catalog().relations().stream()
             .filter(it -> it.kind().equals("r"))

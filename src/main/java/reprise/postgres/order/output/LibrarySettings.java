@@ -1,6 +1,7 @@
 package reprise.postgres.order.output;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,12 +27,16 @@ final class LibrarySettings {
   /** The errors for a value, a name or a user that a loaded library refuses. */
   private static final Set<String> REFUSALS = Set.of("22023", "42602", "42501", "55P02");
 
+  /** What the settings of the database's own extensions begin with. */
+  private final Set<String> prefixes;
+
   private final Set<String> readers;
 
   /** The views and tables whose queries or policies read one, and the views that use those. */
   private final Set<String> relations;
 
-  LibrarySettings(Catalog catalog) {
+  LibrarySettings(Catalog catalog, List<String> extensionSettings) {
+    prefixes = extensionSettings.stream().map(LibrarySettings::prefixOf).collect(Collectors.toSet());
     readers =
         catalog.routines().stream()
             .filter(it -> readsOne(it.body()))
@@ -47,8 +52,17 @@ final class LibrarySettings {
                 all.stream().filter(it -> readsOne(it.text())).map(Definition::name).toList());
   }
 
-  private static boolean readsOne(String code) {
-    return READ.matcher(code).results().anyMatch(it -> CustomSettings.isOfLibrary(it.group(1)));
+  private static String prefixOf(String setting) {
+    return setting.substring(0, setting.indexOf('.') + 1).toLowerCase(Locale.ROOT);
+  }
+
+  private boolean isOfLibrary(String name) {
+    return CustomSettings.isOfLibrary(name)
+        || (name.contains(".") && prefixes.contains(prefixOf(name)));
+  }
+
+  private boolean readsOne(String code) {
+    return READ.matcher(code).results().anyMatch(it -> isOfLibrary(it.group(1)));
   }
 
   private boolean usesRelation(Effects effects) {
@@ -71,7 +85,7 @@ final class LibrarySettings {
     }
     if (sql.is(0, "show")) {
       String name = sql.is(2, ".") ? sql.name(1) + "." + sql.name(3) : sql.name(1);
-      return CustomSettings.isOfLibrary(name);
+      return isOfLibrary(name);
     }
     if (!readers.isEmpty()
         && effects.routines().stream().anyMatch(it -> readers.contains(it.name()))) {
@@ -89,7 +103,7 @@ final class LibrarySettings {
         boolean echoes =
             sql.is(i, "set_config")
                 && argument(action, sql.inside(i + 1), 1).matches("[1-9]\\d*|on|off");
-        if (CustomSettings.isOfLibrary(name) && (refused || !echoes)) {
+        if (isOfLibrary(name) && (refused || !echoes)) {
           return true;
         }
       }
