@@ -1,9 +1,11 @@
-# A login trigger that writes makes adopt refuse every clone
+# A login trigger that writes made adopt refuse every clone
 
-**Found by** an independent model-run test of clones. It is open, and no fix was tried.
+**Found by** an independent model-run test of clones.
 
-**Cause.** `adopt` logs in to the clone, which sets the trigger off. It takes those rows for someone's edit.
+**Cause.** `adopt` logged in to the clone, which set the trigger off. It took those rows for someone's edit.
 
-**A way to fix it.** Every session of Reprise's in the clone, its template and their copies would have to start with `event_triggers = off`, which takes a superuser.
+**Fix.** A superuser's `adopt` logs in with `event_triggers = off` where a database has a login trigger. Once the clone is verified it disables those that write, as a restore does.
 
-**Test.** `clones/login-audit-refuses-a-clone`, expected to fail.
+**Left.** Nobody else may do either.
+
+**Tests.** `clones/login-audit-refuses-a-clone`. `clones/login-audit-refuses-a-clone-without-a-superuser` is expected to fail.

@@ -19,6 +19,7 @@ import reprise.runtime.Node;
  *     {@code verify-full} beyond it
  * @param rootCertificate the file that the {@code verify} modes trust, or empty for Java's roots
  * @param application what its sessions call themselves on the server
+ * @param startup the settings with which a {@link Database} logs in, as in {@code PGOPTIONS}
  */
 public record ServerUrl(
     Address address,
@@ -27,7 +28,8 @@ public record ServerUrl(
     String database,
     String sslMode,
     String rootCertificate,
-    String application) {
+    String application,
+    String startup) {
   /** How the name of each of Reprise's own sessions begins. */
   public static final String APPLICATION = "reprise";
 
@@ -85,7 +87,8 @@ public record ServerUrl(
         url.database().isEmpty() ? user : url.database(),
         sslMode,
         roots.equals("system") ? "" : roots,
-        APPLICATION);
+        APPLICATION,
+        "");
   }
 
   /** An error's own words, and what to put in the URL if TLS is its cause. */
@@ -114,11 +117,17 @@ public record ServerUrl(
   }
 
   public ServerUrl withDatabase(String name) {
-    return new ServerUrl(address, user, password, name, sslMode, rootCertificate, application);
+    return new ServerUrl(address, user, password, name, sslMode, rootCertificate, application, startup);
   }
 
   public ServerUrl withApplication(String name) {
-    return new ServerUrl(address, user, password, database, sslMode, rootCertificate, name);
+    return new ServerUrl(address, user, password, database, sslMode, rootCertificate, name, startup);
+  }
+
+  /** That takes a superuser, and version 17. */
+  public ServerUrl withoutEventTriggers() {
+    return new ServerUrl(
+        address, user, password, database, sslMode, rootCertificate, application, "-c event_triggers=off");
   }
 
   public boolean usesTls() {
@@ -136,6 +145,9 @@ public record ServerUrl(
     properties.put("sslmode", sslMode);
     properties.put("ApplicationName", application);
     properties.put("tcpKeepAlive", "true");
+    if (!startup.isEmpty()) {
+      properties.put("options", startup);
+    }
     if (rootCertificate.isEmpty() && verifies()) {
       properties.put("sslfactory", DefaultJavaSSLFactory.class.getName());
     } else if (!rootCertificate.isEmpty()) {

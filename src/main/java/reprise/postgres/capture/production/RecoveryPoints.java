@@ -10,6 +10,7 @@ import reprise.model.TableDigests;
 import reprise.postgres.changes.logical.Slot;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
+import reprise.postgres.state.advance.AccessRules;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.RecoveryPoint;
@@ -58,6 +59,7 @@ public final class RecoveryPoints {
               TableDigests.some(keyless));
     }
     SchemaOutline outline = SchemaOutline.of(production);
+    Map<String, String> access = AccessRules.hashesOf(production);
     Map<String, String> files = RecoveryPoint.filesOf(production);
     XidSignature signature = XidSignature.write(production);
     long second = CaptureBoundary.clock(production) / SECOND + 1;
@@ -80,7 +82,8 @@ public final class RecoveryPoints {
         outline,
         files,
         RecoveryLimit.rowFormsOf(production),
-        production.column(UNDECODED));
+        production.column(UNDECODED),
+        access);
   }
 
   /** Row changes would not bring a clone past a schema change. */

@@ -22,6 +22,7 @@ import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.SessionPool;
 import reprise.postgres.state.base.Archive;
+import reprise.postgres.state.base.EventTriggers;
 import reprise.postgres.state.base.NewDatabase;
 import reprise.postgres.state.base.Remotes;
 import reprise.postgres.state.base.Restore;
@@ -140,7 +141,7 @@ public final class Adoption {
     RowUse.requireAllowed(server);
     var target = new NewDatabase(server, name, beginning.shell());
     BaseState state;
-    try (var clone = new Database(target.url)) {
+    try (var clone = new Database(new CloneQuarantine(server).urlOf(name))) {
       clone.execute(WRITING);
       state =
           toppedUp(clone)
@@ -241,6 +242,7 @@ public final class Adoption {
         (counted ? unwatched.butCountedIn(clone, upgraded, point, end) : unwatched)
             .anyAfter(clone, found.genuine());
     check.requireSameFiles(history, count);
+    check.requireNoLoggedWrites();
     long position = topUp.positionAfter(count);
     List<Long> missing = topUp.missing(count, position);
 
@@ -248,6 +250,7 @@ public final class Adoption {
     clone.execute("BEGIN");
     CloneQuarantine.dropUserMappings(clone);
     var leftOut = new ArrayList<>(Remotes.cutInClone(clone, point.database(), trusted));
+    leftOut.addAll(EventTriggers.muteLogins(clone));
     clone.execute("COMMIT");
     leftOut.addAll(point.omissions());
     leftOut.addAll(CloneQuarantine.stoppedJobs(clone));

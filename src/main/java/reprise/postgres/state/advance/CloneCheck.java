@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
+import reprise.postgres.changes.wal.WalWrites;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.describe.CaptureBoundary;
@@ -43,6 +44,13 @@ record CloneCheck(Database database, RecoveryPoint point) {
       SELECT c.oid::regclass FROM pg_stat_user_tables JOIN pg_class c ON c.oid = relid
         JOIN pg_namespace n ON n.oid = relnamespace
       WHERE n_tup_ins + n_tup_upd + n_tup_del > 0 AND relpersistence = 'p' AND
+      """
+          + CloneQuarantine.LEFT_ALONE;
+
+  private static final String IN_FILES =
+      """
+      SELECT c.oid::regclass FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relfilenode::bigint = ANY (?::bigint[]) AND relkind = 'r' AND
       """
           + CloneQuarantine.LEFT_ALONE;
 
@@ -132,6 +140,11 @@ record CloneCheck(Database database, RecoveryPoint point) {
                 upgraded
                     ? ReprintedDefinitions.difference(production.catalog(), database)
                     : Optional.empty())
+        .or(
+            () ->
+                Optional.ofNullable(point.access())
+                    .filter(_ -> upgraded)
+                    .flatMap(access -> AccessRules.difference(access, database)))
         .or(() -> otherMapping(production.fingerprint()))
         .ifPresent(
             object -> {
@@ -156,9 +169,22 @@ record CloneCheck(Database database, RecoveryPoint point) {
     List<String> written = database.column(WRITTEN);
     if (!written.isEmpty()
         && database.rows(COUNTS_FROM_BEFORE, point.time().getEpochSecond()).isEmpty()) {
-      throw point.refuse("someone has written to " + TableDigests.some(written) + " in the clone");
+      throw edited(written);
     }
     return written.isEmpty();
+  }
+
+  /** A session can turn its counts off, but not the WAL. */
+  void requireNoLoggedWrites() {
+    Object files = WalWrites.sinceRecovery(database).toArray(Long[]::new);
+    List<String> written = database.column(IN_FILES, files);
+    if (!written.isEmpty()) {
+      throw edited(written);
+    }
+  }
+
+  private Failure edited(List<String> tables) {
+    return point.refuse("someone has written to " + TableDigests.some(tables) + " in the clone");
   }
 
   /**

@@ -7,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.state.base.OwnersRights;
 import reprise.postgres.state.scan.ContentDigests;
 
@@ -76,6 +77,18 @@ record CloneQuarantine(Database server) {
         AND NOT EXISTS (TABLE pg_stat_replication)
       """;
 
+  /** Only from version 17 on are there such triggers, and that column. */
+  private static final String HAS_LOGIN_TRIGGERS =
+      "SELECT FROM pg_database d WHERE datname = ? AND to_jsonb(d) ->> 'dathasloginevt' = 'true'";
+
+  /** For sessions that set off no login trigger, whose writes would look like someone's edits. */
+  ServerUrl urlOf(String database) {
+    ServerUrl url = server.url().withDatabase(database);
+    return server.isSuperuser() && !server.rows(HAS_LOGIN_TRIGGERS, database).isEmpty()
+        ? url.withoutEventTriggers()
+        : url;
+  }
+
   /** It may be repeated. */
   void impose() {
     server.pairs(ABSENT_STANDBYS).forEach((name, source) -> set(name, "", source));
@@ -83,7 +96,7 @@ record CloneQuarantine(Database server) {
     for (String name : server.column("SELECT datname FROM pg_database WHERE datallowconn")) {
       try (Database database =
           Database.ifAnswering(
-                  server.url().withDatabase(name),
+                  urlOf(name),
                   why -> LOG.warn("any jobs in the database {} may still run: {}", name, why))
               .orElse(null)) {
         if (database != null) {

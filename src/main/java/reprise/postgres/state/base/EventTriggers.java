@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import reprise.postgres.connection.Database;
 
 /** The event triggers that Reprise's own logins and schema changes would set off to some effect. */
-final class EventTriggers {
+public final class EventTriggers {
   private static final Pattern WRITES =
       Pattern.compile("(?i)\\b(insert|update|delete|merge|truncate|execute)\\b");
   private static final Pattern RAISES = Pattern.compile("(?i)\\b(raise|assert)\\b");
@@ -20,7 +20,7 @@ final class EventTriggers {
   private static final String UNMUTED =
       """
       SELECT evtname, proname, evtevent, evtenabled FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
-      WHERE evtenabled IN ('A', 'R') OR evtevent = 'login' AND evtenabled = 'O'
+      WHERE (evtenabled IN ('A', 'R') OR evtevent = 'login' AND evtenabled = 'O')
       """;
 
   private EventTriggers() {}
@@ -31,8 +31,18 @@ final class EventTriggers {
    * origin. Returns, in words, what that leaves out.
    */
   static List<String> mute(Database database) {
+    return mute(database, UNMUTED);
+  }
+
+  /** As {@link #mute}, for those on logins that the user may alter. */
+  public static List<String> muteLogins(Database database) {
+    return mute(
+        database, UNMUTED + " AND evtevent = 'login' AND pg_has_role(evtowner, 'USAGE')");
+  }
+
+  private static List<String> mute(Database database, String query) {
     var leftOut = new ArrayList<String>();
-    List<List<String>> triggers = database.rows(UNMUTED);
+    List<List<String>> triggers = database.rows(query);
     if (triggers.isEmpty()) {
       return leftOut;
     }

@@ -3,6 +3,7 @@ package reprise.postgres.state.describe;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Basis;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
@@ -19,6 +20,7 @@ import reprise.postgres.state.scan.ContentDigests;
  * @param files as {@link #filesOf} gave them before the signature
  * @param rowForms see {@link RecoveryLimit#rowFormsOf}
  * @param omissions what may have changed up to the first snapshot with no row change, in words
+ * @param access hashes of its owners, rights and rules, or null before format 12
  */
 public record RecoveryPoint(
     String database,
@@ -28,7 +30,8 @@ public record RecoveryPoint(
     SchemaOutline outline,
     Map<String, String> files,
     Map<String, String> rowForms,
-    List<String> omissions) {
+    List<String> omissions,
+    @Nullable Map<String, String> access) {
 
   /** The file of each logged table, which a TRUNCATE replaces. */
   public static Map<String, String> filesOf(Database database) {

@@ -1,0 +1,11 @@
+# A change to a clone's rights went unnoticed if pg_upgrade came before adopt
+
+**Found by** reading, as what [an earlier fix](bug-upgraded-clones-rights.md) left.
+
+**How it showed.** Someone revoked a right in a clone, which was upgraded and then adopted.
+
+**Cause.** Only the catalog's row versions showed such a change, and an upgrade writes them all anew.
+
+**Fix.** A start with `--no-copy` keeps a hash of each object's owner, rights and rules, in the form that `adopt` already kept for later upgrades.
+
+**Test.** `clones/rights-change-before-an-upgrade`.
