@@ -117,17 +117,26 @@ public record ServerUrl(
   }
 
   public ServerUrl withDatabase(String name) {
-    return new ServerUrl(address, user, password, name, sslMode, rootCertificate, application, startup);
+    return new ServerUrl(
+        address, user, password, name, sslMode, rootCertificate, application, startup);
   }
 
   public ServerUrl withApplication(String name) {
-    return new ServerUrl(address, user, password, database, sslMode, rootCertificate, name, startup);
+    return new ServerUrl(
+        address, user, password, database, sslMode, rootCertificate, name, startup);
   }
 
   /** That takes a superuser, and version 17. */
   public ServerUrl withoutEventTriggers() {
     return new ServerUrl(
-        address, user, password, database, sslMode, rootCertificate, application, "-c event_triggers=off");
+        address,
+        user,
+        password,
+        database,
+        sslMode,
+        rootCertificate,
+        application,
+        "-c event_triggers=off");
   }
 
   public boolean usesTls() {

@@ -85,7 +85,12 @@ public final class Ordering {
    * @param extensionSettings the names of those that the database's extensions define
    */
   public record Rows(
-      RowIndex index, Authors authors, CutIndexWriter cuts, boolean mends, UpkeepSchedule upkeep, List<String> extensionSettings) {}
+      RowIndex index,
+      Authors authors,
+      CutIndexWriter cuts,
+      boolean mends,
+      UpkeepSchedule upkeep,
+      List<String> extensionSettings) {}
 
   /** The event that first needs a statement. */
   private record FirstEvent(Action action, Runnable work) implements Runnable {
@@ -153,7 +158,9 @@ public final class Ordering {
             new ClockJumps(first.clock(), jumps),
             rows == null
                 ? null
-                : new Indexing(rows.authors, new CutSurvey(schema, rows.index, rows.cuts, rows.extensionSettings)),
+                : new Indexing(
+                    rows.authors,
+                    new CutSurvey(schema, rows.index, rows.cuts, rows.extensionSettings)),
             causeTaints::placed,
             batches);
     doubts =

@@ -93,7 +93,8 @@ public final class CutSurvey {
   /** The place of the latest statement that may have changed the schema. */
   private long redefined;
 
-  public CutSurvey(Schema schema, RowIndex rows, CutIndexWriter index, List<String> extensionSettings) {
+  public CutSurvey(
+      Schema schema, RowIndex rows, CutIndexWriter index, List<String> extensionSettings) {
     this.schema = schema;
     this.rows = rows;
     this.index = index;

@@ -36,7 +36,8 @@ final class LibrarySettings {
   private final Set<String> relations;
 
   LibrarySettings(Catalog catalog, List<String> extensionSettings) {
-    prefixes = extensionSettings.stream().map(LibrarySettings::prefixOf).collect(Collectors.toSet());
+    prefixes =
+        extensionSettings.stream().map(LibrarySettings::prefixOf).collect(Collectors.toSet());
     readers =
         catalog.routines().stream()
             .filter(it -> readsOne(it.body()))

@@ -4,12 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.connection.Database;
 import reprise.postgres.sql.text.DatabaseName;
 import reprise.postgres.sql.text.Repeatable;
+import reprise.postgres.state.describe.NameResolution;
 
 /** Makes the test database's defaults give back captured values. */
 public final class ColumnDefaults {
@@ -40,10 +42,12 @@ public final class ColumnDefaults {
     this.replaced = replaced;
   }
 
-  void install() {
+  void install(NameResolution resolution) {
     var identities =
         Set.copyOf(
             database.rows("SELECT attrelid, attname FROM pg_attribute WHERE attidentity <> ''"));
+    Map<String, String> defaults =
+        database.pairs("SELECT adrelid || ' ' || adnum, oid FROM pg_attrdef");
     for (Catalog.Relation table : test.catalog().relations()) {
       for (Catalog.Column column : table.columns()) {
         if (column.derived()
@@ -52,11 +56,15 @@ public final class ColumnDefaults {
             || identities.contains(List.of("" + table.oid(), column.name()))) {
           continue;
         }
-        String fill = standIn(table, column);
+        long oid = Long.parseLong(defaults.getOrDefault(table.oid() + " " + column.number(), "0"));
+        String fill = standIn(table, column, it -> baseType(it, resolution, oid));
         if (!fill.equals(column.fill())) {
-          database.execute(
-              "ALTER TABLE ONLY %s ALTER %s SET DEFAULT %s"
-                  .formatted(table.qualified(), Database.quote(column.name()), fill));
+          resolution
+              .defining(
+                  oid,
+                  "ALTER TABLE ONLY %s ALTER %s SET DEFAULT %s"
+                      .formatted(table.qualified(), Database.quote(column.name()), fill))
+              .forEach(database::execute);
         }
       }
     }
@@ -65,7 +73,8 @@ public final class ColumnDefaults {
   /**
    * A made-up value is still computed, so that its errors and its cost show, unless it cannot be.
    */
-  private String standIn(Catalog.Relation table, Catalog.Column column) {
+  private String standIn(
+      Catalog.Relation table, Catalog.Column column, UnaryOperator<String> baseType) {
     String fill = Repeatable.rewrite(column.fill(), name);
     boolean cutOff =
         test.isCutOff(column.fill())
@@ -75,7 +84,7 @@ public final class ColumnDefaults {
     if (!test.isVolatile(column.fill()) && !(cutOff && production.isVolatile(column.fill()))) {
       return fill;
     }
-    String type = typeToGive(table, column, fill);
+    String type = typeToGive(table, column, fill, baseType);
     String given =
         "%s('%d'::oid, %s)".formatted(TAKE, owner(table), Database.literal(column.name()));
     // The argument's name tells a later change of the column's type that this cast is not the
@@ -90,25 +99,29 @@ public final class ColumnDefaults {
    * The expression's own type, which is what a later change of the column's type casts from, if the
    * column's values can be read as that. Otherwise the column's.
    */
-  private String typeToGive(Catalog.Relation table, Catalog.Column column, String fill) {
+  private String typeToGive(
+      Catalog.Relation table, Catalog.Column column, String fill, UnaryOperator<String> baseType) {
     String declared =
         database.text(
             "SELECT format_type(atttypid, -1) FROM pg_attribute WHERE attrelid = ? AND attnum = ?",
             table.oid(),
             column.number());
-    String own = types.computeIfAbsent(fill, this::baseType);
-    String stored = types.computeIfAbsent("NULL::" + declared, this::baseType);
+    String own = types.computeIfAbsent(fill, baseType);
+    String stored = types.computeIfAbsent("NULL::" + declared, baseType);
     return own.equals(stored) || READABLE.matcher(stored + " as " + own).matches() ? own : declared;
   }
 
-  /** The expression does not run. */
-  private String baseType(String expression) {
+  /** The expression, which is of the default with that OID, does not run. */
+  private String baseType(String expression, NameResolution resolution, long oid) {
     database.execute(
         "CREATE OR REPLACE FUNCTION reprise.type_of_default() RETURNS text LANGUAGE sql AS "
             + Database.literal(
-                "SELECT format_type(pg_typeof(CASE WHEN false THEN %s END), -1)"
+                "SELECT pg_catalog.pg_typeof(CASE WHEN false THEN %s END)::oid::text"
                     .formatted(expression)));
-    return database.text("SELECT reprise.type_of_default()");
+    resolution.before(oid).forEach(database::execute);
+    String type = database.text("SELECT reprise.type_of_default()");
+    resolution.after(oid).forEach(database::execute);
+    return database.text("SELECT format_type(?::oid, -1)", type);
   }
 
   /**

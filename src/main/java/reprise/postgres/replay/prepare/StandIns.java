@@ -10,7 +10,7 @@ import reprise.postgres.sql.text.DatabaseName;
 import reprise.postgres.sql.text.Repeatable;
 import reprise.postgres.state.base.LiftedChecks;
 import reprise.postgres.state.base.RestoredCode;
-import reprise.postgres.state.describe.HiddenOperators;
+import reprise.postgres.state.describe.NameResolution;
 
 /**
  * Makes a restored database's own code take clocks and generated values from the replay. It runs
@@ -49,12 +49,12 @@ public final class StandIns {
 
   private final Database database;
   private final DatabaseName name;
-  private final HiddenOperators operators;
+  private final NameResolution resolution;
 
   private StandIns(Database database) {
     this.database = database;
     name = nameOf(database);
-    operators = HiddenOperators.of(database);
+    resolution = NameResolution.of(database);
   }
 
   public static DatabaseName nameOf(Database database) {
@@ -99,8 +99,8 @@ public final class StandIns {
         Database.script(StandIns.class, "stand-ins.sql")
             .replace("{setter}", standIns.name.setter()));
     Fences.install(database);
-    defaults.install();
-    Identities.convert(database, replaced);
+    defaults.install(standIns.resolution);
+    Identities.convert(database, replaced, standIns.resolution);
     database.execute(NOTE_IDENTITIES);
     standIns.commands();
     standIns.domains();
@@ -186,7 +186,7 @@ public final class StandIns {
       String definition = row.getLast();
       String rewritten = Repeatable.rewrite(definition, name);
       if (!rewritten.equals(definition)) {
-        database.execute(operators.defining(Long.parseLong(row.getFirst()), rewritten));
+        resolution.defining(Long.parseLong(row.getFirst()), rewritten).forEach(database::execute);
       }
     }
   }

@@ -15,7 +15,8 @@ import reprise.postgres.state.describe.SchemaOutline;
 record UpgradedClone(SchemaOutline outline, Catalog catalog, @Nullable Set<String> access) {
   /** The commands that keep them in the clone. */
   static String keeping(Database clone) {
-    var now = new UpgradedClone(SchemaOutline.of(clone), Catalog.read(clone), AccessRules.of(clone));
+    var now =
+        new UpgradedClone(SchemaOutline.of(clone), Catalog.read(clone), AccessRules.of(clone));
     return """
     CREATE TABLE IF NOT EXISTS reprise.base_outline (definitions text);
     TRUNCATE reprise.base_outline; INSERT INTO reprise.base_outline VALUES (%s);
@@ -33,5 +34,4 @@ record UpgradedClone(SchemaOutline outline, Catalog catalog, @Nullable Set<Strin
         || ReprintedDefinitions.difference(kept.catalog, clone).isPresent()
         || (kept.access != null && !kept.access.equals(AccessRules.of(clone)));
   }
-
 }

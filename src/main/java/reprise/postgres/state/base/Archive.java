@@ -1,6 +1,5 @@
 package reprise.postgres.state.base;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -90,22 +89,6 @@ public record Archive(int count, IntFunction<byte[]> parts) {
   /** Some parts of a whole base, by their numbers there. Its first is not in any archive. */
   Archive select(List<Integer> numbers) {
     return new Archive(numbers.size(), part -> parts.apply(numbers.get(part) - 1));
-  }
-
-  /** The same dump, whose restore keeps the search path that its session begins with. */
-  Archive keepingThePath() {
-    return new Archive(
-        count, part -> part > 0 ? parts.apply(part) : keepingThePath(parts.apply(0)));
-  }
-
-  /** The command is among the dump's first entries, and its length is stored. */
-  private static byte[] keepingThePath(byte[] first) {
-    String emptying = "SELECT pg_catalog.set_config('search_path', '', false);";
-    String padded =
-        "RESET search_path;".concat(" ".repeat(emptying.length())).substring(0, emptying.length());
-    return new String(first, ISO_8859_1)
-        .replaceFirst(Pattern.quote(emptying), padded)
-        .getBytes(ISO_8859_1);
   }
 
   /** Fetches each part as it is needed. */

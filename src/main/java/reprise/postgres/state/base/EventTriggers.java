@@ -36,8 +36,7 @@ public final class EventTriggers {
 
   /** As {@link #mute}, for those on logins that the user may alter. */
   public static List<String> muteLogins(Database database) {
-    return mute(
-        database, UNMUTED + " AND evtevent = 'login' AND pg_has_role(evtowner, 'USAGE')");
+    return mute(database, UNMUTED + " AND evtevent = 'login' AND pg_has_role(evtowner, 'USAGE')");
   }
 
   private static List<String> mute(Database database, String query) {

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
-import reprise.postgres.state.describe.HiddenOperators;
+import reprise.postgres.state.describe.NameResolution;
 import reprise.postgres.state.scan.SearchPaths;
 
 /** CHECK constraints that have been dropped for a while. */
@@ -47,13 +47,13 @@ public final class LiftedChecks {
       long oid) {}
 
   private final Database database;
-  private final HiddenOperators operators;
+  private final NameResolution names;
   private final List<Check> lifted = new ArrayList<>();
 
   /** An heir's own copy of a check can go only once its parent's has. */
   private LiftedChecks(Database database, String query, Predicate<String> definitions) {
     this.database = database;
-    operators = HiddenOperators.of(database);
+    names = NameResolution.of(database);
     for (int before = -1; before < lifted.size(); ) {
       before = lifted.size();
       for (List<String> row : database.rows(query)) {
@@ -135,7 +135,7 @@ public final class LiftedChecks {
       String add =
           "%s ADD CONSTRAINT %s %s NOT VALID; %s"
               .formatted(check.alter, check.name, rewrite.apply(check.definition), check.comment);
-      database.execute(operators.defining(check.oid, add));
+      database.execute(String.join("; ", names.defining(check.oid, add)));
     }
   }
 

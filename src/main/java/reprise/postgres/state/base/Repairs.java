@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
@@ -22,6 +23,12 @@ final class Repairs {
       """
       SELECT FROM pg_proc WHERE oid = to_regprocedure(?)
         AND (hashtext(prosrc) = ?::int OR oid IN (SELECT to_regprocedure(routine) FROM reprise.cut_off))
+      """;
+
+  private static final String ROUTINES =
+      """
+      SELECT oid::regprocedure, hashtext(prosrc)::text FROM pg_proc WHERE oid >= 16384
+      UNION ALL SELECT to_regprocedure(routine), 'cut off' FROM reprise.cut_off
       """;
 
   private final Database database;
@@ -133,8 +140,35 @@ final class Repairs {
   List<String> otherBodies() {
     return routinesOfTheSameVersions().stream()
         .filter(it -> database.rows(SAME_BODY, it.routine(), it.body()).isEmpty())
-        .map(it -> "the routine " + it.routine())
+        .map(Repairs::inWords)
         .toList();
+  }
+
+  /**
+   * In words, the routines that a site has added to an extension or replaced there, and that the
+   * restore's version of it lacks or has otherwise.
+   */
+  List<String> lostFromOtherVersions() {
+    if (wanted.sitesRoutines().isEmpty()) {
+      return List.of();
+    }
+    List<String> extensions = DatabaseProperties.extensionsOf(database);
+    Set<String> sites = Set.copyOf(wanted.sitesRoutines());
+    // A signature may have a type that this version lacks, so none is parsed.
+    database.execute("SET quote_all_identifiers = on");
+    Set<List<String>> present = Set.copyOf(database.rows(ROUTINES));
+    database.execute("SET quote_all_identifiers = off");
+    return wanted.extensionRoutines().stream()
+        .filter(it -> sites.contains(it.routine()) && !extensions.contains(it.extension()))
+        .filter(it -> !it.extension().startsWith(CronTables.EXTENSION + " "))
+        .filter(it -> !present.contains(List.of(it.routine(), it.body())))
+        .filter(it -> !present.contains(List.of(it.routine(), "cut off")))
+        .map(Repairs::inWords)
+        .toList();
+  }
+
+  private static String inWords(Supplement.ExtensionRoutine it) {
+    return "the routine " + it.routine().replaceAll("\"(\\w+)\"", "$1");
   }
 
   /** Another version of an extension is a change under test. */

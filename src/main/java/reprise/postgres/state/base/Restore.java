@@ -2,7 +2,6 @@ package reprise.postgres.state.base;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +25,7 @@ import reprise.postgres.state.describe.BaseParts;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.DatabaseProperties;
 import reprise.postgres.state.describe.Fingerprint;
+import reprise.postgres.state.describe.NameResolution;
 import reprise.postgres.state.describe.PublicSchema;
 import reprise.postgres.state.scan.SearchPaths;
 
@@ -76,6 +76,9 @@ public final class Restore {
   /** Whether the capture has put in doubt the requests that call such code by its name. */
   private final boolean doubtsImmutableCode;
 
+  /** The schema's dump, as it is restored. */
+  private Archive amended;
+
   private boolean hasRows;
   private volatile boolean lacksExtension;
   private boolean isRepeatable = true;
@@ -91,6 +94,7 @@ public final class Restore {
     parts =
         Objects.requireNonNullElseGet(beginning.parts(), () -> BaseParts.ofOneDump(base.count()));
     archive = base.select(parts.schema());
+    amended = archive;
     url = target.url;
     properties = beginning.shell();
     production = beginning.moment().catalog();
@@ -132,7 +136,7 @@ public final class Restore {
     target.create();
     try (var database = target.open()) {
       target.requireDecidingSettings();
-      Archive.Listing listing = archive.list(url);
+      Archive.Listing listing = listAndAmend();
       Objects.requireNonNullElse(
               properties.publicSchema(), PublicSchema.assumedBy(listing.dumper()))
           .applyTo(database);
@@ -179,6 +183,17 @@ public final class Restore {
     }
   }
 
+  private Archive.Listing listAndAmend() {
+    Archive.Listing listing = archive.list(url);
+    amended =
+        AmendedArchive.of(
+            archive,
+            listing.entries().stream().filter(it -> !it.is(DATA)).toList(),
+            new NameResolution(parts.supplement().operators(), parts.supplement().overloads()),
+            server);
+    return listing;
+  }
+
   /** In words, the first few objects that are not as on production. */
   private List<String> differences(Database database, Repairs repairs) {
     if (fingerprint == null) {
@@ -191,6 +206,8 @@ public final class Restore {
     if (fingerprint.version() != database.number("SHOW server_version_num") / 10_000) {
       all.addAll(repairs.otherBodies());
     }
+    all.addAll(repairs.lostFromOtherVersions());
+    all.addAll(parts.supplement().overloads().differencesIn(database));
     var named = new ArrayList<>(all.stream().limit(MOST_NAMED).toList());
     if (all.size() > MOST_NAMED) {
       named.add(all.size() - MOST_NAMED + " more objects");
@@ -203,7 +220,7 @@ public final class Restore {
   public void rehearse() {
     target.create();
     try (var database = target.open()) {
-      var entries = new ArrayList<>(archive.list(url).entries());
+      var entries = new ArrayList<>(listAndAmend().entries());
       boolean detached =
           only(entries, "TABLE ATTACH").size() > MOST_REHEARSED_PARTITIONS
               && entries.removeIf(it -> it.is("(TABLE|INDEX) ATTACH"));
@@ -427,7 +444,11 @@ public final class Restore {
     }
   }
 
+  /** An earlier run that was clean would vouch for what only this restore lacks. */
   private void leaveOut(TocEntry entry, RestoreErrors.Problem problem) {
+    if (problem.isFault()) {
+      throw Failure.failed(entry.description() + " could not be restored: " + problem.reason());
+    }
     LOG.warn("{} is left out: {}", entry.description(), problem.reason());
     leftOut.add(entry.description());
     isRepeatable = false;
@@ -442,27 +463,7 @@ public final class Restore {
       List<String> sections,
       Predicate<TocEntry> mayFail,
       String... settings) {
-    var problems = new LinkedHashMap<TocEntry, RestoreErrors.Problem>();
-    for (int from = 0, to = 0; from < entries.size(); from = to) {
-      Optional<String> path = pathOf(entries.get(from));
-      while (to < entries.size() && pathOf(entries.get(to)).equals(path)) {
-        to++;
-      }
-      var session = new ArrayList<>(List.of(settings));
-      path.ifPresent(it -> session.add("-c search_path=" + it.replaceAll("[\\\\\\s]", "\\\\$0")));
-      problems.putAll(
-          restore(
-              path.isEmpty() ? archive : archive.keepingThePath(),
-              entries.subList(from, to),
-              sections,
-              mayFail,
-              session.toArray(String[]::new)));
-    }
-    return problems;
-  }
-
-  private Optional<String> pathOf(TocEntry entry) {
-    return entry.is(DATA) ? Optional.empty() : parts.supplement().operators().pathOf(entry.oid());
+    return restore(amended, entries, sections, mayFail, settings);
   }
 
   private Map<TocEntry, RestoreErrors.Problem> restore(

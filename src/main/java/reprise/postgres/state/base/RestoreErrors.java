@@ -18,9 +18,10 @@ final class RestoreErrors {
   private static final Pattern WITHOUT_VALUES =
       Pattern.compile(
           "could not create (unique index|exclusion constraint) \"[^\"]*\"$|violates [a-z"
-              + " -]*constraint( \"[^\"]*\")?$|No space left on device|out of memory|permission"
-              + " denied|must be (superuser|owner of|member of role)|server closed the"
-              + " connection|terminating connection|(?<remote>has no handler|"
+              + " -]*constraint( \"[^\"]*\")?$|permission denied|must be (superuser|owner of|member"
+              + " of role)|(?<fault>No space left on device|Disk quota exceeded|Input/output"
+              + " error|out of memory|canceling statement due to user request|server closed the"
+              + " connection|terminating connection)|(?<remote>has no handler|"
               + Remotes.CUT_OFF
               + ")");
 
@@ -39,8 +40,9 @@ final class RestoreErrors {
    * Why an entry was not restored.
    *
    * @param needsAnotherServer whether it met a foreign table or a function that is cut off
+   * @param isFault whether it met a passing fault of the server
    */
-  record Problem(String reason, boolean needsAnotherServer) {}
+  record Problem(String reason, boolean needsAnotherServer, boolean isFault) {}
 
   /** The entries that failed for lack of a right, with their reasons. */
   final Map<TocEntry, String> denied = new LinkedHashMap<>();
@@ -83,7 +85,7 @@ final class RestoreErrors {
     }
     String reason = shown(line.substring(ERROR.length()));
     if (current != null && mayFail.test(current)) {
-      failed.putIfAbsent(current, new Problem(reason, needsAnotherServer(line)));
+      failed.putIfAbsent(current, new Problem(reason, has(line, "remote"), has(line, "fault")));
     } else if (current != null && (denied.containsKey(current) || isDenied(current, line))) {
       lacksExtension |= current.is("EXTENSION");
       denied.putIfAbsent(current, reason);
@@ -100,9 +102,9 @@ final class RestoreErrors {
         || (lacksExtension && entry.is("ACL|COMMENT") && MISSING.matcher(line).find());
   }
 
-  private static boolean needsAnotherServer(String line) {
+  private static boolean has(String line, String group) {
     Matcher known = WITHOUT_VALUES.matcher(line);
-    return known.find() && known.group("remote") != null;
+    return known.find() && known.group(group) != null;
   }
 
   /** The entries that were allowed to fail and did, with their reasons. Fails if any other did. */

@@ -21,6 +21,11 @@ record TocEntry(String line) {
     return line.substring(0, line.indexOf(';'));
   }
 
+  /** Its number, and its catalog's and its own OID. */
+  String key() {
+    return line.substring(0, line.length() - description().length() - 1);
+  }
+
   /** The object's OID on production. */
   long oid() {
     return Long.parseLong(line.split(" ", 4)[2]);

@@ -35,11 +35,4 @@ public record HiddenOperators(Map<Long, String> schemas) {
   public boolean areLostIn(long oid) {
     return schemas.containsKey(oid) && pathOf(oid).isEmpty();
   }
-
-  /** The commands that define an object again, in one of Reprise's own sessions. */
-  public String defining(long oid, String commands) {
-    return pathOf(oid)
-        .map(it -> "SET search_path = %s; %s; SET search_path = pg_catalog".formatted(it, commands))
-        .orElse(commands);
-  }
 }

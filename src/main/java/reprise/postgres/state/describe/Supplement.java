@@ -19,6 +19,9 @@ import reprise.postgres.sql.text.PasswordMask;
  * @param operators none before format 11
  * @param extensionRoutines those that a site may have edited or added. There are none before format
  *     11.
+ * @param sitesRoutines those of them that were replaced or added after their extension's last
+ *     script. There are none before format 12.
+ * @param overloads none before format 12
  */
 public record Supplement(
     List<Extension> extensions,
@@ -28,7 +31,9 @@ public record Supplement(
     Map<String, String> keyNames,
     List<InvalidIndex> invalidIndexes,
     HiddenOperators operators,
-    List<ExtensionRoutine> extensionRoutines) {
+    List<ExtensionRoutine> extensionRoutines,
+    List<String> sitesRoutines,
+    Overloads overloads) {
   public static final Supplement NONE =
       new Supplement(
           List.of(),
@@ -38,11 +43,15 @@ public record Supplement(
           Map.of(),
           List.of(),
           HiddenOperators.NONE,
-          List.of());
+          List.of(),
+          List.of(),
+          Overloads.NONE);
 
   public Supplement {
     operators = Objects.requireNonNullElse(operators, HiddenOperators.NONE);
     extensionRoutines = Objects.requireNonNullElse(extensionRoutines, List.of());
+    sitesRoutines = Objects.requireNonNullElse(sitesRoutines, List.of());
+    overloads = Objects.requireNonNullElse(overloads, Overloads.NONE);
   }
 
   /**
@@ -121,6 +130,22 @@ public record Supplement(
       WHERE deptype = 'e' AND e.oid >= 16384 AND prokind IN ('f', 'p') AND (proconfig IS NOT NULL OR NOT (p.xmin = d.xmin AND d.xmin = e.xmin))
       """;
 
+  /**
+   * Replacing a routine writes its dependencies anew, which a grant or a new owner does not.
+   * pg_upgrade adds every member after its extension. So a late one is the site's only if most are
+   * not late, or if it was not made in the transaction that added it.
+   */
+  private static final String SITES_ROUTINES =
+      """
+      WITH members AS (
+        SELECT classid, objid, d.xmin AS added, e.xmin AS scripted,
+          avg((age(d.xmin) < age(e.xmin))::int) OVER (PARTITION BY e.oid) AS late
+        FROM pg_depend d JOIN pg_extension e ON e.oid = refobjid WHERE deptype = 'e' AND e.oid >= 16384)
+      SELECT DISTINCT objid::regprocedure FROM members JOIN pg_depend written USING (classid, objid)
+      WHERE classid = 'pg_proc'::regclass AND deptype = 'n'
+        AND least(age(written.xmin), age(added)) < age(scripted) AND (late <= 0.5 OR NOT written.xmin = added)
+      """;
+
   /** Names are quoted in full, since another version has other keywords. */
   public static Supplement of(Database database) {
     database.execute("SET quote_all_identifiers = on");
@@ -149,7 +174,9 @@ public record Supplement(
             database.rows(EXTENSION_ROUTINES).stream()
                 .filter(it -> !PasswordMask.areIn(it.get(2)))
                 .map(it -> new ExtensionRoutine(it.get(0), it.get(1), it.get(2), it.get(3)))
-                .toList());
+                .toList(),
+            database.column(SITES_ROUTINES),
+            Overloads.of(database));
     database.execute("SET quote_all_identifiers = off");
     return supplement;
   }

@@ -64,9 +64,9 @@ DECLARE
   granted text;
 BEGIN
   SELECT string_agg(alter_column || ' DROP DEFAULT;', ''),
-    string_agg(alter_column || ' SET DEFAULT ' || fill || ';', '') FILTER (WHERE NOT is_identity)
+    string_agg(reprise.defining(adrelid, alter_column || ' SET DEFAULT ' || fill || ';'), '') FILTER (WHERE NOT is_identity)
   INTO before, after
-  FROM (SELECT DISTINCT format('ALTER TABLE ONLY %s ALTER %I', adrelid::regclass, attname) AS alter_column,
+  FROM (SELECT DISTINCT format('ALTER TABLE ONLY %s ALTER %I', adrelid::regclass, attname) AS alter_column, adrelid,
       pg_get_expr(adbin, adrelid) AS fill, (attname, seq) IN (SELECT * FROM reprise.converted(adrelid)) AS is_identity
     FROM pg_depend JOIN pg_attrdef d ON d.oid = objid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
     WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = seq) AS sharers;
@@ -74,7 +74,7 @@ BEGIN
       SELECT 'SELECT ' || coalesce(string_agg(format('NULL::%s %s AS %I', format_type(atttypid, atttypmod),
         'COLLATE ' || nullif(attcollation, 0)::regcollation, attname), ', ' ORDER BY attnum), '')
       FROM pg_attribute WHERE attrelid = v.oid) || ';', '')),
-    concat(after, string_agg(head || pg_get_viewdef(v.oid), ''))
+    concat(after, string_agg(reprise.defining(v.oid, head || pg_get_viewdef(v.oid)), ''))
   INTO before, after
   FROM pg_class v, format('CREATE OR REPLACE VIEW %s %s AS ', v.oid::regclass, 'WITH (' || array_to_string(reloptions, ',') || ')') AS head
   WHERE relkind = 'v' AND v.oid IN (SELECT ev_class FROM pg_rewrite r JOIN pg_depend ON classid = r.tableoid AND objid = r.oid
@@ -82,13 +82,13 @@ BEGIN
   SELECT concat(before, string_agg(emptied || ';', '')), concat(after, string_agg(whole || ';', '')) INTO before, after FROM (
     SELECT format('CREATE OR REPLACE RULE %I AS ON %s TO %s DO NOTHING', rulename,
         (ARRAY['SELECT', 'UPDATE', 'INSERT', 'DELETE'])[ev_type::text::int], ev_class::regclass),
-      regexp_replace(pg_get_ruledef(r.oid), '^CREATE', 'CREATE OR REPLACE')
+      reprise.defining(r.oid, regexp_replace(pg_get_ruledef(r.oid), '^CREATE', 'CREATE OR REPLACE'))
     FROM pg_depend JOIN pg_rewrite r ON classid = r.tableoid AND objid = r.oid
     WHERE refclassid = 'pg_class'::regclass AND refobjid = seq AND ev_type <> '1'
     UNION
     SELECT format('CREATE OR REPLACE %s %s.%I(%s) %s LANGUAGE sql AS %L', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END,
         pronamespace::regnamespace, proname, pg_get_function_arguments(p.oid), 'RETURNS ' || pg_get_function_result(p.oid), ''),
-      pg_get_functiondef(p.oid)
+      reprise.defining(p.oid, pg_get_functiondef(p.oid) || ';')
     FROM pg_depend JOIN pg_proc p ON classid = p.tableoid AND objid = p.oid
     WHERE refclassid = 'pg_class'::regclass AND refobjid = seq) AS users (emptied, whole);
   EXECUTE format('SELECT format(%L, $1, last_value, is_called) FROM %s', 'SELECT setval(%L, %s, %L)', seq)

@@ -41,6 +41,15 @@ SELECT format('ALTER DOMAIN %s DROP DEFAULT', heir), '' FROM (
     SELECT oid FROM pg_type WHERE typdefault IS NOT NULL UNION SELECT oid FROM heirs JOIN pg_type ON typbasetype = heir)
   SELECT heir::regtype FROM heirs JOIN pg_type ON oid = heir WHERE typdefault IS NULL) AS it
 UNION ALL
+-- A dump gives an heir without its ancestor's default a null one, which hides that of its domain.
+SELECT format('ALTER TABLE ONLY %s ALTER %I DROP DEFAULT', relation::regclass, name), '' FROM (
+  WITH RECURSIVE heirs (relation, name) AS (
+    SELECT attrelid, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid
+    WHERE relhassubclass AND atthasdef AND attgenerated = '' AND typtype = 'd'
+    UNION SELECT inhrelid, name FROM heirs JOIN pg_inherits ON inhparent = relation)
+  SELECT relation, name FROM heirs JOIN pg_attribute ON (attrelid, attname) = (relation, name) JOIN pg_class c ON c.oid = relation
+  WHERE NOT atthasdef AND relpersistence <> 't') AS it
+UNION ALL
 -- The last releases of pg_dump 13 and 14 omit the grants on an identity's sequence if its table has none.
 SELECT format('GRANT %s ON SEQUENCE %s TO %s%s', privilege_type, s.oid::regclass, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
   CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), ''
