@@ -81,9 +81,21 @@ public final class Database implements AutoCloseable {
   private final @Nullable LinkWatch watch;
 
   public Database(ServerUrl url) {
+    this(url, Map.of());
+  }
+
+  /** A replication connection that runs SQL. It takes one of {@code max_wal_senders}. */
+  public static Database asWalSender(ServerUrl url) {
+    return new Database(
+        url,
+        Map.of("replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "13"));
+  }
+
+  private Database(ServerUrl url, Map<String, String> options) {
     this.url = url;
     String target = targetOf(url);
     Properties properties = url.driverProperties();
+    properties.putAll(options);
     // An error's detail may quote a row.
     properties.put("logServerErrorDetail", "false");
     var waits = new WatchedSockets.Waits(url.isOfACapture());

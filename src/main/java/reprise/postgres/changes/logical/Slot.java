@@ -52,6 +52,9 @@ public final class Slot {
   private static final Duration TO_CATCH_UP = Duration.ofMinutes(10);
   private static final String SILENCE = "30s";
 
+  /** A smart shutdown waits this long for a gateway that stands still. */
+  private static final String BETWEEN_LOOKS = "10s";
+
   /** A server that shuts down waits this long for a gateway that stands still. */
   static final Duration FOR_A_REPLY = Duration.ofSeconds(6);
 
@@ -310,7 +313,7 @@ public final class Slot {
   private RowLog.Seal read(SlotCatalog server, Subscription stream, RowKeys keys) {
     Database database = server.database();
     int guardProcess = server.guard();
-    server.endIfIdleFor(SILENCE);
+    server.endIfIdleFor(BETWEEN_LOOKS);
     while (!sealing && !stream.ended.isDone()) {
       look(server, stream, guardProcess);
       requireCapture();

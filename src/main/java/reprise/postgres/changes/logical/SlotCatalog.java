@@ -22,6 +22,17 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
         WHERE NOT slot_name ^@ '%s' AND slot_name !~ '^pg_basebackup_')
       """;
 
+  /**
+   * Beside the slot's and the guard's, two senders stay for a backup and two for standbys that come
+   * later. Before 14.2, a sender takes only some SQL.
+   */
+  private static final String GUARD_IS_A_SENDER =
+      """
+      SELECT NOT has_function_privilege('pg_read_binary_file(text, bigint, bigint)', 'EXECUTE')
+        AND current_setting('server_version_num')::int >= 140002
+        AND current_setting('max_wal_senders')::int >= 5 + (SELECT count(*) FROM pg_stat_replication)
+      """;
+
   private static final Duration FOR_THE_GUARD = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(10);
 
@@ -34,7 +45,17 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
         .formatted(UUID.nameUUIDFromBytes(folder.getBytes(UTF_8)).getLeastSignificantBits());
   }
 
-  ServerUrl guardUrl() {
+  /**
+   * Call it once the slot's sender has logged in. A smart shutdown waits for no WAL sender, so a
+   * guard that cannot see one coming runs in that.
+   */
+  Database connectGuard() {
+    return database.text(GUARD_IS_A_SENDER).equals("t")
+        ? Database.asWalSender(guardUrl())
+        : new Database(guardUrl());
+  }
+
+  private ServerUrl guardUrl() {
     return database.url().withApplication(database.url().application() + " guard");
   }
 

@@ -28,7 +28,7 @@ final class SlotGuard {
   private final CompletableFuture<String> ended = new CompletableFuture<>();
 
   SlotGuard(SlotCatalog server, int sender) {
-    var database = new Database(server.guardUrl());
+    var database = server.connectGuard();
     Thread.ofPlatform()
         .daemon()
         .name("slot-guard")
