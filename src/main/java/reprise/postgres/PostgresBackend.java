@@ -75,7 +75,7 @@ public final class PostgresBackend {
               (folder, it) ->
                   proxy.accountsFor(folder, it) || (it.onlyRows() && rows.isRecording(folder)));
       rows.answer(control, alarm::check);
-      WalFollower.answer(env, url, vault, alarm, control);
+      WalFollower.answer(env, url, vault, alarm, proxy::lookForNewTriggers, control);
     } else {
       control.answer(ReplayAttempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
       LoadService.answer(env, url, vault, control);

@@ -1,6 +1,7 @@
 package reprise.postgres.changes.wal;
 
 import java.util.ArrayList;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Lease;
@@ -39,11 +40,13 @@ public final class WalFollower {
   private final String folder;
   private final WalCommits trail;
   private final BypassAlarm alarm;
+  private final BiConsumer<String, Database> look;
 
   /** The newest part, when this gateway last looked or added one. */
   private String known = "";
 
-  private WalFollower(Env env, ServerUrl url, Vault vault, BypassAlarm alarm, String folder) {
+  private WalFollower(Env env, ServerUrl url, Vault vault, BypassAlarm alarm, BiConsumer<String, Database> look, String folder) {
+    this.look = look;
     this.alarm = alarm;
     this.url = url;
     this.folder = folder;
@@ -52,15 +55,24 @@ public final class WalFollower {
     trail = new WalCommits(loop, vault, GatewayControl.rawFolder(folder));
   }
 
+  /** {@code look} is lent the connection in each round, with the capture's folder. */
   public static void answer(
-      Env env, ServerUrl url, Vault vault, BypassAlarm alarm, RpcServer control) {
+      Env env, ServerUrl url, Vault vault, BypassAlarm alarm, BiConsumer<String, Database> look, RpcServer control) {
     control.answer(
         START,
         start -> {
-          var watch = new WalFollower(env, url, vault, alarm, start.folder);
+          var watch = new WalFollower(env, url, vault, alarm, look, start.folder);
           Thread.ofPlatform().daemon().name("log-watch").start(() -> watch.run(start.leads));
           return Done.DONE;
         });
+  }
+
+  private void lend(Database database) {
+    try {
+      look.accept(folder, database);
+    } catch (RuntimeException error) {
+      LOG.warn("could not look at production's catalog: {}", Failure.describe(error));
+    }
   }
 
   private void run(boolean leads) {
@@ -72,6 +84,7 @@ public final class WalFollower {
         String newest = trail.keys().stream().reduce("", (_, later) -> later);
         if (first || newest.equals(known)) {
           try (var database = new Database(url)) {
+            lend(database);
             var suspects = new ArrayList<Suspect>();
             known = trail.extend(database, suspects::add);
             alarm.check(folder, suspects);

@@ -27,9 +27,11 @@ import reprise.gateway.Seat;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.pgwire.Startup;
+import reprise.postgres.connection.Database;
 import reprise.postgres.connection.Dialer;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.gateway.probe.DeferredReaders;
 import reprise.postgres.gateway.probe.NewQuoting;
 import reprise.postgres.gateway.probe.ProbeVeto;
 import reprise.postgres.gateway.record.RawWriter;
@@ -41,6 +43,7 @@ import reprise.postgres.gateway.wire.Cancels;
 import reprise.postgres.gateway.wire.IdleWireListener;
 import reprise.postgres.gateway.wire.MemoryBudget;
 import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Suspect;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -254,6 +257,29 @@ public final class Proxy implements FrontDoor.Service {
   /** Whether a commit is no gap in the capture with this folder, for all that it knows. */
   public boolean accountsFor(String folder, Suspect suspect) {
     return recording == null || !recording.folder.equals(folder) || recording.accountsFor(suspect);
+  }
+
+  /**
+   * Ends all probing if a trigger has come that would get a gateway's COMMIT for its query. Call it
+   * off the loop.
+   */
+  public void lookForNewTriggers(String folder, Database database) {
+    Optional<Hazards.Quoting> known =
+        new OffLoop(env)
+            .call(
+                () ->
+                    CompletableFuture.completedFuture(
+                        folder().equals(folder) && veto.cause() == null
+                            ? Optional.of(sharedFor(folder).survey().hazards().quoting())
+                            : Optional.empty()));
+    if (known.isPresent() && DeferredReaders.areNew(database, known.get())) {
+      env.execute(
+          () -> {
+            if (folder().equals(folder)) {
+              Futures.detach(env, veto.announce(DeferredReaders.CAUSE));
+            }
+          });
+    }
   }
 
   /** Call it from any loop. A gateway that does not answer is not waited for long. */
