@@ -122,6 +122,9 @@ final class ProxySession {
   /** Whether a message has gone to the server since its latest greeting. */
   private boolean served;
 
+  /** Whether any has. Until then a pooler gives it no server process, and a question would. */
+  private boolean used;
+
   /** Whether the server's latest message was a notice. */
   private boolean noticed;
 
@@ -303,7 +306,8 @@ final class ProxySession {
         || recorder != null
         || clientState != ClientState.SENDING
         || over.isDone()
-        || !handshake.isOver()) {
+        || !handshake.isOver()
+        || (survey.hazards().pooled() && !used)) {
       surveyDue = false;
       return Futures.done();
     }
@@ -312,9 +316,8 @@ final class ProxySession {
       return Futures.done();
     }
     if (whereabouts.place() == Whereabouts.Place.UNASKED) {
-      // One that has sent nothing may have no server process yet.
-      surveyDue = served;
-      return served ? locate() : Futures.done();
+      surveyDue = true;
+      return locate();
     }
     busySince = worker.env.nanoTime();
     CompletableFuture<Done> read =
@@ -723,6 +726,7 @@ final class ProxySession {
       return;
     }
     served = true;
+    used = true;
     gapScreen.taken();
     memory.checkInterval.used();
     if (pipe.isIdle()) {
