@@ -182,6 +182,8 @@ public final class SnapshotReader implements AutoCloseable {
 
   /** Runs the work under the snapshot, and again if the guard or the server made it give way. */
   public <T> T read(Function<Database, T> work) {
+    // If this fails, so does the holder's transaction, and no later question could tell why.
+    exported();
     long wanted = 0;
     for (Duration grace : GRACES) {
       guard.requireRunning();
