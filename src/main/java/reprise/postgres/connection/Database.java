@@ -88,7 +88,13 @@ public final class Database implements AutoCloseable {
   public static Database asWalSender(ServerUrl url) {
     return new Database(
         url,
-        Map.of("replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "13"));
+        Map.of(
+            "replication",
+            "database",
+            "preferQueryMode",
+            "simple",
+            "assumeMinServerVersion",
+            "13"));
   }
 
   private Database(ServerUrl url, Map<String, String> options) {

@@ -24,6 +24,7 @@ import reprise.postgres.state.describe.MadeDefinitions;
  * @param written by table, the rows that the capture wrote and left
  * @param unlisted how many IDs from the snapshot's {@code xmax} on had been given out
  * @param gained by each table whose digest has changed since the start, how many more rows it has
+ * @param lsn where the WAL ended just after the last snapshot, or null on a standby
  */
 record EndState(
     CaptureBoundary moment,
@@ -40,7 +41,8 @@ record EndState(
     Surroundings.@Nullable Change surroundings,
     @Nullable List<AlteredRelation> altered,
     @Nullable MadeDefinitions made,
-    @Nullable List<LastWrite> lastWrites) {
+    @Nullable List<LastWrite> lastWrites,
+    @Nullable Long lsn) {
   /** No server has more sessions. */
   private static final long UNLISTED_EARLIER = 1 << 18;
 
@@ -62,6 +64,7 @@ record EndState(
         null,
         surroundings,
         altered,
+        null,
         null,
         null);
   }

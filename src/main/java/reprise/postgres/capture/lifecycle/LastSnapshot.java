@@ -101,6 +101,7 @@ final class LastSnapshot {
     Snapshot snapshot = reader.freeze();
     long unlisted = present.number("SELECT age('%d'::xid8::xid)".formatted(snapshot.xmax()));
     long after = CaptureBoundary.clock(present);
+    Long lsn = reader.isOnAStandby() ? null : present.currentLsn();
     CompletableFuture<Optional<String>> misdated =
         CompletableFuture.supplyAsync(
             () -> Optional.ofNullable(witnesses.doubt(Math.min(snapshot.clock(), after), asked)),
@@ -148,7 +149,8 @@ final class LastSnapshot {
         around,
         altered,
         made,
-        lastWrites);
+        lastWrites,
+        lsn);
   }
 
   /** What cannot be read is left out of the final state. A standby means a gap anyway. */

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
@@ -25,6 +26,7 @@ import reprise.postgres.capture.roster.ClockWitnesses;
 import reprise.postgres.capture.roster.Gateways;
 import reprise.postgres.capture.roster.Roster;
 import reprise.postgres.capture.stream.RawBlocks;
+import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.changes.wal.ServingNotice;
 import reprise.postgres.changes.wal.WalCommits;
@@ -139,7 +141,8 @@ final class Stop {
           "PostgreSQL recovered from a crash, which empties unlogged tables and may lose commits");
     }
     if (gaps.isEmpty() || !visit(SnapshotReader::isOnAStandby)) {
-      endRowChanges(beginning);
+      // After a crash or a failover, that LSN may be of another history.
+      endRowChanges(beginning, gaps.isEmpty() ? ending.lsn() : null);
     }
     Remains.save(
         loop,
@@ -199,6 +202,10 @@ final class Stop {
   }
 
   void endRowChanges(Beginning beginning) {
+    endRowChanges(beginning, null);
+  }
+
+  private void endRowChanges(Beginning beginning, @Nullable Long lsn) {
     report("reading the row changes", 0, 0);
     if (!beginning.hasRows()) {
       once(
@@ -206,7 +213,10 @@ final class Stop {
           RecoveryLimit.CODEC,
           () -> visit(it -> RecoveryLimit.write(it.present())));
     }
-    if (gateways.rowChanges(vault, folder).end().isPresent()) {
+    if (gateways
+        .rowChanges(vault, folder)
+        .end(lsn, () -> visit(it -> it.read(RowKeys::read)))
+        .isPresent()) {
       once(OrderingPass.MENDS, OrderingPass.MENDS_CODEC, rehearsal::allowsMending);
     }
   }

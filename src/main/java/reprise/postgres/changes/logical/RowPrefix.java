@@ -39,7 +39,10 @@ public final class RowPrefix {
    * Seals it as whole, in a capture that has copies of its parts. {@code later} are the keys now.
    */
   public void saveAs(OffLoop loop, Vault vault, String folder, RowKeys later) {
-    Bookmark last = end.asLast(first.and(later));
-    loop.put(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC.encode(last.seal().orElseThrow()));
+    loop.put(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC.encode(asWhole(later)));
+  }
+
+  RowLog.Seal asWhole(RowKeys later) {
+    return end.asLast(first.and(later)).seal().orElseThrow();
   }
 }

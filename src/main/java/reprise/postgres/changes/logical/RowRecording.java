@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
@@ -51,11 +53,16 @@ public record RowRecording(OffLoop loop, Vault vault, List<RpcClient> gateways, 
     return why;
   }
 
-  /** Comes after the last snapshot, and may be repeated. Empty unless the changes are whole. */
-  public Optional<RowLog> end() {
+  /**
+   * Comes after the last snapshot, and may be repeated. Empty unless the changes are whole.
+   *
+   * @param logged an LSN behind every commit that that snapshot sees, if one is known
+   */
+  public Optional<RowLog> end(@Nullable Long logged, Supplier<RowKeys> keysNow) {
     if (has(BEGUN)) {
       RowLog.Seal seal =
-          loop.once(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC, this::verifiedSeal);
+          loop.once(
+              vault, folder, RowLog.SEAL, RowLog.Seal.CODEC, () -> verifiedSeal(logged, keysNow));
       if (!seal.lost().isEmpty()) {
         LOG.warn("the capture does without its row changes, which were lost: {}", seal.lost());
       }
@@ -97,9 +104,24 @@ public record RowRecording(OffLoop loop, Vault vault, List<RpcClient> gateways, 
     return Collections.min(losses, Comparator.comparingInt(List.of(Slot.GONE, NO_ANSWER)::indexOf));
   }
 
-  private RowLog.Seal verifiedSeal() {
+  private RowLog.Seal verifiedSeal(@Nullable Long logged, Supplier<RowKeys> keysNow) {
     RowLog.Seal seal = seal();
+    if (!seal.lost().isEmpty() && logged != null) {
+      seal = storedUpTo(logged).map(it -> it.asWhole(keysNow.get())).orElse(seal);
+    }
     return seal.lost().isEmpty() ? RowLog.verify(loop, vault, folder, seal) : seal;
+  }
+
+  /** The slot may have been lost only after the window, as between two stops. */
+  private Optional<RowPrefix> storedUpTo(long logged) {
+    try {
+      return RowPrefix.of(loop, vault, folder).filter(it -> it.position() >= logged);
+    } catch (Failure damaged) {
+      if (damaged.kind == Failure.Kind.UNREACHABLE) {
+        throw damaged;
+      }
+      return Optional.empty();
+    }
   }
 
   /** The first whole one. */

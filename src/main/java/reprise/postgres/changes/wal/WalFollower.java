@@ -45,7 +45,13 @@ public final class WalFollower {
   /** The newest part, when this gateway last looked or added one. */
   private String known = "";
 
-  private WalFollower(Env env, ServerUrl url, Vault vault, BypassAlarm alarm, BiConsumer<String, Database> look, String folder) {
+  private WalFollower(
+      Env env,
+      ServerUrl url,
+      Vault vault,
+      BypassAlarm alarm,
+      BiConsumer<String, Database> look,
+      String folder) {
     this.look = look;
     this.alarm = alarm;
     this.url = url;
@@ -57,7 +63,12 @@ public final class WalFollower {
 
   /** {@code look} is lent the connection in each round, with the capture's folder. */
   public static void answer(
-      Env env, ServerUrl url, Vault vault, BypassAlarm alarm, BiConsumer<String, Database> look, RpcServer control) {
+      Env env,
+      ServerUrl url,
+      Vault vault,
+      BypassAlarm alarm,
+      BiConsumer<String, Database> look,
+      RpcServer control) {
     control.answer(
         START,
         start -> {

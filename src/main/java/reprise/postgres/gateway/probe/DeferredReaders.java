@@ -11,11 +11,12 @@ import reprise.postgres.sql.text.Tokens;
 import reprise.sqltext.Token;
 
 /**
- * Searches the catalog for a deferred trigger that reads its session's query, and that the start did
- * not know. A bypassing session may have made it. It locks no table.
+ * Searches the catalog for a deferred trigger that reads its session's query, and that the start
+ * did not know. A bypassing session may have made it. It locks no table.
  */
 public final class DeferredReaders {
-  public static final String CAUSE = "a deferred trigger that reads its query's text was made during the capture";
+  public static final String CAUSE =
+      "a deferred trigger that reads its query's text was made during the capture";
 
   private static final String NAMES = "(SELECT json_array_elements_text(?::json))";
 
