@@ -150,6 +150,11 @@ final class Changes {
       return shift.whole - net > -WARMING;
     }
 
+    /** With no drift taken out, for a statement that is its own. */
+    Estimate gross() {
+      return new Estimate(shift, shift.whole, noise);
+    }
+
     boolean isSlower() {
       return net > noise && shift.whole > (driftIsMachines() ? LEAST_GROWTH : noise / 2);
     }
@@ -193,6 +198,8 @@ final class Changes {
               .with(Diagnosis.of(pair, rare, ofA.of(pair.name()), ofB.of(pair.name()), decoder)));
     } else if (typical.mayBeSlower()) {
       maybeSlower.add(change);
+    } else if (others.hasOnly(pair) && typical.gross().mayBeSlower()) {
+      maybeSlower.add(change(typical.gross()));
     } else if (typical.isFaster()) {
       faster.add(change);
     } else if (typical.noise >= Math.log(Comparison.TOO_NOISY) || typical.net > typical.noise) {

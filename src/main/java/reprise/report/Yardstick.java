@@ -30,6 +30,10 @@ record Yardstick(List<Shift> shifts) {
                 .toList());
   }
 
+  boolean hasOnly(StatementPair pair) {
+    return shifts.stream().allMatch(it -> it.pair.name().equals(pair.name()));
+  }
+
   /** A statement with no others is its own yardstick: its change is that of the whole run. */
   Yardstick apartFrom(StatementPair pair) {
     List<Shift> others = shifts.stream().filter(it -> !it.pair.name().equals(pair.name())).toList();

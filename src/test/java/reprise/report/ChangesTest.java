@@ -128,6 +128,16 @@ class ChangesTest {
   }
 
   @Test
+  void aLoneStatementThatDriftCouldExplainMayBeSlower() {
+    for (double slowdown : List.of(1.2, 2.0)) {
+      assertThat(between(run(1, 1, _ -> 1), run(1, 1, _ -> slowdown)).maybeSlower)
+          .singleElement()
+          .satisfies(it -> assertThat(it.ratio()).isCloseTo(slowdown, within(0.03)));
+    }
+    assertThat(between(run(1, 1, _ -> 1), run(1, 1, _ -> 1.05)).maybeSlower).isEmpty();
+  }
+
+  @Test
   void onAQuietMachineALoneStatementIsSlowerByAFifth() {
     var before = List.of(run(1, 1, _ -> 1));
     assertThat(between(before, List.of(run(1, 1, _ -> 1.2)), 0).slower).hasSize(1);
