@@ -56,7 +56,11 @@ class StoredPostgresCaptureIT {
     assertThat(rig.cluster.run("capture", "export", capture).expect(0).out())
         .isEqualTo(Files.readString(CAPTURES.resolve(capture).resolve("export.jsonl")));
     JsonNode result =
-        capture.equals("postgres-3") ? judgeChanges(capture) : expectMatching(rig, capture);
+        switch (capture) {
+          case "postgres-3" -> judgeChanges(capture);
+          case "postgres-4", "postgres-11" -> settle(capture);
+          default -> expectMatching(rig, capture);
+        };
     assertThat(result.get("reads_compared").asLong()).isGreaterThanOrEqualTo(30);
     int version = versionOf(capture);
     String reason = result.get("reason").asString();
@@ -87,13 +91,18 @@ class StoredPostgresCaptureIT {
     return result;
   }
 
-  /** Returns an unchanged run, before which an early format's mismatch proves nothing. */
-  private static JsonNode judgeChanges(String capture) {
+  /** Returns an unchanged run, before which an earlier format's mismatch proves nothing. */
+  private static JsonNode settle(String capture) {
     String breaking = "ALTER TABLE stock ADD CHECK (id < 5)";
     assertThat(rig.replayAfter(capture, breaking).expect(4).json().get("reason").asString())
         .contains("order of requests may be why the replay differs");
     JsonNode unchanged = expectMatching(rig, capture);
     rig.replayAfter(capture, breaking).expect(1);
+    return unchanged;
+  }
+
+  private static JsonNode judgeChanges(String capture) {
+    JsonNode unchanged = settle(capture);
     String unseen = "ALTER TABLE stock ALTER name TYPE text COLLATE \"C\"";
     assertThat(rig.replayAfter(capture, unseen).expect(4).json().get("reason").asString())
         .contains("too old to vouch for these changes: the column public.stock.name");

@@ -310,7 +310,7 @@ public record RunFinisher(
   }
 
   private Optional<Uncertainty> doubtAboutRestore(Database database) {
-    if (format().needsMigration()
+    if (format().hasEarlierOrder()
         && !loop.call(new Baselines(new Runs(loop.env(), vault), capture.folder())::anyClean)) {
       return Optional.of(
           Uncertainty.whole(

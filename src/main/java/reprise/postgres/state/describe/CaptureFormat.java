@@ -19,6 +19,11 @@ public record CaptureFormat(int version) {
     return version < 4;
   }
 
+  /** Whether its stop may have made mistakes of order, or lacked doubts, that are since fixed. */
+  public boolean hasEarlierOrder() {
+    return version < 12;
+  }
+
   /** Whether it has the server's notices about schema changes. */
   public boolean hasNotices() {
     return version > 4;
