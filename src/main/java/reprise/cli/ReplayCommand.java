@@ -184,14 +184,14 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now) {
-    return requireNoUntestedChange(in)
+    return requireNoUntestedChange(in, !options.noRestore)
         .thenCompose(_ -> in.replays.firstCut(in.capture, !options.noRestore))
         .thenCompose(first -> begin(in, run, now, first));
   }
 
-  private CompletableFuture<Done> requireNoUntestedChange(Session in) {
+  private CompletableFuture<Done> requireNoUntestedChange(Session in, boolean restores) {
     Cluster cluster = in.context.cluster();
-    return options.noRestore || !cluster.usesPostgres()
+    return !restores || !cluster.usesPostgres()
         ? Futures.done()
         : in.context
             .env()
@@ -272,8 +272,8 @@ final class ReplayCommand extends ClusterCommand {
     in.replays.relyOnReservationOf(info.run());
     in.fleet.relyOnReservationOf(info.run());
     windDownOnInterrupt(in, info.slices() > 0);
-    return new Runs(in.context.env(), in.vault)
-        .notesAfter(info.run(), Runs.TRUSTS)
+    return requireNoUntestedChange(in, info.restore())
+        .thenCompose(_ -> new Runs(in.context.env(), in.vault).notesAfter(info.run(), Runs.TRUSTS))
         // Every test server of this command shares that set.
         .thenAccept(options.trust.names::addAll)
         .thenCompose(

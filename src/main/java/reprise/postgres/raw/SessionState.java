@@ -23,6 +23,7 @@ import reprise.model.Codec;
  *     6.
  * @param cursors the names of those that it held. None before format 9.
  * @param fresh true if it has settings though it had sent no SQL. Never before format 12.
+ * @param older the names of the defaults among {@code startup}. None before format 12.
  */
 public record SessionState(
     String user,
@@ -33,7 +34,8 @@ public record SessionState(
     List<String> unsure,
     Boolean changedZone,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cursors,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) Boolean fresh) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) Boolean fresh,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> older) {
   /** Stands for the custom settings whose names are not known. */
   public static final String ANY_SETTING = "*";
 
@@ -49,6 +51,7 @@ public record SessionState(
     unsure = Objects.requireNonNullElse(unsure, List.of());
     changedZone = Objects.requireNonNullElse(changedZone, false);
     fresh = Objects.requireNonNullElse(fresh, false);
+    older = Objects.requireNonNullElse(older, List.of());
     cursors = Objects.requireNonNullElse(cursors, List.of());
   }
 
@@ -58,7 +61,7 @@ public record SessionState(
       Map<String, String> settings,
       List<String> prepared,
       boolean hidden) {
-    this(user, startup, settings, prepared, hidden, List.of(), false, List.of(), false);
+    this(user, startup, settings, prepared, hidden, List.of(), false, List.of(), false, List.of());
   }
 
   /** All that the client's start-up set. */
@@ -81,6 +84,12 @@ public record SessionState(
 
   public SessionState as(String other) {
     return new SessionState(
-        other, startup, settings, prepared, hidden, unsure, changedZone, cursors, fresh);
+        other, startup, settings, prepared, hidden, unsure, changedZone, cursors, fresh, older);
+  }
+
+  /** Only what a replay needs, with these settings. */
+  public SessionState forReplay(Map<String, String> own) {
+    return new SessionState(
+        user, startup, own, prepared, hidden, List.of(), false, List.of(), false, older);
   }
 }

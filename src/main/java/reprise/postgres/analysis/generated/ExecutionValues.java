@@ -35,6 +35,7 @@ import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Hazards;
+import reprise.postgres.sql.text.ReturnedVersions;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
 
@@ -442,7 +443,7 @@ public final class ExecutionValues {
       boolean serial =
           rows instanceof RowReach.Keys(var keys)
               && keys.getFirst().getFirst() instanceof RowReach.Drawn;
-      values = writer.survivors.byKey(table, value.column(), rows(table, rows), !serial);
+      values = writer.byKey(table, value.column(), rows(table, rows), serial);
     }
     values = values.isEmpty() ? writer.all(table, value) : values;
     values = shown || canBeListed(values) ? values : List.of();
@@ -588,8 +589,18 @@ public final class ExecutionValues {
   private int resultColumn(Catalog.Relation table, String name) {
     return table.columns().stream()
         .filter(column -> column.name().equals(name))
-        .mapToInt(
-            column -> call.origins.indexOf(new Exchange.Origin((int) table.oid(), column.number())))
+        .mapToInt(column -> placeOf(new Exchange.Origin((int) table.oid(), column.number())))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private int placeOf(Exchange.Origin origin) {
+    int first = call.origins.indexOf(origin);
+    if (first < 0 || !effects.changesRows() || !ReturnedVersions.mayBeOld(effects.command)) {
+      return first;
+    }
+    return ReturnedVersions.newOnes(effects.command)
+        .filter(it -> it < call.origins.size() && call.origins.get(it).equals(origin))
         .findFirst()
         .orElse(-1);
   }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ import reprise.postgres.raw.TwoPhaseCommits;
  * and never if its row changes were recorded: a bypassing write may have altered its rows.
  */
 public final class SurvivingRows {
+  private static final Pattern SETS_BACK = Pattern.compile("(?i)\\b(restart|setval)\\b");
+  private static final String SET_BACK = "#set back";
+
   /** {@code command} tells apart the statements of the transaction that wrote it. */
   private record Row(String command, Map<String, String> values) {}
 
@@ -126,21 +130,33 @@ public final class SurvivingRows {
     return complete(rows.stream().map(row -> stored(table).withKey(row.low())).toList(), column);
   }
 
-  /** A column's values in all that a transaction added to a table which is only added to. */
-  List<String> byTransaction(Table table, String column, long xid) {
+  /**
+   * A column's values in all that a transaction added to a table which is only added to.
+   *
+   * @param drawn tells the serial columns for which none of its rows was given a value
+   */
+  List<String> byTransaction(Table table, String column, long xid, Predicate<String> drawn) {
     if ((overwritten(table) & (table.mask(List.of(column)) | Table.EXISTENCE)) != 0
         || isUpdated(table)) {
       return List.of();
     }
     Comparator<Row> order = Comparator.comparingLong(row -> number(row.command));
-    for (String serial : serials(table)) {
+    List<String> rising = serials(table).stream().filter(drawn.and(it -> rises(table, it))).toList();
+    for (String serial : rising) {
       order = order.thenComparingLong(row -> number(row.values.getOrDefault(serial, "")));
     }
     List<Row> rows = stored(table).writtenBy(xid).stream().sorted(order).toList();
     boolean ordered =
-        !serials(table).isEmpty()
+        !rising.isEmpty()
             || rows.stream().map(Row::command).distinct().count() == rows.size();
     return ordered ? complete(rows, column) : List.of();
+  }
+
+  private boolean rises(Table table, String serial) {
+    return table.all(Catalog.Relation::columns).stream()
+        .filter(column -> column.name().equals(serial))
+        .flatMap(column -> schema.sequences(Writes.sequenceOf(column.fill())).stream())
+        .allMatch(sequence -> sequence.increment() > 0);
   }
 
   /** Anything but a whole number comes last. */
@@ -231,6 +247,11 @@ public final class SurvivingRows {
         .toList();
   }
 
+  /** Whether the capture may have set a sequence back, or given a row a key that one gives too. */
+  boolean mayDrawKeysAgain(Table table) {
+    return changes().containsKey(SET_BACK) || changes().containsKey(table.name + "#keyed");
+  }
+
   private boolean isUpdated(Table table) {
     return changes().containsKey(table.name + "#updated");
   }
@@ -253,6 +274,16 @@ public final class SurvivingRows {
   private void note(Effects effects, Map<String, Long> changes) {
     if (effects.isObscure()) {
       changes.put(Touch.EVERY_TABLE, Table.ALL);
+    }
+    if (SETS_BACK.matcher(effects.command.text()).find()
+        || effects.routines().stream().anyMatch(it -> SETS_BACK.matcher(it.body()).find())) {
+      changes.put(SET_BACK, Table.ALL);
+    }
+    for (Effects.Generated given : effects.generation.given) {
+      Table table = given.table();
+      if (table != null && (table.mask(List.of(given.column())) & table.keyMask()) != 0) {
+        changes.put(table.name + "#keyed", Table.ALL);
+      }
     }
     for (Effects.Access access : effects.accesses) {
       Table table = access.table();

@@ -254,6 +254,12 @@ public final class WritingTransaction {
     return committed && !updates ? survivors.drawn(table, value.column(), xid, draw) : List.of();
   }
 
+  /** See {@link SurvivingRows#byKey}. A row that it rolled back may have given its key to another. */
+  List<String> byKey(Table table, String column, List<Touch> rows, boolean drawn) {
+    boolean keysRecur = !drawn || survivors.mayDrawKeysAgain(table);
+    return keysRecur && rollsBack ? List.of() : survivors.byKey(table, column, rows, keysRecur);
+  }
+
   /** All that it made for a column, for its first statement that needs any. Otherwise none. */
   List<String> all(Table table, Effects.Generated value) {
     if (!committed
@@ -262,11 +268,17 @@ public final class WritingTransaction {
         || !statements.stream().allMatch(it -> storesEach(it, table, value))) {
       return List.of();
     }
-    List<String> values = survivors.byTransaction(table, value.column(), xid);
+    List<String> values = survivors.byTransaction(table, value.column(), xid, it -> !isEverGiven(table, it));
     if (!values.isEmpty()) {
       givenWhole.add(value);
     }
     return values;
+  }
+
+  private boolean isEverGiven(Table table, String column) {
+    return statements.stream()
+        .flatMap(it -> it.generation.given.stream())
+        .anyMatch(it -> it.table() == table && it.column().equals(column));
   }
 
   /** When it committed, by the server's clock, once {@link #changes} has given any. */

@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -67,10 +68,18 @@ public final class DdlCommands {
     }
     if (alters || sql.slice(0, 3).has("index")) {
       analysis.terms.all(definition.expressions(), scope);
+    } else {
+      for (Clause clause : definition.clauses()) {
+        if (clause instanceof Clause.Bounds bounds) {
+          analysis.terms.all(bounds.values(), scope);
+        }
+      }
     }
     if (sql.is(0, "alter", "table")) {
       new TableRoutines(analysis).onUpkeep(sql);
+      definition.tables().forEach(it -> runsUnspelledCode(schema.table(it), definition));
     }
+    effects.times.readsClock |= sql.is(0, "alter", "domain") && sql.has("validate");
     Command query = definition.query();
     if (query != null && (!sql.slice(0, 6).has("view") || sql.is(1, "materialized"))) {
       analysis.run(query, scope, Command.Locking.NONE);
@@ -93,6 +102,32 @@ public final class DdlCommands {
           .tables()
           .forEach(it -> analysis.writes.follow(schema.table(it), Catalog.Trigger.TRUNCATE));
     }
+  }
+
+  /** An ALTER TABLE may run the table's checks, and fills a new column from its domain's default. */
+  private void runsUnspelledCode(Table table, Command.Definition definition) {
+    var checks = new Analysis(schema);
+    table.definitions.forEach(it -> checks.routines.sql(it.checks(), null));
+    effects.times.readsClock |= checks.effects.times.readsClock;
+
+    var unfilled = new HashSet<String>();
+    for (Clause clause : definition.clauses()) {
+      if (clause instanceof Clause.Column column) {
+        unfilled.add(column.name());
+      } else if (clause instanceof Clause.Fill fill) {
+        unfilled.remove(fill.column());
+      }
+    }
+    table.filled().stream()
+        .filter(it -> unfilled.contains(it.name()))
+        .forEach(
+            it -> {
+              if (Writes.sequenceOf(it.fill()).isEmpty()) {
+                analysis.routines.sql("SELECT " + it.fill(), null);
+              } else {
+                effects.doubts.add(Doubt.GENERATED);
+              }
+            });
   }
 
   /** Orders a statement against schema changes, which write every table, and nothing else. */

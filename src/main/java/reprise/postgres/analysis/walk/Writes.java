@@ -19,6 +19,7 @@ import reprise.postgres.analysis.keys.Selection;
 import reprise.postgres.analysis.nondeterminism.RowOrderEffects;
 import reprise.postgres.sql.parse.Command.OnConflict;
 import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
 
 /** Follows a write to a table into its defaults, checks, triggers and foreign keys. */
 public final class Writes {
@@ -101,6 +102,7 @@ public final class Writes {
     }
     effects.generation.targets.add(insertion.insert.target().name());
     if (insertion.mayDropRows()
+        || (effects.verb == Verb.COPY && effects.command.has("on_error"))
         || table.all(Catalog.Relation::triggers).stream().anyMatch(triggers::maySkipRow)) {
       effects.writing.mayDropRows.add(table);
     }

@@ -48,6 +48,11 @@ public final class ProductionCheck {
             .replace("{no row changes}", NO_ROW_CHANGES));
     Slot.obstacles(production)
         .forEach(it -> found.weakens(NO_ROW_CHANGES + it.getFirst(), it.getLast()));
+    if (production.isPooled()) {
+      found.weakens(
+          NO_ROW_CHANGES + "production's URL leads to a pooler, which a slot's connection cannot pass",
+          "give Reprise the server's own address");
+    }
     String user = Database.quote(production.url().user());
     found.attempt(
         true,

@@ -285,7 +285,9 @@ public enum ProbeQuery {
               UNION ALL SELECT key FROM custom WHERE value <> given
               UNION ALL SELECT name FROM asked
                 WHERE pg_catalog.lower(name) <> ALL (SELECT pg_catalog.lower(name) FROM listed) AND (own
-                  OR pg_catalog.lower(name) <> ALL (SELECT key FROM custom WHERE value = given))) AS names
+                  OR pg_catalog.lower(name) <> ALL (SELECT key FROM custom WHERE value = given
+                    UNION ALL SELECT 'role' WHERE pg_catalog.current_setting('role')
+                      = coalesce((SELECT given FROM today WHERE key = 'role'), 'none')))) AS names
             ) AS known WHERE value IS NOT NULL),
           'defaults', (SELECT coalesce(pg_catalog.json_object_agg(name, reset_val), '{}')
             FROM (SELECT name, reset_val FROM listed WHERE older AND reset_val IS NOT NULL

@@ -80,7 +80,9 @@ public final class KnownState {
 
   /** Call it in one of the {@link IdleQueries}. */
   public void ask(Hints hints, Hazards hazards, Consumer<Frame> failed) {
-    var names = new ArrayList<>(List.of("session_authorization", "role"));
+    var names = new ArrayList<>(List.of("session_authorization"));
+    var unlessDefault = new ArrayList<>(hints.settings());
+    (memory.setsRole ? names : unlessDefault).add("role");
     names.addAll(memory.customSettings);
     var resets = new ArrayList<>(OwnSettings.OF_A_POOLER);
     resets.addAll(hazards.pooled() ? wished : List.of());
@@ -100,7 +102,7 @@ public final class KnownState {
       probes.withoutJit(failed);
     }
     probes.state(
-        names, hints.settings(), resets, mayReset, askedOfLocks, failed, it -> take(it, hazards));
+        names, unlessDefault, resets, mayReset, askedOfLocks, failed, it -> take(it, hazards));
   }
 
   /** The names mean just these statements only now, in the order of the server's replies. */

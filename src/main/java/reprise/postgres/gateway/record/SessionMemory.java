@@ -41,6 +41,9 @@ public final class SessionMemory {
 
   private static final Pattern SETS_UP = Pattern.compile("(?i)\\s*(set|show|begin|start)\\b");
 
+  private static final Pattern SETS_ROLE =
+      Pattern.compile("(?i)\\bset(\\s+session)?\\s+\"?role\\b|set_config\\s*\\(\\s*'role'");
+
   private final KeptStatements confirmed;
   private final ReportedSettings reported;
 
@@ -55,6 +58,9 @@ public final class SessionMemory {
 
   /** Whether it has sent any SQL. */
   boolean hasSentSql;
+
+  /** Whether that may have set its role. */
+  boolean setsRole;
 
   /** Whether that may have chosen an order of day and month. */
   boolean ordersDates;
@@ -298,6 +304,7 @@ public final class SessionMemory {
 
   void noteSettings(String text) {
     hasSentSql = true;
+    setsRole |= (text.contains("role") || text.contains("ROLE")) && SETS_ROLE.matcher(text).find();
     ordersDates |= OwnSettings.mayOrderDates(text);
     checkInterval.note(text);
     if (!zones.changed() && ZoneChanges.mayBeIn(text)) {

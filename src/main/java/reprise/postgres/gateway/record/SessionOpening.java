@@ -62,6 +62,10 @@ public final class SessionOpening {
       }
       if (mayHaveAUsedProcess()) {
         known.distrustLogin();
+        // A pooler does not tell its client's server process.
+        if (recorder.memory.hasSentSql && !recorder.recording.advisoryLockers.isEmpty()) {
+          known.doubtLocks();
+        }
       }
     }
     if (!reading.isDone()) {
@@ -161,6 +165,11 @@ public final class SessionOpening {
     return startup;
   }
 
+  private List<String> olderDefaults(Probes.Held held) {
+    Map<String, String> asked = login.askedFor();
+    return held.defaults().keySet().stream().filter(it -> !asked.containsKey(it)).toList();
+  }
+
   private void record(Probes.Held held) {
     List<String> prepares = prepares(held.prepared(), recorder.secrets);
     prepares.forEach(recorder::notePrepare);
@@ -178,7 +187,8 @@ public final class SessionOpening {
             unsure,
             recorder.memory.zones.changed(),
             held.cursors(),
-            !recorder.memory.hasSentSql && !held.settings().isEmpty());
+            !recorder.memory.hasSentSql && !held.settings().isEmpty(),
+            olderDefaults(held));
     hello.arguments = List.of(SessionState.CODEC.encode(state));
     recorder.sessionLog.append(hello);
     recorder.memory.namedStatements().forEach(ParsedStatement::meetCapture);

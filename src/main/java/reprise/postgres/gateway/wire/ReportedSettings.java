@@ -3,6 +3,7 @@ package reprise.postgres.gateway.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -37,7 +38,7 @@ public final class ReportedSettings {
         case "standard_conforming_strings" -> standardStrings = status.value();
         case "server_version" ->
             version = Integer.parseInt("0" + status.value().split("\\D", 2)[0]);
-        case "client_encoding" -> clientEncoding = status.value();
+        case "client_encoding" -> clientEncoding = asTheServerSpells(status.value());
         case "server_encoding" -> serverEncoding = status.value();
         case "TimeZone", "DateStyle" ->
             timeReading = reported.get("TimeZone") + " " + reported.get("DateStyle");
@@ -51,6 +52,22 @@ public final class ReportedSettings {
       }
       readingChanged &= frame.body().int8() != 'I';
     }
+  }
+
+  /** A pooler reports an encoding as its client spelt it. */
+  private static String asTheServerSpells(String encoding) {
+    String bare = encoding.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "");
+    return switch (bare.replace("WINDOWS", "WIN")) {
+      case "UTF8", "UNICODE" -> "UTF8";
+      case "SJIS", "SHIFTJIS", "MSKANJI", "WIN932" -> "SJIS";
+      case "SHIFTJIS2004" -> "SHIFT_JIS_2004";
+      case "BIG5", "WIN950" -> "BIG5";
+      case "GBK", "WIN936" -> "GBK";
+      case "UHC", "WIN949" -> "UHC";
+      case "SQLASCII" -> "SQL_ASCII";
+      case "GB18030", "JOHAB" -> bare;
+      default -> encoding.toUpperCase(Locale.ROOT);
+    };
   }
 
   /** A pooler may log in as another user than its client named. Empty if it did not say. */

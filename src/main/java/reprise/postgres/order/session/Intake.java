@@ -158,7 +158,7 @@ public final class Intake {
     boolean ended = record.type == Exchange.Type.GOODBYE && !record.isCutOff();
     CapturedTransaction transaction = Assembler.assemble(schema, survivors, client, ended);
     if (transaction != null) {
-      transaction.actions.forEach(it -> client.meter.noteRoles(it.footprint.effects, it.call));
+      transaction.actions.forEach(it -> client.meter.noteSettings(it.footprint.effects, it.call));
     }
     return new Arrival(client, record, transaction, joins);
   }

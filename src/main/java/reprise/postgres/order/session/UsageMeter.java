@@ -10,11 +10,14 @@ import reprise.postgres.directions.ReportedParameters;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.sql.text.NamedRoles;
+import reprise.postgres.sql.text.SettingChange;
 import reprise.postgres.sql.text.Verb;
 import reprise.postgres.state.describe.Usage;
 
 /** Measures one session's {@link Usage} from its records. */
 public final class UsageMeter {
+  private static final String COMMIT_MODE = "synchronous_commit";
+
   private long lastEnd;
 
   /** When its open transaction began, or 0. */
@@ -24,10 +27,14 @@ public final class UsageMeter {
   private long idleInTransaction;
   private long transaction;
   private boolean serializable;
+  private boolean setsCommitMode;
 
   private final Set<String> roles = new HashSet<>(0);
 
-  void noteRoles(Effects effects, Exchange call) {
+  void noteSettings(Effects effects, Exchange call) {
+    for (SettingChange change : effects.settingChanges()) {
+      setsCommitMode |= change.name(CallArguments.of(call)).filter(COMMIT_MODE::equals).isPresent();
+    }
     if (effects.changesSession()
         || effects.readsSession()
         || (effects.verb() != Verb.QUERY && effects.verb() != Verb.DATA)
@@ -67,6 +74,9 @@ public final class UsageMeter {
         transaction / 1000,
         serializable ? 1 : 0,
         ReportedParameters.leftToDefaults(state),
-        roles);
+        roles,
+        setsCommitMode
+            || state.askedFor().containsKey(COMMIT_MODE)
+            || state.settings().containsKey(COMMIT_MODE));
   }
 }

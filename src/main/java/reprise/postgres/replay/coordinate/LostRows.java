@@ -31,11 +31,22 @@ record LostRows(Cuts cuts, ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next,
       "SELECT coalesce(pg_partition_root(oid), oid)::regclass FROM pg_class WHERE relpersistence ="
           + " 'u'";
 
+  /** A session's commits may be asynchronous by a default, or by the code that it calls. */
+  private static final String MAY_BE_ASYNCHRONOUS =
+      """
+      SELECT WHERE current_setting('synchronous_commit') = 'off' OR EXISTS (
+        SELECT FROM (SELECT setconfig::text FROM pg_db_role_setting
+          UNION ALL SELECT concat(proconfig, prosrc) FROM pg_proc
+          WHERE oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace('reprise')) AS found (words)
+        WHERE words ~* 'synchronous_commit')
+      """;
+
   static long startOf(ReplayAttempt.Ticket attempt) {
     Slice slice = attempt.slice();
     return slice == null ? 1 : slice.from();
   }
 
+  /** {@code asyncCommit} tells whether the run or its clients have asked for that. */
   Comparison compare(ServerUrl server, boolean asyncCommit) {
     long cut = startOf(next);
     var equal = new Comparison(List.of(), cut);
@@ -53,7 +64,7 @@ record LostRows(Cuts cuts, ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next,
       if (beyond > cuts.reach()
           || !cuts.redefinitions(cut, beyond).isEmpty()
           || asyncCommit
-          || old.text("SHOW synchronous_commit").equals("off")) {
+          || !old.rows(MAY_BE_ASYNCHRONOUS).isEmpty()) {
         return unknown;
       }
       List<String> differing =

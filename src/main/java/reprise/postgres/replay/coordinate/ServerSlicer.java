@@ -55,6 +55,7 @@ import reprise.run.Slice;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
+import reprise.postgres.state.describe.Usage;
 import reprise.vault.Vault;
 
 /**
@@ -160,8 +161,9 @@ final class ServerSlicer implements Slicer.Resuming {
                 server.onServer(
                     any -> {
                       Cuts cuts = open(capture);
+                      Usage usage = Needs.read(loop, vault, capture.folder()).usage();
                       return new LostRows(cuts, before, after, Math.min(cuts.end, furthest + 1))
-                          .compare(any.url(), info.asyncCommit());
+                          .compare(any.url(), info.asyncCommit() || usage.setsCommitMode());
                     }));
   }
 

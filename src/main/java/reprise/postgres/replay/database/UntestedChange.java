@@ -36,11 +36,6 @@ public final class UntestedChange {
         WHERE relkind IN ('i', 'I', 'S') AND nspname !~ '^(pg_|(reprise|information_schema)$)' ORDER BY c.oid)::text)
       """;
 
-  /** Each replay makes the second table before it judges anything. */
-  private static final String NEVER_REPLAYED =
-      "SELECT WHERE to_regclass('reprise.restored_version') IS NOT NULL"
-          + " AND to_regclass('reprise.foreign_writes') IS NULL";
-
   private UntestedChange() {}
 
   static void keep(Database database) {
@@ -72,10 +67,21 @@ public final class UntestedChange {
   private static Optional<ServerUrl> ifChanged(
       Database database, Manifest capture, Beginning captured) {
     return Optional.of(database)
-        .filter(_ -> !database.rows(NEVER_REPLAYED).isEmpty())
+        .filter(_ -> isNeverReplayed(database))
         .flatMap(_ -> BaseState.read(database, capture))
         .filter(base -> hasOtherVersion(database) || hasOtherRows(database, base, captured))
         .map(_ -> database.url());
+  }
+
+  /** A replay fills the last table once nothing more can refuse it. Early releases lack that. */
+  private static boolean isNeverReplayed(Database database) {
+    return has(database, "restored_version")
+        && (!has(database, "foreign_writes")
+            || (has(database, "begun") && database.rows("TABLE reprise.begun LIMIT 1").isEmpty()));
+  }
+
+  private static boolean has(Database database, String table) {
+    return !database.text("SELECT to_regclass('reprise.%s')".formatted(table)).isEmpty();
   }
 
   /** An earlier release kept only the start of it. */

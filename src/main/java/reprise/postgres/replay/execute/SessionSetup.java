@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.replay.change.DefaultSettings;
+import reprise.postgres.replay.change.Deviation;
 import reprise.postgres.sql.text.DatabaseName;
 import reprise.postgres.sql.text.Repeatable;
 import reprise.postgres.sql.text.SetCommand;
@@ -95,7 +97,7 @@ public final class SessionSetup {
     startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
     startup.entrySet().removeIf(it -> it.getValue().equals(given.get(it.getKey())));
     state.options().keySet().forEach(startup::remove);
-    startup.putAll(state.startup());
+    startup.putAll(startupUnder(state, ticket.changes()));
     OWN_SETTINGS.keySet().forEach(startup::remove);
     ticket
         .settings()
@@ -105,6 +107,15 @@ public final class SessionSetup {
     }
     startup.put("reprise.run", ticket.token());
     startup.put("reprise.login", state.user().isEmpty() ? ticket.user() : state.user());
+    return startup;
+  }
+
+  /** A default that is under test takes the place of the one that the session logged in with. */
+  private static Map<String, String> startupUnder(SessionState state, List<Deviation> changes) {
+    var startup = new LinkedHashMap<>(state.startup());
+    state.older().stream()
+        .filter(name -> changes.stream().anyMatch(it -> it.name().equalsIgnoreCase(name)))
+        .forEach(startup::remove);
     return startup;
   }
 
@@ -119,7 +130,9 @@ public final class SessionSetup {
     statements.addAll(login(state, setter));
     for (String name : IDENTITY) {
       String value = state.settings().getOrDefault(name, "none");
-      if (!value.equals("none")) {
+      // Becoming its user again would drop a default role.
+      boolean asAtLogin = value.equals(state.user()) && !state.settings().containsKey("role");
+      if (!value.equals("none") && !asAtLogin) {
         statements.add(set(setter, name, value));
       }
     }

@@ -76,7 +76,7 @@ public record Disturbances(
                 + StandIns.OURS)
         .forEach(database::execute);
     database.execute(
-        "TRUNCATE reprise.foreign_writes, reprise.foreign_commands, reprise.begun; COMMIT");
+        "TRUNCATE reprise.foreign_writes, reprise.foreign_commands; COMMIT");
     // No guard would stop them.
     if (!isWatched(database) || UnguardedTables.existIn(database)) {
       endEarlierSessions(database);
@@ -89,6 +89,7 @@ public record Disturbances(
 
   /** Keeps the definitions and settings with which the run begins. */
   public static void begin(Database database) {
+    database.execute("DELETE FROM reprise.begun");
     state(database).storeIn(database, "reprise.begun");
     SettingEdits.marks(database).storeIn(database, "reprise.begun");
     new RestoredCode(LeftAlone.outlinesOf(database, isWatched(database)))

@@ -32,6 +32,9 @@ public sealed interface Clause {
   /** The table becomes a partition or an heir of another. */
   record Parent(String child, String parent) implements Clause {}
 
+  /** A partition's, which are computed once. */
+  record Bounds(List<Expr> values) implements Clause {}
+
   /** A view's query. */
   record View(String query) implements Clause {}
 

@@ -24,6 +24,7 @@ import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Create_trigger
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Create_view_statementContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Define_columnsContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Define_partitionContext;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.For_values_boundContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Drop_statementsContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Function_actions_commonContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Function_returnContext;
@@ -144,6 +145,8 @@ final class DefinitionTrees {
           clauses.add(new Clause.Parent(table, Nodes.name(it.parent_table)));
       case Partition_table_valueContext it ->
           clauses.add(new Clause.Parent(Nodes.name(it.schema_qualified_name()), table));
+      case For_values_boundContext it ->
+          clauses.add(new Clause.Bounds(queries.expressions.within(it)));
       case Define_columnsContext it ->
           Nodes.below(it.names_in_parens(), Schema_qualified_nameContext.class)
               .forEach(parent -> clauses.add(new Clause.Parent(table, Nodes.name(parent))));

@@ -1,0 +1,14 @@
+# An open session pinned a database's or a role's default
+
+**Found by** an independent model-run test of the clients and the gateway.
+
+**How it showed.** A changed `default_text_search_config` of the database, or a reset default role, was `consistent` if the session was open at the start or behind a pooler.
+
+**Cause.** A default counts as older than today's if its stored text differs from the session's value. The server respells many, such as `english`. A session's role always counted as its own.
+
+**Fix.** The greeting names the defaults among its start-up, and a replay leaves out those that are under test. So no list of spellings is needed. A role that is the default one is not recorded, unless the session's SQL set a role.
+The first try gave a false regression: a replay set the session's user again, which drops a default role.
+
+**Cost.** None.
+
+**Tests.** `judging/open-session-pins-a-respelt-default`.
