@@ -3,8 +3,11 @@ package reprise.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -13,6 +16,7 @@ import java.util.concurrent.Callable;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.runtime.Address;
@@ -90,9 +94,43 @@ public final class Credentials {
     Path certificate = certificates.certificate(name);
     return load(
         certificate,
-        () ->
-            SslContextBuilder.forServer(certificate.toFile(), certificates.key(name).toFile())
-                .build());
+        () -> {
+          Path key = certificates.key(name);
+          SslContext server = SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build();
+          if (!canProveItself(server)) {
+            throw new SSLException(key + " is not its key");
+          }
+          return server;
+        });
+  }
+
+  /** A handshake in memory, which works for every kind of key. */
+  private static boolean canProveItself(SslContext context) throws SSLException {
+    var asker =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build()
+            .newHandler(ByteBufAllocator.DEFAULT);
+    var server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
+    var client = new EmbeddedChannel(asker);
+    try {
+      boolean moved = true;
+      while (moved) {
+        moved = pass(client, server) || pass(server, client);
+      }
+      return asker.handshakeFuture().isSuccess();
+    } catch (DecoderException badSignature) {
+      return false;
+    }
+  }
+
+  private static boolean pass(EmbeddedChannel from, EmbeddedChannel to) {
+    Object bytes = from.readOutbound();
+    if (bytes != null) {
+      to.writeInbound(bytes);
+    }
+    return bytes != null;
   }
 
   private static SslContext load(Path file, Callable<SslContext> build) {

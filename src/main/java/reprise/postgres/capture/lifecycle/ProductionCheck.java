@@ -34,6 +34,8 @@ public final class ProductionCheck {
         "capture from a primary of version 13 or later, with track_counts = on and no schema named"
             + " reprise",
         () -> Start.requireFit(production));
+    found.attempt(
+        true, "change production's URL", () -> Start.requireNoPgpool(production));
     for (String program : List.of("pg_dump", "pg_restore")) {
       found.attempt(
           true,

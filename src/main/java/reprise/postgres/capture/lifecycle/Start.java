@@ -52,6 +52,7 @@ import reprise.postgres.state.describe.SchemaOutline;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.Rivals;
 import reprise.runtime.Futures;
+import reprise.runtime.Address;
 import reprise.vault.Vault;
 
 /** One try at starting a capture: has the gateways record from a snapshot, and copies the base. */
@@ -100,6 +101,7 @@ final class Start {
   /** Waits this long, at most, for the transactions that it cannot record. */
   Opening run(Duration patience, boolean rowChanges, boolean copy) {
     Database database = reader.present();
+    requireNoPgpool(database);
     requireFit(database);
     gateways.requireTarget(Target.of(database));
     Dump.requireEveryRow(database);
@@ -320,5 +322,24 @@ final class Start {
       throw Failure.refused(
           "the database has a schema named reprise, which a replay needs for itself: rename it");
     }
+  }
+
+  /**
+   * Pgpool-II passes on the server's own cancel keys, and stalls on a gateway's probes. Any other
+   * peer fails the question, and logs that, so a server that is reached directly is not asked.
+   */
+  static void requireNoPgpool(Database database) {
+    Address given = database.url().address();
+    String reached = database.text("SELECT concat(host(inet_server_addr()), ' ', inet_server_port())");
+    if (reached.equals(given.host() + " " + given.port())) {
+      return;
+    }
+    try {
+      // It answers only a simple query.
+      Database.askAnyServer(database.url(), "SHOW pool_version");
+    } catch (Failure unknownSetting) {
+      return;
+    }
+    throw Failure.refused(database.url() + " is Pgpool-II, which would hang recorded sessions: give Reprise the server's own address");
   }
 }

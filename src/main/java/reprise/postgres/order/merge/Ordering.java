@@ -441,8 +441,7 @@ public final class Ordering {
     connected.add(client);
     var settings = new LinkedHashMap<>(state.settings());
     settings.remove("session_authorization", schema.catalog().user());
-    var whole =
-        new SessionState(state.user(), state.startup(), settings, state.prepared(), state.hidden());
+    SessionState whole = state.forReplay(settings);
     PendingStep step =
         connectionStep(client, time - CONNECT_AHEAD_MICROS, Directions.Action.CONNECT, List.of());
     step.arguments = List.of(SessionState.CODEC.encode(whole));
