@@ -96,7 +96,8 @@ public final class Credentials {
         certificate,
         () -> {
           Path key = certificates.key(name);
-          SslContext server = SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build();
+          SslContext server =
+              SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build();
           if (!canProveItself(server)) {
             throw new SSLException(key + " is not its key");
           }

@@ -141,14 +141,14 @@ public final class SurvivingRows {
       return List.of();
     }
     Comparator<Row> order = Comparator.comparingLong(row -> number(row.command));
-    List<String> rising = serials(table).stream().filter(drawn.and(it -> rises(table, it))).toList();
+    List<String> rising =
+        serials(table).stream().filter(drawn.and(it -> rises(table, it))).toList();
     for (String serial : rising) {
       order = order.thenComparingLong(row -> number(row.values.getOrDefault(serial, "")));
     }
     List<Row> rows = stored(table).writtenBy(xid).stream().sorted(order).toList();
     boolean ordered =
-        !rising.isEmpty()
-            || rows.stream().map(Row::command).distinct().count() == rows.size();
+        !rising.isEmpty() || rows.stream().map(Row::command).distinct().count() == rows.size();
     return ordered ? complete(rows, column) : List.of();
   }
 

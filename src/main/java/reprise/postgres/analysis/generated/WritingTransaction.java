@@ -254,7 +254,9 @@ public final class WritingTransaction {
     return committed && !updates ? survivors.drawn(table, value.column(), xid, draw) : List.of();
   }
 
-  /** See {@link SurvivingRows#byKey}. A row that it rolled back may have given its key to another. */
+  /**
+   * See {@link SurvivingRows#byKey}. A row that it rolled back may have given its key to another.
+   */
   List<String> byKey(Table table, String column, List<Touch> rows, boolean drawn) {
     boolean keysRecur = !drawn || survivors.mayDrawKeysAgain(table);
     return keysRecur && rollsBack ? List.of() : survivors.byKey(table, column, rows, keysRecur);
@@ -268,7 +270,8 @@ public final class WritingTransaction {
         || !statements.stream().allMatch(it -> storesEach(it, table, value))) {
       return List.of();
     }
-    List<String> values = survivors.byTransaction(table, value.column(), xid, it -> !isEverGiven(table, it));
+    List<String> values =
+        survivors.byTransaction(table, value.column(), xid, it -> !isEverGiven(table, it));
     if (!values.isEmpty()) {
       givenWhole.add(value);
     }

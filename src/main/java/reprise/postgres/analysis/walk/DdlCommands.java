@@ -104,7 +104,9 @@ public final class DdlCommands {
     }
   }
 
-  /** An ALTER TABLE may run the table's checks, and fills a new column from its domain's default. */
+  /**
+   * An ALTER TABLE may run the table's checks, and fills a new column from its domain's default.
+   */
   private void runsUnspelledCode(Table table, Command.Definition definition) {
     var checks = new Analysis(schema);
     table.definitions.forEach(it -> checks.routines.sql(it.checks(), null));

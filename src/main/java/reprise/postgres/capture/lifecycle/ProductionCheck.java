@@ -34,8 +34,7 @@ public final class ProductionCheck {
         "capture from a primary of version 13 or later, with track_counts = on and no schema named"
             + " reprise",
         () -> Start.requireFit(production));
-    found.attempt(
-        true, "change production's URL", () -> Start.requireNoPgpool(production));
+    found.attempt(true, "change production's URL", () -> Start.requireNoPgpool(production));
     for (String program : List.of("pg_dump", "pg_restore")) {
       found.attempt(
           true,
@@ -52,7 +51,8 @@ public final class ProductionCheck {
         .forEach(it -> found.weakens(NO_ROW_CHANGES + it.getFirst(), it.getLast()));
     if (production.isPooled()) {
       found.weakens(
-          NO_ROW_CHANGES + "production's URL leads to a pooler, which a slot's connection cannot pass",
+          NO_ROW_CHANGES
+              + "production's URL leads to a pooler, which a slot's connection cannot pass",
           "give Reprise the server's own address");
     }
     String user = Database.quote(production.url().user());

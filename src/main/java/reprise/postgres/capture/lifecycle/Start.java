@@ -51,8 +51,8 @@ import reprise.postgres.state.describe.RecoveryPoint;
 import reprise.postgres.state.describe.SchemaOutline;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.Rivals;
-import reprise.runtime.Futures;
 import reprise.runtime.Address;
+import reprise.runtime.Futures;
 import reprise.vault.Vault;
 
 /** One try at starting a capture: has the gateways record from a snapshot, and copies the base. */
@@ -330,7 +330,8 @@ final class Start {
    */
   static void requireNoPgpool(Database database) {
     Address given = database.url().address();
-    String reached = database.text("SELECT concat(host(inet_server_addr()), ' ', inet_server_port())");
+    String reached =
+        database.text("SELECT concat(host(inet_server_addr()), ' ', inet_server_port())");
     if (reached.equals(given.host() + " " + given.port())) {
       return;
     }
@@ -340,6 +341,9 @@ final class Start {
     } catch (Failure unknownSetting) {
       return;
     }
-    throw Failure.refused(database.url() + " is Pgpool-II, which would hang recorded sessions: give Reprise the server's own address");
+    throw Failure.refused(
+        database.url()
+            + " is Pgpool-II, which would hang recorded sessions: give Reprise the server's own"
+            + " address");
   }
 }

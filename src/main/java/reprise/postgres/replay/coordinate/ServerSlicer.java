@@ -44,6 +44,7 @@ import reprise.postgres.state.cut.Redefinition;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Needs;
+import reprise.postgres.state.describe.Usage;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.replay.Cut;
 import reprise.replay.Slicer;
@@ -55,7 +56,6 @@ import reprise.run.Slice;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
-import reprise.postgres.state.describe.Usage;
 import reprise.vault.Vault;
 
 /**

@@ -75,8 +75,7 @@ public record Disturbances(
                 + " AND pg_has_role(relowner, 'USAGE') AND "
                 + StandIns.OURS)
         .forEach(database::execute);
-    database.execute(
-        "TRUNCATE reprise.foreign_writes, reprise.foreign_commands; COMMIT");
+    database.execute("TRUNCATE reprise.foreign_writes, reprise.foreign_commands; COMMIT");
     // No guard would stop them.
     if (!isWatched(database) || UnguardedTables.existIn(database)) {
       endEarlierSessions(database);

@@ -24,8 +24,8 @@ import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Create_trigger
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Create_view_statementContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Define_columnsContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Define_partitionContext;
-import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.For_values_boundContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Drop_statementsContext;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.For_values_boundContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Function_actions_commonContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Function_returnContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Identity_bodyContext;

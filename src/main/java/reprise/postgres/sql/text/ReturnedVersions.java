@@ -29,6 +29,7 @@ public final class ReturnedVersions {
   }
 
   private static boolean namesOld(Tokens sql) {
-    return IntStream.range(0, sql.size()).anyMatch(i -> sql.name(i).equals("old") && sql.is(i + 1, "."));
+    return IntStream.range(0, sql.size())
+        .anyMatch(i -> sql.name(i).equals("old") && sql.is(i + 1, "."));
   }
 }

@@ -42,6 +42,6 @@ public record Usage(
         serializableSessions + other.serializableSessions,
         Stream.concat(defaulted.stream(), other.defaulted.stream()).collect(Collectors.toSet()),
         Stream.concat(roles.stream(), other.roles.stream()).collect(Collectors.toSet()),
- setsCommitMode || other.setsCommitMode);
+        setsCommitMode || other.setsCommitMode);
   }
 }
