@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -209,8 +208,15 @@ public final class Adoption {
     return state;
   }
 
-  /** An earlier command may have trusted more. */
-  private BaseState takeUp(Database clone, BaseState saved, Set<String> trusted) {
+  /**
+   * An earlier command may have trusted more. If it took no digests, nothing would show an edit
+   * since.
+   */
+  private BaseState takeUp(Database clone, BaseState found, Set<String> trusted) {
+    BaseState saved =
+        found.first().equals(TableDigests.NONE) && unwatched.anySinceSaved(clone)
+            ? found.asUnverified()
+            : found;
     mendAndSave(clone, saved);
     clone.execute("BEGIN");
     BaseState state = saved.lacking(Remotes.cutInClone(clone, point.database(), trusted));
@@ -277,7 +283,10 @@ public final class Adoption {
             TableDigests.NONE,
             TableDigests.NONE,
             leftOut,
-            unverified ? UUID.randomUUID().toString() : null);
+            null);
+    if (unverified) {
+      state = state.asUnverified();
+    }
     state.saveIn(clone);
     return state;
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
@@ -68,6 +69,10 @@ public record BaseState(
 
   BaseState withDigests(TableDigests atBase, TableDigests atEnd) {
     return new BaseState(capture, position, commits, atBase, atEnd, leftOut, unverified);
+  }
+
+  BaseState asUnverified() {
+    return new BaseState(capture, position, commits, first, last, leftOut, UUID.randomUUID().toString());
   }
 
   BaseState lacking(List<String> more) {

@@ -82,6 +82,12 @@ record UnwatchedCommits(long horizon) {
         : this;
   }
 
+  /** Whether there is any since an earlier command saved its {@link BaseState} in the clone. */
+  boolean anySinceSaved(Database clone) {
+    long saved = clone.number("SELECT xmin FROM reprise.base");
+    return anyAfter(clone, horizon - Integer.toUnsignedLong((int) (horizon - saved)));
+  }
+
   /** Whether there is any after the last ID that is proved to be production's. */
   boolean anyAfter(Database clone, long genuine) {
     return !clone.rows(ANY_COMMITTED, genuine, horizon).isEmpty();
