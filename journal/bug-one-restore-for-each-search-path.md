@@ -2,7 +2,7 @@
 
 **Found by** a model-made review of [the fix for hidden operators](bug-restore-takes-another-operator.md).
 
-**How it showed.** Where definitions that need an extension's schema alternate with others, each began a `pg_restore` that read the whole dump.
+**How it showed.** Where definitions that need an extension's schema alternate with others, each began a `pg_restore` that read the whole dump. With 100 such views, a capture and its replay took a minute on four busy cores. They now take 44 s with 2,000.
 The test also showed that a schema whose name is not ASCII was not found in a LATIN1 database, which gave `regressions`.
 
 **Cause.** The path went in `PGOPTIONS`, for a whole program, and in UTF-8.

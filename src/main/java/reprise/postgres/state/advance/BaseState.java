@@ -72,7 +72,8 @@ public record BaseState(
   }
 
   BaseState asUnverified() {
-    return new BaseState(capture, position, commits, first, last, leftOut, UUID.randomUUID().toString());
+    return new BaseState(
+        capture, position, commits, first, last, leftOut, UUID.randomUUID().toString());
   }
 
   BaseState lacking(List<String> more) {

@@ -40,6 +40,14 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     ELSE true END
 $$;
 
+-- During a run, sessions would lose their last draws with a sequence. An older snapshot may not let the catalog be updated.
+CREATE OR REPLACE FUNCTION reprise.must_stay(seq regclass) RETURNS boolean
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT EXISTS (SELECT FROM reprise.holders(seq)) OR rolsuper AND coalesce(current_setting('reprise.run', true), '') <> ''
+    AND current_setting('transaction_isolation') = 'read committed'
+  FROM pg_roles WHERE rolname = current_user
+$$;
+
 -- Such a sequence stays, and only the catalog says whether it is an identity's. That takes a superuser.
 CREATE OR REPLACE PROCEDURE reprise.mark_identity(seq regclass, kind "char")
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -127,7 +135,7 @@ BEGIN
     JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = seqrelid AND deptype = 'i'
     JOIN pg_attribute a ON attrelid = refobjid AND attnum = refobjsubid
   WHERE seqrelid = seq;
-  IF EXISTS (SELECT FROM reprise.holders(seq)) THEN
+  IF reprise.must_stay(seq) THEN
     CALL reprise.mark_identity(seq, '');
     EXECUTE defaults;
   ELSE
@@ -143,7 +151,7 @@ DECLARE
   commands text := format('DROP SEQUENCE %s; %s', seq, reprise.identity_like(seq, relation, col, 'SEQUENCE NAME ' || seq));
   kind "char" := CASE WHEN seq IN (TABLE reprise.strict_identities) THEN 'a' ELSE 'd' END;
 BEGIN
-  IF NOT EXISTS (SELECT FROM reprise.holders(seq)) THEN
+  IF NOT reprise.must_stay(seq) THEN
     CALL reprise.remake(seq, commands);
     RETURN;
   END IF;
