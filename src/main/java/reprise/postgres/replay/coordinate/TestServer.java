@@ -53,6 +53,7 @@ import reprise.postgres.replay.database.Takeover;
 import reprise.postgres.replay.execute.BorrowedRoles;
 import reprise.postgres.replay.execute.ReplayAttempt;
 import reprise.postgres.replay.execute.SessionSetup;
+import reprise.postgres.replay.execute.TableMakers;
 import reprise.postgres.replay.execute.WarmUp;
 import reprise.postgres.replay.prepare.ColumnDefaults;
 import reprise.postgres.replay.prepare.Disturbances;
@@ -72,6 +73,8 @@ import reprise.postgres.state.base.Remotes;
 import reprise.postgres.state.base.Restore;
 import reprise.postgres.state.base.RestoredCode;
 import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.CaptureBoundary;
+import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Needs;
 import reprise.replay.Cut;
 import reprise.replay.NextAttempt;
@@ -372,6 +375,7 @@ public final class TestServer implements TestDatabase {
         ChangedRules.of(asRestored),
         StandIns.nameOf(database),
         borrowing(capture, asRestored, roles, startups),
+        database.isSuperuser() ? Set.of() : tableMakers(capture, beginning, asRestored),
         changes.isEmpty() && captured.majorVersion() != null && asked.restore(),
         asked.unordered(),
         isControl,
@@ -396,6 +400,14 @@ public final class TestServer implements TestDatabase {
                   "the test server changed during the run, and had another version, other settings"
                       + " or other rights for a part of it: replay again"));
     }
+  }
+
+  private Set<String> tableMakers(Manifest capture, Beginning beginning, AsRestored asRestored) {
+    CaptureBoundary last =
+        beginning.format().hasEnd()
+            ? End.read(loop, vault, capture.folder()).moment()
+            : beginning.moment();
+    return TableMakers.in(asRestored.definitions, last.catalog());
   }
 
   private RestoredCode definitionsOf(Manifest capture, Beginning beginning) {

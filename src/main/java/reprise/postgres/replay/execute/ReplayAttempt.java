@@ -73,6 +73,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
    * @param added the tables and columns that production did not have at the start
    * @param changedDefaults as {@link ReplacedValues#untested} gives them
    * @param unlike what no restore has as production had, unless a run has shown it to be harmless
+   * @param tableMakers as {@link TableMakers#in} gives them, or none under a superuser
    * @param unchanged whether the run restored the base itself, on production's version and settings
    * @param onControl whether the database is on the control server
    * @param resumable whether the run can go on from a cut, once its server has crashed
@@ -101,6 +102,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
       ChangedRules changedRules,
       DatabaseName databaseName,
       BorrowedRoles.Terms borrowed,
+      Set<String> tableMakers,
       Boolean unchanged,
       Boolean unordered,
       Boolean onControl,
@@ -130,6 +132,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
       overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
       untested = Objects.requireNonNullElse(untested, Untested.NONE);
       changedRules = Objects.requireNonNullElse(changedRules, ChangedRules.NONE);
+      tableMakers = Objects.requireNonNullElse(tableMakers, Set.of());
       borrowed = Objects.requireNonNullElse(borrowed, BorrowedRoles.Terms.NONE);
       databaseName = Objects.requireNonNullElse(databaseName, DatabaseName.UNKNOWN);
     }

@@ -76,7 +76,7 @@ public final class ReplayShape {
   private final boolean executes;
   private final boolean fetches;
 
-  ReplayShape(String captured, boolean inline, DatabaseName database) {
+  ReplayShape(String captured, boolean inline, DatabaseName database, Set<String> tableMakers) {
     Tokens sql = Tokens.of(captured);
     String rewritten = Repeatable.rewrite(captured, database);
     unfenced = UnfencedCode.isIn(rewritten.equals(captured) ? sql : Tokens.of(rewritten), database);
@@ -93,8 +93,13 @@ public final class ReplayShape {
     lockCheck = verb == Verb.LOCK ? withoutWaiting(sql) : null;
     setting =
         SetCommand.of(sql).filter(it -> it.form() != SetCommand.Form.FROM_CURRENT).orElse(null);
-    amendments =
-        database.borrowsRoles() ? AmendedCommands.guarding(sql) : AmendedCommands.around(sql);
+    if (!database.borrowsRoles()) {
+      amendments = AmendedCommands.around(sql);
+    } else if (TableMakers.mayMake(captured, sql, tableMakers)) {
+      amendments = new AmendedCommands("", TableMakers.GUARD);
+    } else {
+      amendments = AmendedCommands.guarding(sql);
+    }
     resetsAll = sql.is(0, "reset", "all");
     resetsUser = SessionSetup.resetsUser(sql);
     canBeExplained =

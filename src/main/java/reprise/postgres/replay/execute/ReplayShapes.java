@@ -85,7 +85,7 @@ final class ReplayShapes {
   }
 
   private ReplayShape analyse(Key key) {
-    var shape = new ReplayShape(key.text, key.inline, ticket.databaseName());
+    var shape = new ReplayShape(key.text, key.inline, ticket.databaseName(), ticket.tableMakers());
     shape.usesChangedTypes = ticket.isChangedTypeIn(key.text);
     ChangedTypes changed = ticket.overrides().changedTypes();
     if (shape.usesChangedTypes && changed != null) {

@@ -35,6 +35,32 @@ BEGIN
     ' ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER reprise_guard', relation, {token});
 END $$;
 
+-- Guards the tables that this transaction has made, where there can be no event trigger. It waits for no lock. See TableMakers.java.
+CREATE OR REPLACE PROCEDURE reprise.guard_made() LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  made oid;
+BEGIN
+  IF pg_stat_get_xact_tuples_inserted('pg_class'::regclass) = 0 OR current_setting('transaction_read_only')::boolean
+    OR current_setting('reprise.run', true) IS DISTINCT FROM {token} OR EXISTS (SELECT FROM pg_event_trigger)
+  THEN
+    RETURN;
+  END IF;
+  FOR made IN SELECT DISTINCT c.oid FROM pg_locks JOIN pg_class c ON c.oid = relation
+    WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND relkind IN ('r', 'p') AND relpersistence <> 't'
+      AND relnamespace <> 'reprise'::regnamespace AND pg_has_role(relowner, 'USAGE')
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'reprise_guard')
+  LOOP
+    BEGIN
+      CALL reprise.guard(made);
+    EXCEPTION WHEN object_in_use OR insufficient_privilege THEN
+      -- It has an open cursor or deferred checks, or is in a closed schema.
+    END;
+  END LOOP;
+EXCEPTION WHEN insufficient_privilege THEN
+  -- A site has closed pg_locks. The client's statement must not fail for that.
+END $$;
+GRANT EXECUTE ON PROCEDURE reprise.guard_made TO PUBLIC;
+
 CREATE OR REPLACE FUNCTION reprise.note_foreign_command() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import reprise.host.PostgresServer;
 import reprise.model.Call;
@@ -100,7 +101,7 @@ class MigrationIT {
     migration.apply(
         1,
         work,
-        new ReplayShape(statement.text(), statement.inline(), DatabaseName.UNKNOWN)
+        new ReplayShape(statement.text(), statement.inline(), DatabaseName.UNKNOWN, Set.of())
             .meaning(statement, session),
         directions);
     return directions;
