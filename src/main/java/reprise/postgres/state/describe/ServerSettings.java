@@ -14,6 +14,14 @@ public final class ServerSettings {
         WHERE lower(f.name) = lower(s.name) AND applied ORDER BY seqno DESC LIMIT 1), boot_val)
       """;
 
+  /** A pooler gives the driver's two settings by SET, and the driver hangs up if it loses them. */
+  private static final String RESETS_BEHIND_A_POOLER =
+      """
+      SELECT string_agg('RESET ' || quote_ident(name), '; ') FROM pg_settings
+      WHERE source = 'session' AND name !~ '^transaction_(isolation|read_only|deferrable)$'
+        AND name <> 'client_encoding' AND (name <> 'DateStyle' OR reset_val ^@ 'ISO')
+      """;
+
   private static final Pattern TUNING =
       Pattern.compile(
           "(enable_\\w+|\\w+_(cost|mem|buffers|collapse_limit)|(jit|geqo|log|track|max_parallel"
@@ -32,7 +40,7 @@ public final class ServerSettings {
     try (var database = new Database(url)) {
       boolean superuser = database.isSuperuser();
       // This brings the server's timeouts back, so only one statement follows it.
-      database.execute("RESET ALL");
+      database.execute(database.isPooled() ? database.text(RESETS_BEHIND_A_POOLER) : "RESET ALL");
       var settings = new TreeMap<String, String>();
       database
           .rows(
