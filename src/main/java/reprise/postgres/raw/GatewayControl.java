@@ -142,6 +142,13 @@ public final class GatewayControl {
   /** {@code values} are by their sequence's OID. */
   public record Drawn(String folder, Map<Long, Long> values) {}
 
+  /** From another gateway, behind a pooler: where its sessions have run lately. */
+  public static final Method<Visits, Done> VISITS =
+      Method.of("postgres.visits", Codec.json(Visits.class));
+
+  /** {@code times} are by server process. */
+  public record Visits(String folder, Map<Long, Long> times) {}
+
   /**
    * @param rehearsal like the start that will follow
    * @param seat the gateway's in that capture. Its own cluster.toml may be older than the others'.

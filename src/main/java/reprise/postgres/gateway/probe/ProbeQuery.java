@@ -18,7 +18,7 @@ import reprise.postgres.raw.SessionState;
  * so costly that the server compiles it each time, so the frequent probes have no join.
  */
 public enum ProbeQuery {
-  PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint"),
+  PROCESS("SELECT pg_catalog.pg_backend_pid()::bigint, pg_catalog.clock_timestamp()"),
   PLANNED(Texts.withoutLocks(Hazards.PLANNED + " INTO total", "bigint")),
   ANSWER("FETCH " + Probes.ANSWER),
   COMMITTING(Hazards.COMMITTING),

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -245,8 +246,13 @@ public final class Probes {
         style);
   }
 
-  public void process(Consumer<Frame> failed, LongConsumer found) {
-    ask(ProbeQuery.PROCESS, List.of(), failed, row -> found.accept(number(row.getFirst(), 0)));
+  /** Gives the session's server process, and the server's clock. */
+  public void process(Consumer<Frame> failed, BiConsumer<Long, Long> found) {
+    ask(
+        ProbeQuery.PROCESS,
+        List.of(),
+        failed,
+        row -> found.accept(number(row.get(0), 0), number(row.get(1), 0) + EPOCH_MICROS));
   }
 
   /** Asks for {@link Hazards#PLANNED}, and passes it on once no reply is due. */

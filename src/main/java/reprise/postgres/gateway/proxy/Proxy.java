@@ -60,6 +60,7 @@ public final class Proxy implements FrontDoor.Service {
   private static final Logger LOG = LoggerFactory.getLogger(Proxy.class);
   private static final Duration POLL = Duration.ofMillis(1);
   private static final Duration TELL_DRAWS = Duration.ofMillis(5);
+  private static final Duration TELL_VISITS = Duration.ofMillis(50);
   private static final Duration ASK_IF_STOPPED = Duration.ofSeconds(2);
 
   private final Env env;
@@ -146,6 +147,7 @@ public final class Proxy implements FrontDoor.Service {
         .on(GatewayControl.CANCEL, this::cancelHere)
         .answer(GatewayControl.DEALLOCATES, _ -> expectDeallocation())
         .answer(GatewayControl.DRAWN, this::hear)
+        .answer(GatewayControl.VISITS, this::hearVisits)
         .answer(
             GatewayControl.BRIEF,
             newcomer -> {
@@ -461,6 +463,9 @@ public final class Proxy implements FrontDoor.Service {
               survey, recording.clock, Objects.requireNonNullElse(taken, survey.seat()));
       shareOut(shared, recording, Worker::record);
       keepTellingDraws(recording);
+      if (survey.hazards().pooled()) {
+        keepTellingVisits(recording);
+      }
       watchForMissedStop(recording, new Lease(env, vault, start.folder()));
     }
     return Done.DONE;
@@ -503,6 +508,25 @@ public final class Proxy implements FrontDoor.Service {
   private Done hear(GatewayControl.Drawn news) {
     if (recording != null && recording.folder.equals(news.folder())) {
       sharedFor(news.folder()).positions().hear(news.values());
+    }
+    return Done.DONE;
+  }
+
+  private void keepTellingVisits(RawWriter mine) {
+    if (mine.equals(recording)) {
+      Map<Long, Long> news = sharedFor(mine.folder).pooler().takeNews();
+      Futures.detach(
+          env,
+          (news.isEmpty()
+                  ? Futures.done()
+                  : announce(GatewayControl.VISITS, new GatewayControl.Visits(mine.folder, news)))
+              .thenRun(() -> env.schedule(TELL_VISITS, () -> keepTellingVisits(mine))));
+    }
+  }
+
+  private Done hearVisits(GatewayControl.Visits news) {
+    if (folder().equals(news.folder())) {
+      sharedFor(news.folder()).pooler().hear(news.times());
     }
     return Done.DONE;
   }

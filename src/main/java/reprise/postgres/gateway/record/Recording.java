@@ -239,6 +239,7 @@ public final class Recording implements Probes.Observer {
             _ -> {
               diaries.forEach(SessionLog::cutOff);
               heard.flush();
+              pooler.sharedSince().ifPresent(since -> prolong(Pooler.SHARES, since));
               lasting.forEach(this::gapSince);
               closed = true;
               return feed.append(batch, horizon());

@@ -74,7 +74,13 @@ public final class SessionOpening {
     Probes.Held held = known.held();
     if (held == null && tries++ < MAX_TRIES) {
       idleQueries.ask(
-          failed -> known.ask(recorder.recording.hints, recorder.recording.hazards, failed));
+          failed -> {
+            known.ask(recorder.recording.hints, recorder.recording.hazards, failed);
+            if (recorder.recording.hazards.pooled()) {
+              // A session that only sets is asked for this nowhere else.
+              recorder.probes.process(failed, recorder::noteProcess);
+            }
+          });
       return false;
     }
     if (held == null) {

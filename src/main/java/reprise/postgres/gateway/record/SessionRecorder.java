@@ -16,6 +16,7 @@ import reprise.pgwire.Frontend;
 import reprise.pgwire.Wire;
 import reprise.postgres.connection.Pipe;
 import reprise.postgres.gateway.probe.CopySyncs;
+import reprise.postgres.gateway.probe.Pooler;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.statement.FastPath;
 import reprise.postgres.gateway.statement.ParsedStatement;
@@ -113,6 +114,10 @@ public final class SessionRecorder {
   private @Nullable List<Frame> heldNotices;
 
   private long process;
+
+  /** Whether its process had passed on when a request went. Then no answer should come. */
+  private boolean displaced;
+
   private boolean flushed;
 
   final SqlMadeNames sqlMade = new SqlMadeNames();
@@ -232,11 +237,9 @@ public final class SessionRecorder {
   }
 
   /** Takes a transaction's server process, behind a pooler. */
-  void noteProcess(long now) {
-    if (!recording.pooler.keepsProcess(session, process, now)) {
-      sessionLog.gap(
-          "a pooler shares its server connections between sessions: give Reprise the server's own"
-              + " address");
+  void noteProcess(long now, long clock) {
+    if (!recording.pooler.keepsProcess(session, process, now, clock)) {
+      sessionLog.gap(Pooler.SHARES);
     }
     process = now;
   }
@@ -321,6 +324,7 @@ public final class SessionRecorder {
       }
       return;
     }
+    displaced |= process != 0 && recording.pooler.hasPassedOn(session, process);
     memory.closeLeftovers(frame, pipe, () -> placeholder().relay(OWN_SYNC, _ -> {}));
     taking = query;
     take(new OutgoingMessage(frame, OutgoingMessage.Audience.CLIENT));
@@ -453,6 +457,9 @@ public final class SessionRecorder {
       }
     }
     if (frame.type() == 'Z') {
+      if (displaced && sessionLog.loss() == null) {
+        sessionLog.gap(Pooler.SHARES);
+      }
       sessionLog.ready(pipe.status());
       sequenceResets.ready(pipe.status());
       if (sessionLog.inBlock && !mayOpenBlock()) {
