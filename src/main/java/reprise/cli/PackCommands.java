@@ -23,6 +23,7 @@ import reprise.capture.CaptureStatus;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.capture.Pack;
+import reprise.host.PrivateFiles;
 import reprise.model.Failure;
 import reprise.postgres.connection.OffLoop;
 
@@ -90,6 +91,7 @@ final class PackCommands {
           }
           synced.force(true);
           Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+          PrivateFiles.syncFolderOf(file);
           return capture;
         } finally {
           Files.deleteIfExists(part);

@@ -93,7 +93,7 @@ public final class PrivateFiles {
     }
   }
 
-  static void syncFolderOf(Path path) {
+  public static void syncFolderOf(Path path) {
     syncFolder(parent(path));
   }
 

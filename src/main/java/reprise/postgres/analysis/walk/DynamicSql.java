@@ -28,6 +28,12 @@ public record DynamicSql(@Nullable Table triggeredBy, String routine, Map<String
   static final DynamicSql OUTSIDE_CODE = new DynamicSql(null, "", Map.of());
 
   private static final String ANY_VALUE = "$1";
+  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+
+  /** Encloses a plain name until its neighbours are known. No SQL has this character. */
+  private static final String MARK = "\0";
+
+  private static final Pattern WITH_MARKED_NAMES = Pattern.compile("[\\w\"]*+\\x00[\\w\"\\x00]*+");
   private static final Pattern SPECIFIER = Pattern.compile("%(?:([1-9])\\$)?(.?)");
   private static final Set<String> DEFINING = Tokens.words("create alter drop truncate");
   private static final Set<String> NOT_IN_QUERIES =
@@ -89,7 +95,7 @@ public record DynamicSql(@Nullable Table triggeredBy, String routine, Map<String
   /** The command that an expression gives. What a SET names does not matter. */
   public Optional<String> commandOf(Expr text) {
     Tokens first = Tokens.of(start(text));
-    return first.is(0, "set") && !first.has(";") ? Optional.of("SET") : value(text);
+    return first.is(0, "set") && !first.has(";") ? Optional.of("SET") : value(text).map(DynamicSql::spelled);
   }
 
   private static String start(Expr text) {
@@ -151,7 +157,21 @@ public record DynamicSql(@Nullable Table triggeredBy, String routine, Map<String
   private Optional<String> identifier(Expr expression) {
     return expression instanceof Expr.Name name && isVariable(name, "tg_table_schema")
         ? Optional.of("public")
-        : value(expression).map(Database::quote);
+        : value(expression)
+            .map(DynamicSql::spelled)
+            .map(it -> PLAIN_NAME.matcher(it).matches() ? MARK + it + MARK : Database.quote(it));
+  }
+
+  /** The server quotes a plain name only if it is a keyword, so it may be a part of a longer one. */
+  private static String spelled(String text) {
+    return WITH_MARKED_NAMES
+        .matcher(text)
+        .replaceAll(
+            word -> {
+              String bare = word.group().replace(MARK, "");
+              boolean alone = word.group().equals(MARK + bare + MARK);
+              return Matcher.quoteReplacement(alone ? Database.quote(bare) : bare);
+            });
   }
 
   private static boolean isVariable(Expr.Name name, String pattern) {
