@@ -12,8 +12,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.postgresql.PGConnection;
 
 /**
- * Turns down a pooler that shares its server processes between sessions, or does not reset them. Reprise's settings and
- * statements would stay there, and fail its other clients.
+ * Turns down a pooler that shares its server processes between sessions, or does not reset them.
+ * Reprise's settings and statements would stay there, and fail its other clients.
  */
 final class Pooling {
   private static final int TRIALS = 10;

@@ -95,7 +95,9 @@ public record DynamicSql(@Nullable Table triggeredBy, String routine, Map<String
   /** The command that an expression gives. What a SET names does not matter. */
   public Optional<String> commandOf(Expr text) {
     Tokens first = Tokens.of(start(text));
-    return first.is(0, "set") && !first.has(";") ? Optional.of("SET") : value(text).map(DynamicSql::spelled);
+    return first.is(0, "set") && !first.has(";")
+        ? Optional.of("SET")
+        : value(text).map(DynamicSql::spelled);
   }
 
   private static String start(Expr text) {
@@ -162,7 +164,9 @@ public record DynamicSql(@Nullable Table triggeredBy, String routine, Map<String
             .map(it -> PLAIN_NAME.matcher(it).matches() ? MARK + it + MARK : Database.quote(it));
   }
 
-  /** The server quotes a plain name only if it is a keyword, so it may be a part of a longer one. */
+  /**
+   * The server quotes a plain name only if it is a keyword, so it may be a part of a longer one.
+   */
   private static String spelled(String text) {
     return WITH_MARKED_NAMES
         .matcher(text)
