@@ -52,7 +52,7 @@ final class Identities {
                                 local.apply(resolution.before(it)),
                                 local.apply(resolution.after(it))))));
     return "CREATE OR REPLACE FUNCTION reprise.defining(id oid, commands text) RETURNS text"
-               + " LANGUAGE sql SET search_path = pg_catalog, pg_temp AS "
+        + " LANGUAGE sql SET search_path = pg_catalog, pg_temp AS "
         + Database.literal(
             "SELECT concat(it ->> 0, commands, it ->> 1) FROM jsonb_extract_path(%s::jsonb, id::text) AS it"
                 .formatted(Database.literal(byOid)));
