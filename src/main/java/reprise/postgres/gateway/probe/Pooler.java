@@ -8,14 +8,19 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What one capture's sessions have shown of a pooler between the gateway and the server. A start
- * can try only the URL's user, and a pooler may have another mode for each. A gateway's workers
- * share it.
+ * can try only the URL's {@link Pool}, and a pooler may have another mode for each. A gateway's
+ * workers share it.
  */
 public final class Pooler {
   public static final Loss SHARES =
       Loss.unrecordable(
           "a pooler shares its server connections between sessions: give Reprise the server's own"
               + " address");
+
+  /** What a client asked for. Each is empty if it is the URL's. */
+  public record Pool(String database, String user) {
+    static final Pool OF_THE_URL = new Pool("", "");
+  }
 
   /** A session was on a server process at both times, by the server's clock. */
   private record Tenure(long session, long first, long last) {}
@@ -27,7 +32,7 @@ public final class Pooler {
   private final Map<Long, Long> visits = new HashMap<>();
 
   private final Map<Long, Long> news = new HashMap<>();
-  private final Set<String> usersWithBlocks = ConcurrentHashMap.newKeySet();
+  private final Set<Pool> withBlocks = ConcurrentHashMap.newKeySet();
   private OptionalLong sharedSince = OptionalLong.empty();
 
   /**
@@ -85,12 +90,12 @@ public final class Pooler {
     return sharedSince;
   }
 
-  public void sawBlockOf(String user) {
-    usersWithBlocks.add(user);
+  public void sawBlockIn(Pool pool) {
+    withBlocks.add(pool);
   }
 
-  /** In statement mode, a transaction block ends its session. The URL's user has no name here. */
-  public boolean allowsBlocksOf(String user) {
-    return user.isEmpty() || usersWithBlocks.contains(user);
+  /** In statement mode, a transaction block ends its session. */
+  public boolean allowsBlocksIn(Pool pool) {
+    return pool.equals(Pool.OF_THE_URL) || withBlocks.contains(pool);
   }
 }

@@ -17,6 +17,7 @@ import reprise.pgwire.Wire;
 import reprise.postgres.connection.Pipe;
 import reprise.postgres.gateway.probe.IdleQueries;
 import reprise.postgres.gateway.probe.Loss;
+import reprise.postgres.gateway.probe.Pooler;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.record.KnownState;
 import reprise.postgres.gateway.record.Recording;
@@ -159,13 +160,7 @@ final class ProxySession {
     memory = new SessionMemory(worker.commons.statements(), reported);
     large = new LargeRequests(worker.env, worker.commons.budget(), waiting, new ForRoom());
     whereabouts = new Whereabouts(worker.commons.database(), named);
-    String name = client.parameters().getOrDefault("database", "");
-    strays =
-        new StrayWatch(
-            worker,
-            whereabouts,
-            name.isEmpty() ? client.parameters().getOrDefault("user", "") : name,
-            reported::userAtLogin);
+    strays = new StrayWatch(worker, whereabouts, databaseName(), reported::userAtLogin);
     toClient = client.wire()::forward;
     pipe =
         new Pipe(
@@ -186,6 +181,12 @@ final class ProxySession {
     idleQueries = new IdleQueries(pipe, probes, cancel);
     gapScreen = new GapScreen(worker, reported, this::advance);
     fromServer = new FromServer();
+  }
+
+  /** The one that the client asked for. */
+  private String databaseName() {
+    String name = client.parameters().getOrDefault("database", "");
+    return name.isEmpty() ? client.parameters().getOrDefault("user", "") : name;
   }
 
   void start(Startup.Hello hello) {
@@ -526,7 +527,7 @@ final class ProxySession {
             probes,
             client.wire(),
             recording.seat.mark(client.session()),
-            login.user(),
+            new Pooler.Pool(whereabouts.isNamed() ? "" : databaseName(), login.user()),
             memory,
             reported,
             cancel,

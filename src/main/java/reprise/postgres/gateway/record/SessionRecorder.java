@@ -102,7 +102,7 @@ public final class SessionRecorder {
 
   private final Wire client;
   private final long session;
-  private final String user;
+  private final Pooler.Pool pool;
   private final SequenceResets sequenceResets;
   private final PendingCancel cancel;
   private final CopySyncs copySyncs;
@@ -140,7 +140,7 @@ public final class SessionRecorder {
       Probes probes,
       Wire client,
       long session,
-      String user,
+      Pooler.Pool pool,
       SessionMemory memory,
       ReportedSettings reported,
       PendingCancel cancel,
@@ -150,7 +150,7 @@ public final class SessionRecorder {
     this.pipe = pipe;
     this.client = client;
     this.session = session;
-    this.user = user;
+    this.pool = pool;
     early = recording.early;
     sessionLog =
         new SessionLog(
@@ -246,7 +246,7 @@ public final class SessionRecorder {
 
   /** Whether the gateway may open a transaction block of its own. */
   boolean mayOpenBlock() {
-    return !recording.hazards.pooled() || recording.pooler.allowsBlocksOf(user);
+    return !recording.hazards.pooled() || recording.pooler.allowsBlocksIn(pool);
   }
 
   void notePrepare(String text) {
@@ -463,7 +463,7 @@ public final class SessionRecorder {
       sessionLog.ready(pipe.status());
       sequenceResets.ready(pipe.status());
       if (sessionLog.inBlock && !mayOpenBlock()) {
-        recording.pooler.sawBlockOf(user);
+        recording.pooler.sawBlockIn(pool);
       }
     }
   }
