@@ -6,9 +6,9 @@
 
 **Cause.** A restore counted as replayed once it had a table that a replay makes ahead of all its refusals. By reading, `--resume` of a run that had not yet restored skipped the check too.
 
-**Fix.** It counts as replayed once a run has noted its starting state, which comes after the refusals and is no longer emptied before them. `--resume` makes the check too; that has no test.
+**Fix.** It counts as replayed once a run has noted its starting state, which comes after the refusals and is no longer emptied before them. `--resume` makes the check too: the same tester showed that a run which began while the test server was down went on without it.
 A first fix looked only at that table. A refused second try would then have made a replayed database look untested.
 
 **Cost.** None.
 
-**Tests.** `restore/refused-try-lets-a-replay-skip-the-change`.
+**Tests.** `restore/refused-try-lets-a-replay-skip-the-change` and `restore/restart-lets-a-replay-skip-the-change`.

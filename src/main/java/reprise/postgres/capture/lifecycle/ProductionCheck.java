@@ -95,7 +95,8 @@ public final class ProductionCheck {
     gateways.waitAtMost(FOR_GATEWAYS);
     found.attempt(
         true,
-        "run `reprise up` on the machine of each production gateway",
+        "run `reprise up` on the machine of each production gateway. One that is running keeps its"
+            + " URL and password until a `reprise down`",
         () -> gateways.requireTarget(Target.of(production)));
   }
 }
