@@ -46,8 +46,8 @@ record UndoubtedLanguages(Beginning beginning, Set<String> trusted) {
     if (!names.isEmpty()) {
       throw Failure.refused(
           ("the capture is from an earlier release, so its code in %1$s cannot be cut off, and"
-               + " could act on the whole test server: capture again, or allow that with --trust"
-               + " %1$s")
+                  + " could act on the whole test server: capture again, or allow that with --trust"
+                  + " %1$s")
               .formatted(names));
     }
   }
