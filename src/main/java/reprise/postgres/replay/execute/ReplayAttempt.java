@@ -358,10 +358,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
                       Futures.forEach(
                           rows.map(RowUse::tables).orElse(List.of()),
                           8,
-                          it ->
-                              leaveUntested(
-                                  UntestedPart.of(
-                                      "the writes to " + it + " that passed no gateway", change))));
+                          it -> leaveUntested(Untested.partOfBypass(it, change))));
     }
     return bypassesNoted;
   }
