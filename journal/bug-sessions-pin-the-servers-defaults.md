@@ -18,6 +18,9 @@ By reading, so did an extension's setting that code names, and a default that a 
 
 The server lists an extension's setting, so that counts only if its source is the session.
 
+A first fix put the pooled client's `ISO` into the replay's start-up, where it outranks a database's own order. An independent model-run test of the fix found that false regression. It is now given by `SET`, as the pooler gives it (`judging/pooled-jdbc-client-loses-the-databases-date-order`).
+The same test found that it also dropped such a setting from the session's older defaults, which was wrong if its role had got another since. Those stay, and [give way only to a change under test](bug-open-session-pins-a-respelt-default.md) (`judging/open-session-loses-an-older-custom-default`).
+
 **Limit.** A routine that sets a custom setting to just the server's value before the start cannot be told from one that did not run. If the test server has another value, that session gets it.
 
 **Cost.** One more query at a start. Not timed.

@@ -119,7 +119,7 @@ public final class KnownState {
             ? null
             : new Probes.Held(
                 own.settings,
-                own.defaults,
+                rest.defaults(),
                 unset,
                 rest.prepared(),
                 rest.parameterTypes(),

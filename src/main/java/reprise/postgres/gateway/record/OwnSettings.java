@@ -29,13 +29,11 @@ final class OwnSettings {
       Pattern.compile("(?i)\\$|\\b(mdy|dmy|ymd|us|(non)?euro\\w*|german)\\b");
 
   final Map<String, String> settings;
-  final Map<String, String> defaults;
   final Map<String, String> resets;
 
   /** {@code asked} has the settings of the client's start-up. */
   OwnSettings(Probes.Held held, Map<String, String> asked, SessionMemory memory, Hazards hazards) {
     settings = new LinkedHashMap<>(held.settings());
-    defaults = new LinkedHashMap<>(held.defaults());
     resets = new LinkedHashMap<>(held.resets());
     held.settings()
         .forEach(
@@ -45,7 +43,6 @@ final class OwnSettings {
                 settings.remove(name);
               }
             });
-    defaults.entrySet().removeIf(it -> !asked.containsKey(it.getKey()) && isServers(it, hazards));
     settings
         .entrySet()
         .removeIf(
@@ -57,7 +54,7 @@ final class OwnSettings {
     if (!memory.ordersDates
         && !memory.computesSettings
         && !ORDER.matcher(asked.getOrDefault(DATE_STYLE, "")).find()) {
-      leaveOrderOfDates(asked.containsKey(DATE_STYLE));
+      leaveOrderOfDates();
     }
   }
 
@@ -79,14 +76,13 @@ final class OwnSettings {
         || held.unset().contains(SessionState.DEFAULT_OF + name);
   }
 
-  /** The server shows a style such as ISO together with its own order. */
-  private void leaveOrderOfDates(boolean isAsked) {
-    String order = Objects.requireNonNullElse(resets.get(DATE_STYLE), "").replaceFirst("^\\w+", "");
-    if (!order.isEmpty()) {
-      settings.computeIfPresent(DATE_STYLE, (_, value) -> value.replace(order, ""));
-      if (isAsked) {
-        resets.computeIfPresent(DATE_STYLE, (_, value) -> value.replace(order, ""));
-      }
-    }
+  /**
+   * The server shows a style such as ISO together with its own order. A pooler gives the client's
+   * by SET, which keeps a database's order, and a replay's start-up would not.
+   */
+  private void leaveOrderOfDates() {
+    String order =
+        Objects.requireNonNullElse(resets.remove(DATE_STYLE), "").replaceFirst("^\\w+", "");
+    settings.computeIfPresent(DATE_STYLE, (_, value) -> value.replace(order, ""));
   }
 }
