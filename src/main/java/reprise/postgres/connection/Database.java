@@ -105,6 +105,7 @@ public final class Database implements AutoCloseable {
     // An error's detail may quote a row.
     properties.put("logServerErrorDetail", "false");
     var waits = new WatchedSockets.Waits(url.isOfACapture());
+    Standstill.note(waits, url);
     watch = url.isOfACapture() ? new LinkWatch(url, waits::current, waits::cut) : null;
     properties.put("socketFactory", WatchedSockets.class.getName());
     try {

@@ -35,6 +35,7 @@ public final class LinkWatch implements AutoCloseable {
   private volatile String session = "false";
   private volatile @Nullable Failure verdict;
   private volatile long answeredLook;
+  private volatile boolean ofServer;
 
   /**
    * @param wait gives the same number for as long as the client waits with no progress
@@ -46,6 +47,13 @@ public final class LinkWatch implements AutoCloseable {
     this.cut = cut;
     thread = Thread.ofVirtual().unstarted(this::run);
     thread.start();
+  }
+
+  /** Watches no session, and only cuts if the server gives no answer at all. */
+  static LinkWatch ofServer(ServerUrl url, Runnable cut) {
+    var watch = new LinkWatch(url, () -> 0, cut);
+    watch.ofServer = true;
+    return watch;
   }
 
   /** Takes a condition on {@code pg_stat_activity} that finds the session. */
@@ -88,7 +96,7 @@ public final class LinkWatch implements AutoCloseable {
     for (long look = 1; wait.getAsLong() == stuck; look++) {
       long number = look;
       Boolean works =
-          ask("SELECT" + SESSION + session + WORKS)
+          ask(ofServer ? "SELECT" : "SELECT" + SESSION + session + WORKS)
               .whenComplete((_, error) -> answeredLook = error == null ? number : answeredLook)
               .exceptionally(_ -> true)
               .completeOnTimeout(null, LOOK.toMillis(), TimeUnit.MILLISECONDS)

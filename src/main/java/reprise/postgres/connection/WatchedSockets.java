@@ -23,7 +23,7 @@ public final class WatchedSockets extends SocketFactory {
   private static final int PROBES = 8;
 
   /** One connection's reads and writes. */
-  static final class Waits {
+  static final class Waits implements Standstill.Link {
     private final AtomicLong calls = new AtomicLong();
     private volatile @Nullable Socket waiting;
     private final boolean watched;
@@ -36,7 +36,8 @@ public final class WatchedSockets extends SocketFactory {
       return waiting == null ? LinkWatch.NO_WAIT : calls.get();
     }
 
-    void cut() {
+    @Override
+    public void cut() {
       Socket socket = waiting;
       try {
         if (socket != null) {

@@ -30,6 +30,7 @@ import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.connection.Standstill;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.replay.change.ChangedRules;
 import reprise.postgres.replay.change.DefaultSettings;
@@ -528,7 +529,7 @@ public final class TestServer implements TestDatabase {
 
   <T> CompletableFuture<T> atEnd(
       Manifest capture, String attempt, BiFunction<RunFinisher, Database, T> work) {
-    return env.offload(
+    return offload(
         () -> {
           ReplayAttempt.Ticket ticket = ReplayAttempt.Ticket.parse(attempt);
           try (var database = new Database(url.withDatabase(ticket.database()))) {
@@ -544,12 +545,16 @@ public final class TestServer implements TestDatabase {
   }
 
   <T> CompletableFuture<T> onServer(Function<Database, T> work) {
-    return env.offload(
+    return offload(
         () -> {
           try (var server = new Database(url)) {
             return work.apply(server);
           }
         });
+  }
+
+  private <T> CompletableFuture<T> offload(Supplier<T> work) {
+    return env.offload(() -> Standstill.bound(url, work));
   }
 
   private static Map<Integer, Integer> typeIds(Catalog production, Catalog test) {

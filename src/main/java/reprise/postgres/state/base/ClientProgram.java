@@ -14,9 +14,10 @@ import java.util.stream.Stream;
 import reprise.model.Failure;
 import reprise.postgres.connection.LinkWatch;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.connection.Standstill;
 
 /** One of PostgreSQL's own programs, running against a database. */
-final class ClientProgram implements AutoCloseable {
+final class ClientProgram implements AutoCloseable, Standstill.Link {
   private static final int MAX_ERROR_CHARS = 2000;
 
   final Process process;
@@ -44,6 +45,7 @@ final class ClientProgram implements AutoCloseable {
     } catch (IOException error) {
       throw Failure.failed("cannot run " + name + ": put PostgreSQL's client programs on the PATH");
     }
+    Standstill.note(this, url);
     Thread.startVirtualThread(() -> readErrors(goesOn));
   }
 
@@ -102,6 +104,12 @@ final class ClientProgram implements AutoCloseable {
   boolean succeeds() {
     errors.join();
     return process.onExit().join().exitValue() == 0;
+  }
+
+  /** On a milder signal it would wait for the server to take a cancel. */
+  @Override
+  public void cut() {
+    process.destroyForcibly();
   }
 
   @Override
