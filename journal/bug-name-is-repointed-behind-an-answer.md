@@ -21,9 +21,12 @@ That login counted a failure as "unmoved", since otherwise every database that i
 | Ask behind each transaction, and hold the reply back | A pooler that ends the session for that wait would leave a commit unknown to its client. |
 | Log in under the name each second | A closed database would log a failure each time. |
 
-**Cost.** Behind a pooler, one more login at a start, and up to one a second while sessions of other databases go idle. A session of a closed name makes a needless gap if production gained a process during its last transaction.
+**Cost.** Behind a pooler, one more login at a start, and up to one a second while sessions of other databases go idle.
+
+**A fix that went too far.** At first any new process counted, up to the transaction's end. A pool that grew beside a closed database's transaction then made a gap, which an independent model-run test found.
+Now only a process of the session's own user counts, if no recorded session has been on it, and only up to the moment when a block has its process. A bypassing login of that user in that span still makes a needless gap.
 
 **Left.** No sampling sees two reloads that fall between two looks. A session's own later answer also clears a look that could not tell, or a closed name would make gaps in ordinary use.
-Without `pg_read_all_stats`, a reload that also changes the name's user is seen only by the login.
+A reload that also changes the name's user, or whose process a newer session of that name then gets, is seen only by the login at the end.
 
-**Tests.** `proxy/poolers-name-is-repointed-behind-an-answer`, `-for-a-while`, `poolers-closed-name-is-repointed`, `-for-a-plain-user`, and the marked `poolers-closed-name-is-repointed-and-back`.
+**Tests.** `proxy/poolers-name-is-repointed-behind-an-answer`, `-for-a-while`, `poolers-closed-name-is-repointed`, `-for-a-plain-user`, `closed-database-behind-a-pooler-is-a-gap`, and the marked `poolers-closed-name-is-repointed-and-back`.

@@ -67,6 +67,11 @@ public final class Pooler {
     return last.first < visit && visit < clock;
   }
 
+  /** Whether a recorded session has been on it, at any gateway. */
+  public synchronized boolean hasSeen(long process) {
+    return tenures.containsKey(process) || visits.containsKey(process);
+  }
+
   public synchronized Map<Long, Long> takeNews() {
     Map<Long, Long> taken = Map.copyOf(news);
     news.clear();

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.connection.Database;
@@ -106,8 +107,11 @@ public final class CapturedDatabase {
   }
 
   /** As {@link ServerProcesses#mayHaveGained}, by a list from after those moments. */
-  CompletableFuture<Boolean> mayHaveGained(String user, long fromNanos, long toNanos) {
-    return processes.answer(toNanos).thenApply(it -> it.mayHaveGained(user, fromNanos, toNanos));
+  CompletableFuture<Boolean> mayHaveGained(
+      String user, LongPredicate ofOthers, long fromNanos, long toNanos) {
+    return processes
+        .answer(toNanos)
+        .thenApply(it -> it.mayHaveGained(user, ofOthers, fromNanos, toNanos));
   }
 
   /** For a gateway that has yet to hear of a capture. */

@@ -1016,8 +1016,8 @@ final class ProxySession {
           recorder.pipeline.observe(frame);
         }
         pipe.received(frame);
-        if (frame.type() == 'Z' && pipe.isIdle()) {
-          strays.idle();
+        if (frame.type() == 'Z') {
+          strays.ready(pipe.status(), pipe.isIdle());
         }
         if (frame.type() == 'Z' && pipe.status() == 'I' && isBusy()) {
           // The next transaction was sent ahead.

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The server processes of the captured database's sessions at one moment, and when each began. */
@@ -56,17 +57,18 @@ final class ServerProcesses {
   }
 
   /**
-   * Whether one may have begun between those moments. One whose age is hidden counts only if it is
-   * that user's, since a pool may open one for any other at any time.
+   * Whether one of that user's may have begun between those moments.
+   *
+   * @param user empty for any
+   * @param ofOthers those that are known to serve other sessions
    */
-  boolean mayHaveGained(String user, long fromNanos, long toNanos) {
+  boolean mayHaveGained(String user, LongPredicate ofOthers, long fromNanos, long toNanos) {
     return byId == null
-        || byId.values().stream()
-            .filter(it -> it.latest - fromNanos >= 0)
+        || byId.entrySet().stream()
+            .filter(it -> !ofOthers.test(Long.parseLong(it.getKey())))
+            .map(Map.Entry::getValue)
+            .filter(it -> user.isEmpty() || user.equals(it.user))
             .anyMatch(
-                it ->
-                    it.earliest.isPresent()
-                        ? it.earliest.getAsLong() - toNanos <= 0
-                        : user.isEmpty() || user.equals(it.user));
+                it -> it.latest - fromNanos >= 0 && it.earliest.orElse(toNanos) - toNanos <= 0);
   }
 }

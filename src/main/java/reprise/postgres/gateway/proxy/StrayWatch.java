@@ -33,7 +33,10 @@ final class StrayWatch {
   private final Supplier<String> user;
   private boolean busy;
   private boolean timed;
-  private long activeNanos;
+  private boolean inBlock;
+
+  /** Its latest transaction had its server process by then. */
+  private long assignedNanos;
 
   /** Where its requests up to {@link #lookedAtNanos} went. */
   private @Nullable CompletableFuture<Place> found;
@@ -54,16 +57,24 @@ final class StrayWatch {
     busy = true;
   }
 
-  /** The session has no transaction open. */
-  void idle() {
+  /** Takes a ReadyForQuery. The session is {@code idle} if it has nothing else under way. */
+  void ready(char status, boolean idle) {
     if (busy && whereabouts.unvouchedSince().isPresent()) {
-      activeNanos = worker.env.nanoTime();
-      if (!timed) {
+      noteAssignment();
+      if (idle && !timed) {
         timed = true;
         worker.env.schedule(QUIET, this::lookIfQuiet);
       }
     }
-    busy = false;
+    inBlock = status != 'I';
+    busy &= !idle;
+  }
+
+  /** Inside a block, a session keeps its server process. */
+  private void noteAssignment() {
+    if (!inBlock) {
+      assignedNanos = worker.env.nanoTime();
+    }
   }
 
   /** Call it once the session, or the recording, has ended. What cannot be told is a gap. */
@@ -73,12 +84,12 @@ final class StrayWatch {
       return Futures.done();
     }
     if (busy) {
-      activeNanos = worker.env.nanoTime();
+      noteAssignment();
     }
     // The pooler may have closed that process again, so the name is asked in any case.
-    return look()
+    return look(recording)
         .thenCombine(
-            worker.commons.database().placeOf(name, activeNanos),
+            worker.commons.database().placeOf(name, assignedNanos),
             (then, now) ->
                 then == Place.CAPTURED || now == Place.CAPTURED
                     ? MOVED
@@ -89,7 +100,7 @@ final class StrayWatch {
   private void lookIfQuiet() {
     Recording recording = worker.recording();
     OptionalLong since = whereabouts.unvouchedSince();
-    long left = activeNanos + QUIET.toNanos() - worker.env.nanoTime();
+    long left = assignedNanos + QUIET.toNanos() - worker.env.nanoTime();
     timed = false;
     if (recording == null || since.isEmpty() || busy) {
       return;
@@ -101,20 +112,20 @@ final class StrayWatch {
     }
     Futures.detach(
         worker.env,
-        look()
+        look(recording)
             .thenApplyAsync(
                 place -> gap(place == Place.CAPTURED ? MOVED : null, recording, since.getAsLong()),
                 worker.env));
   }
 
-  private CompletableFuture<Place> look() {
-    long until = activeNanos;
+  private CompletableFuture<Place> look(Recording recording) {
+    long until = assignedNanos;
     if (found == null || lookedAtNanos != until) {
       CapturedDatabase database = worker.commons.database();
       lookedAtNanos = until;
       found =
           database
-              .mayHaveGained(user.get(), whereabouts.askedNanos(), until)
+              .mayHaveGained(user.get(), recording.pooler::hasSeen, whereabouts.askedNanos(), until)
               .thenCompose(
                   may ->
                       may

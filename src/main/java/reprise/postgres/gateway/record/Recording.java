@@ -75,7 +75,7 @@ public final class Recording implements Probes.Observer {
   public final ReceivedNotifications heard;
 
   final SequencePositions positions;
-  final Pooler pooler;
+  public final Pooler pooler;
   public final Hazards hazards;
   public final PasswordExposures exposures;
   final ResultDescription.Reader descriptions = new ResultDescription.Reader();
