@@ -11,7 +11,7 @@
 **Cause.** Each source of a default's values trusted something that it had not checked. The last rows were sorted by a serial that the client had given. A drawn key was taken to name one row for good.
 A `COPY` was taken to store every line, and a result's column to show the new row.
 
-**Fix.** A serial orders rows only if the transaction drew it, from a rising sequence. A drawn key may recur if the capture has a `RESTART` or a `setval`, or gives that key itself, and no key that may recur counts beside a rollback to a savepoint.
+**Fix.** A serial orders rows only if the transaction drew it, from a rising sequence. A drawn key may recur if the capture has a `RESTART` or a `setval`, or gives that key itself, and no key that may recur counts for an insert that was rolled back to a savepoint. A first fix gave up on the whole transaction, which an independent model-run test found too wide.
 `ON_ERROR` may drop rows. A column that names `old` is not read. Where no other source has the value, the write is in doubt.
 
 **Cost.** Without row changes, a `COPY` of several rows with their own serial keys and a random default is now in doubt even if the keys ascend, as it is for any other key.

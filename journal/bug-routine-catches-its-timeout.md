@@ -7,6 +7,7 @@
 **Cause.** Only caught lock timeouts, deadlocks and conflicts were doubted.
 
 **Fix.** Code with a handler that names a cancel is in doubt. `OTHERS` does not catch one, so ordinary handlers stay exact.
+An independent model-run test of the fix found that it also doubted a handler that only raises the cancel again. One that ends with a bare `RAISE` and has no branch is now exact.
 
 **Rejected.** Doubting only calls that lasted as long as their timeout. A cancel can come at any time, and `pg_cancel_backend` leaves no trace in a capture.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the expressions in an `ALTER` or an index were analysed. These three got the replay's own clock or random values, with no doubt.
 
-**Fix.** A partition's bounds are analysed, and so is the default that the catalog shows for a new column with none of its own. An `ALTER TABLE` gets production's clock if any check of its table reads it.
+**Fix.** A partition's bounds are analysed, and so is the default that the catalog shows for a new column of the database's own type with none of its own. A first fix did so for any type, and an independent model-run test found that it doubted a repeated `ADD COLUMN IF NOT EXISTS`. An `ALTER TABLE` gets production's clock if any check of its table reads it.
 
 **Left.** A column that is added and dropped again within the capture is in neither catalog.
 

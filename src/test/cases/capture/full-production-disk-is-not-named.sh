@@ -7,4 +7,6 @@ folder=$W/production/pg_snapshots
 mount -t tmpfs -o "size=64k,uid=$(id -u postgres),mode=700" tmpfs "$folder" || fail "set-up: no mount"
 after_finish() { umount "$folder"; }
 trigger dd if=/dev/zero of="$folder/filler" bs=4k 2>/dev/null
-r capture start c >"$W/start.log" 2>&1 || grep -qi 'space\|disk' "$W/start.log" || fail "the start does not name the full disk: $(tail -1 "$W/start.log")"
+[ -z "${CONTROL:-}" ] || { start; exit 0; }
+! r capture start c >"$W/start.log" 2>&1 || fail "set-up: the start found room"
+grep -qi 'space\|disk' "$W/start.log" || fail "the start does not name the full disk: $(tail -1 "$W/start.log")"

@@ -7,4 +7,5 @@ url=$DIRECT; trigger eval 'url=$POOLER'
 cluster "$url"
 r check >"$W/check.log" 2>&1
 start
-! grep 'row changes are not recorded' "$W/start.log" || grep -q 'row changes' "$W/check.log" || fail "check said: $(cat "$W/check.log")"
+if [ -n "${CONTROL:-}" ]; then ! grep -q pooler "$W/check.log"; else grep -q 'row changes are not recorded' "$W/start.log" && grep -q 'leads to a pooler' "$W/check.log"; fi ||
+  fail "check said: $(cat "$W/check.log"). The start: $(cat "$W/start.log")"

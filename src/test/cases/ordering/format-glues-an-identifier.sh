@@ -10,7 +10,7 @@ CREATE FUNCTION priced() RETURNS trigger LANGUAGE plpgsql AS \$\$ BEGIN
 CREATE TRIGGER priced BEFORE INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION priced();
 SQL
 cluster; start
-sessions "$GW" <<PY
+sessions "$GW" <<PY || fail "set-up: the clients failed"
 for _ in range(100):
     a.execute("UPDATE parcel_rate SET price = price + 1 WHERE id = 1")
     b.execute("INSERT INTO parcel DEFAULT VALUES RETURNING price")

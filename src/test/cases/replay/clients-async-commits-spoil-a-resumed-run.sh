@@ -13,7 +13,8 @@ stop
 r replay c --json >"$W/run.json" 2>"$W/run.log" &
 run=$!
 has_event() { q "${SERVER%/*}/$(q "$SERVER" -c "SELECT max(datname) FROM pg_database WHERE datname ~ '^reprise_.*_[0-9]{3}$'")" -c "SELECT 1 FROM event WHERE id = $1" 2>/dev/null | grep -q 1; }
-await replay_has '.replayed > 0'
+await grep -q "into the new database" "$W/run.log"
+await has_event 0
 PYTHONPATH=${CASES_LIB%/*} "$PY" -c "import _wait; _wait.halt($(q "$SERVER" -c "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'"))"
 await has_event 700
 pg "$NEW/pg_ctl" -s -D "$W/test" -m immediate stop

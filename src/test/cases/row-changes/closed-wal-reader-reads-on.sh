@@ -6,7 +6,9 @@ for url in "$DIRECT" "$SERVER"; do q "$url" -c 'CREATE ROLE shop LOGIN REPLICATI
 setup -c 'ALTER DATABASE app OWNER TO shop; CREATE TABLE t (n int PRIMARY KEY); ALTER TABLE t OWNER TO shop'
 cluster "${DIRECT/postgres@/shop@}"; start
 await activity "backend_type = 'walsender' AND application_name LIKE '% guard'"
-setup -c "SELECT pg_terminate_backend(pid) FROM pg_stat_replication WHERE state <> 'startup'" -c 'INSERT INTO t VALUES (1)'
+await finds "$DIRECT" "pg_stat_replication WHERE state <> 'startup'"
+q "$DIRECT" -c "SELECT pg_terminate_backend(pid) FROM pg_stat_replication WHERE state <> 'startup'" | grep -qx t || fail "set-up: no reader was ended"
+setup -c 'INSERT INTO t VALUES (1)'
 q "${GW/postgres@/shop@}" -c 'TABLE t' >/dev/null
 stop
 no_sender() { [ "$(q "$DIRECT" -c 'SELECT count(*) FROM pg_stat_replication')" = 0 ]; }

@@ -8,7 +8,7 @@ cluster; start
 setup -c 'INSERT INTO t VALUES (1)'; q "$GW" -c 'TABLE t' >/dev/null
 "$REPRISE" capture stop c >"$W/first-stop.log" 2>&1 & stopping=$!
 await grep -q sealing "$W/cluster/logs/production-gateway-1.log"
-crash $stopping 2>/dev/null
+kill_own -9 $stopping; wait $stopping 2>/dev/null
 setup -c 'INSERT INTO t VALUES (2)'
 later=$(q "$DIRECT" -c 'SELECT pg_current_wal_lsn()')
 is_stored() { ! finds "$DIRECT" "pg_replication_slots JOIN pg_stat_replication ON pid = active_pid WHERE confirmed_flush_lsn < '$later'"; }

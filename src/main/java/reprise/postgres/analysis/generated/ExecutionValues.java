@@ -443,7 +443,7 @@ public final class ExecutionValues {
       boolean serial =
           rows instanceof RowReach.Keys(var keys)
               && keys.getFirst().getFirst() instanceof RowReach.Drawn;
-      values = writer.byKey(table, value.column(), rows(table, rows), serial);
+      values = writer.byKey(table, value.column(), rows(table, rows), serial, effects);
     }
     values = values.isEmpty() ? writer.all(table, value) : values;
     values = shown || canBeListed(values) ? values : List.of();

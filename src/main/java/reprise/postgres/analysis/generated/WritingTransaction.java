@@ -1,8 +1,10 @@
 package reprise.postgres.analysis.generated;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,6 +57,7 @@ public final class WritingTransaction {
   private @Nullable List<RowChange> applied;
 
   private boolean runsOpaqueCode;
+  private @Nullable Set<Effects> undone;
 
   /** Whether a statement's writes may have been rolled back to a savepoint. */
   private final boolean rollsBack;
@@ -257,9 +260,44 @@ public final class WritingTransaction {
   /**
    * See {@link SurvivingRows#byKey}. A row that it rolled back may have given its key to another.
    */
-  List<String> byKey(Table table, String column, List<Touch> rows, boolean drawn) {
+  List<String> byKey(Table table, String column, List<Touch> rows, boolean drawn, Effects insert) {
     boolean keysRecur = !drawn || survivors.mayDrawKeysAgain(table);
-    return keysRecur && rollsBack ? List.of() : survivors.byKey(table, column, rows, keysRecur);
+    return keysRecur && rollsBack && undone().contains(insert)
+        ? List.of()
+        : survivors.byKey(table, column, rows, keysRecur);
+  }
+
+  /** Those of its statements that it has ever rolled back to a savepoint. */
+  private Set<Effects> undone() {
+    if (undone == null) {
+      undone = Collections.newSetFromMap(new IdentityHashMap<>());
+      var standing = new ArrayList<Effects>();
+      for (Effects statement : statements) {
+        if (statement.verb == Verb.ROLLBACK_TO || statement.verb == Verb.RELEASE) {
+          int savepoint = standing.size() - 1;
+          while (savepoint >= 0 && !isSavepointOf(standing.get(savepoint), statement)) {
+            savepoint--;
+          }
+          List<Effects> since = standing.subList(savepoint + 1, standing.size());
+          if (statement.verb == Verb.ROLLBACK_TO) {
+            undone.addAll(since);
+            since.clear();
+          } else {
+            standing
+                .subList(Math.max(0, savepoint), standing.size())
+                .removeIf(it -> it.verb == Verb.SAVEPOINT);
+          }
+        } else {
+          standing.add(statement);
+        }
+      }
+    }
+    return undone;
+  }
+
+  private static boolean isSavepointOf(Effects earlier, Effects statement) {
+    return earlier.verb == Verb.SAVEPOINT
+        && earlier.command.lastName().equals(statement.command.lastName());
   }
 
   /** All that it made for a column, for its first statement that needs any. Otherwise none. */

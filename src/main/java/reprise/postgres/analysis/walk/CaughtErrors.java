@@ -17,6 +17,8 @@ final class CaughtErrors {
       Tokens.words("others deadlock_detected transaction_rollback 40P01 40000");
   private static final Set<String> CANCELS =
       Tokens.words("query_canceled operator_intervention 57014 57000");
+  private static final Set<String> BRANCHES =
+      Tokens.words("if case loop begin exit continue return");
 
   private static final Pattern RAISES_ROW = Pattern.compile("(?i)\\braise\\s[^;]*,\\s*new\\b");
 
@@ -39,13 +41,24 @@ final class CaughtErrors {
   }
 
   /** OTHERS does not catch a cancel. */
-  static boolean includeCancels(Tokens code) {
-    return include(code, CANCELS);
+  static boolean keepCancels(Tokens code) {
+    return placesOf(code, CANCELS).anyMatch(i -> !raisesAgain(code, i));
+  }
+
+  /** Whether the handler for the condition at that index surely ends with a bare RAISE. */
+  private static boolean raisesAgain(Tokens code, int condition) {
+    int then = code.find(condition, Set.of("then"));
+    Tokens handler = code.slice(then, code.find(then, Set.of("when", "end")));
+    return handler.is(handler.size() - 2, "raise", ";") && !handler.hasAny(BRANCHES);
   }
 
   private static boolean include(Tokens code, Set<String> conditions) {
+    return placesOf(code, conditions).findAny().isPresent();
+  }
+
+  private static IntStream placesOf(Tokens code, Set<String> conditions) {
     return IntStream.range(1, code.size())
-        .anyMatch(
+        .filter(
             i -> code.isAny(i - 1, HANDLERS) && conditions.contains(code.name(i) + code.string(i)));
   }
 

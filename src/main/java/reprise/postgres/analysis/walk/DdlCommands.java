@@ -114,7 +114,7 @@ public final class DdlCommands {
 
     var unfilled = new HashSet<String>();
     for (Clause clause : definition.clauses()) {
-      if (clause instanceof Clause.Column column) {
+      if (clause instanceof Clause.Column column && hasOwnType(definition.words(), column.name())) {
         unfilled.add(column.name());
       } else if (clause instanceof Clause.Fill fill) {
         unfilled.remove(fill.column());
@@ -130,6 +130,17 @@ public final class DdlCommands {
                 effects.doubts.add(Doubt.GENERATED);
               }
             });
+  }
+
+  /** Whether a type of the database's own, as a domain is, follows the column's name. */
+  private boolean hasOwnType(Tokens sql, String column) {
+    return IntStream.range(0, sql.size())
+        .filter(i -> sql.name(i).equals(column))
+        .mapToObj(i -> sql.name(i + (sql.is(i + 2, ".") ? 3 : 1)))
+        .anyMatch(
+            name ->
+                schema.catalog().types().stream()
+                    .anyMatch(it -> Tokens.of(it.qualified()).lastName().equals(name)));
   }
 
   /** Orders a statement against schema changes, which write every table, and nothing else. */

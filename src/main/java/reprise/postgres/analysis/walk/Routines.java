@@ -239,7 +239,7 @@ public final class Routines {
         code.catches() && CaughtErrors.includeConflicts(Tokens.of(text));
     effects.handlers.catchesDeadlocks |=
         code.catches() && CaughtErrors.includeDeadlocks(Tokens.of(text));
-    if (code.catches() && CaughtErrors.includeCancels(Tokens.of(text))) {
+    if (code.catches() && CaughtErrors.keepCancels(Tokens.of(text))) {
       effects.doubts.add(Doubt.CAUGHT_CANCEL);
     }
     var order = new Order[1];

@@ -217,18 +217,24 @@ public final class DefaultSettings {
     after.forEach((name, value) -> differences.add(Deviation.ofSetting(name, isNow(name, value))));
     customOfServers().forEach(name -> differences.add(Deviation.ofSetting(name, isNow(name, ""))));
     for (String role : roles(users)) {
+      String user = role.equals(production.user()) ? "" : role;
       own(role).keySet().stream()
           .filter(name -> restricted.contains(name) && ALTER_RESULTS.contains(name))
           .forEach(
               name ->
-                  differences.add(Deviation.ofSetting(name, " of " + role + " needs a superuser")));
+                  differences.add(
+                      Deviation.ofSetting(name, " of " + role + " needs a superuser")
+                          .ofUser(user)));
       reset(role)
           .forEach(
-              name -> differences.add(Deviation.ofSetting(name, " of " + role + " was reset")));
+              name ->
+                  differences.add(
+                      Deviation.ofSetting(name, " of " + role + " was reset").ofUser(user)));
       changed(role)
           .forEach(
               (name, value) ->
-                  differences.add(Deviation.ofSetting(name, " of " + role + isNow(name, value))));
+                  differences.add(
+                      Deviation.ofSetting(name, " of " + role + isNow(name, value)).ofUser(user)));
     }
     return differences;
   }

@@ -1,11 +1,13 @@
 package reprise.postgres.replay.change;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
 import reprise.postgres.state.describe.ServerSettings;
 
@@ -14,8 +16,13 @@ import reprise.postgres.state.describe.ServerSettings;
  *
  * @param name the setting's, the user's or the extension's
  * @param detail for people only
+ * @param user for a role's own setting, that user as a session names it. Never before version 10.
  */
-public record Deviation(Kind kind, String name, String detail) {
+public record Deviation(
+    Kind kind,
+    String name,
+    String detail,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String user) {
   private static final Set<String> OF_NAMES = Set.of("search_path", "role");
   private static final Set<String> OF_ACCESS =
       Set.of("row_security", "default_transaction_read_only", "session_replication_role");
@@ -34,6 +41,10 @@ public record Deviation(Kind kind, String name, String detail) {
   @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
   public Deviation {}
 
+  public Deviation(Kind kind, String name, String detail) {
+    this(kind, name, detail, null);
+  }
+
   /** Runs before version 6 have only the words, so each counts as the widest kind. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static Deviation ofEarlierRun(String detail) {
@@ -43,6 +54,17 @@ public record Deviation(Kind kind, String name, String detail) {
   /** {@code how} follows the name in words. */
   static Deviation ofSetting(String name, String how) {
     return new Deviation(Kind.SETTING, name, name + how);
+  }
+
+  Deviation ofUser(String own) {
+    return new Deviation(kind, name, detail, own);
+  }
+
+  /** Whether it changes what a user gets for a setting, who may have a default of its own. */
+  public boolean changesDefault(String setting, String of, boolean hasOwn) {
+    return kind == Kind.SETTING
+        && name.equalsIgnoreCase(setting)
+        && (user == null ? !hasOwn : user.equals(of));
   }
 
   /** The other versions among them, in words. */

@@ -8,13 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.replay.change.DefaultSettings;
-import reprise.postgres.replay.change.Deviation;
 import reprise.postgres.sql.text.DatabaseName;
 import reprise.postgres.sql.text.Repeatable;
 import reprise.postgres.sql.text.SetCommand;
@@ -97,7 +97,7 @@ public final class SessionSetup {
     startup.putAll(ticket.defaults().getOrDefault(state.user(), Map.of()));
     startup.entrySet().removeIf(it -> it.getValue().equals(given.get(it.getKey())));
     state.options().keySet().forEach(startup::remove);
-    startup.putAll(startupUnder(state, ticket.changes()));
+    startup.putAll(startupUnder(state, ticket));
     OWN_SETTINGS.keySet().forEach(startup::remove);
     ticket
         .settings()
@@ -111,11 +111,15 @@ public final class SessionSetup {
   }
 
   /** A default that is under test takes the place of the one that the session logged in with. */
-  private static Map<String, String> startupUnder(SessionState state, List<Deviation> changes) {
+  private static Map<String, String> startupUnder(SessionState state, ReplayAttempt.Ticket ticket) {
     var startup = new LinkedHashMap<>(state.startup());
-    state.older().stream()
-        .filter(name -> changes.stream().anyMatch(it -> it.name().equalsIgnoreCase(name)))
-        .forEach(startup::remove);
+    Set<String> own = ticket.defaults().getOrDefault(state.user(), Map.of()).keySet();
+    for (String name : state.older()) {
+      boolean hasOwn = own.stream().anyMatch(name::equalsIgnoreCase);
+      if (ticket.changes().stream().anyMatch(it -> it.changesDefault(name, state.user(), hasOwn))) {
+        startup.remove(name);
+      }
+    }
     return startup;
   }
 
