@@ -10,8 +10,10 @@
 Indexes, generated columns and partition keys run or plan code as they are made, and a generic function often calls its own overloads. So those get no renaming, and nor do operators, which cannot be renamed.
 The restore compares what each object calls with production's, and names the ones that differ.
 
+**Failed fix.** The first form renamed them for every check too. An independent model-run test found that a check of a whole row is restored after the rows, and then failed for want of the overload. Such a check now gets no renaming.
+
 **Option that lost.** Reordering the dump would need its dependencies, and would not help the stand-ins.
 
 **Left.** An earlier capture has no such notes.
 
-**Tests.** `restored-beside-a-later-overload.sql`, `restored-with-a-later-overload.sql`.
+**Tests.** `restored-beside-a-later-overload.sql`, `restored-with-a-later-overload.sql`, `restored-check-calls-its-own-overload.sql`.

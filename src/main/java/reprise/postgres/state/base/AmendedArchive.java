@@ -45,10 +45,10 @@ final class AmendedArchive {
   /** {@code entries} are those of the archive's that define something. */
   static Archive of(
       Archive archive, List<TocEntry> entries, NameResolution names, Database server) {
-    var wanted = new HashMap<String, Long>();
+    var wanted = new HashMap<String, TocEntry>();
     entries.stream()
-        .filter(it -> !names.before(it.oid()).isEmpty())
-        .forEach(it -> wanted.put(it.key(), it.oid()));
+        .filter(it -> !resolving(it, names).before(it.oid()).isEmpty())
+        .forEach(it -> wanted.put(it.key(), it));
     if (wanted.isEmpty()) {
       return archive;
     }
@@ -56,18 +56,24 @@ final class AmendedArchive {
     return new Archive(1, _ -> amended);
   }
 
-  private String amend(Map<String, Long> wanted, NameResolution names) {
+  /** A check that has an entry of its own comes after the rows, and is run on them. */
+  private static NameResolution resolving(TocEntry entry, NameResolution names) {
+    return entry.is("CHECK CONSTRAINT") ? names.hidingNothing() : names;
+  }
+
+  private String amend(Map<String, TocEntry> wanted, NameResolution names) {
     var amended = new StringBuilder();
     int copied = 0;
     for (Matcher entry = ENTRY.matcher(dump); entry.find(); ) {
-      Long oid =
+      TocEntry found =
           wanted.remove(numberAt(entry.start()) + "; " + entry.group(1) + " " + entry.group(2));
-      if (oid != null) {
+      if (found != null) {
+        NameResolution own = resolving(found, names);
         int at = pastString(pastString(entry.end(2))) + NUMBER;
         String definition =
-            encoded(names.before(oid))
+            encoded(own.before(found.oid()))
                 + dump.substring(at + NUMBER, pastString(at))
-                + encoded(names.after(oid));
+                + encoded(own.after(found.oid()));
         amended.append(dump, copied, at).append('\0');
         for (int place = 0; place < 4; place++) {
           amended.append((char) (definition.length() >> (8 * place) & 0xff));

@@ -12,6 +12,11 @@ public record NameResolution(HiddenOperators operators, Overloads overloads) {
     return new NameResolution(HiddenOperators.of(database), Overloads.of(database));
   }
 
+  /** For a command that runs code, which may need any overload under its own name. */
+  public NameResolution hidingNothing() {
+    return new NameResolution(operators, Overloads.NONE);
+  }
+
   /** The OIDs of those that may need any command. */
   public Set<Long> definitions() {
     var all = new TreeSet<>(operators.schemas().keySet());
