@@ -18,3 +18,11 @@ r check >"$W/check.log" 2>&1 || fail "check: $(cat "$W/check.log")"
 start
 runner=pg_stat_scan_tables
 race "${STATISTICS[@]}" capture stop c
+
+# A stop that has lost the role leaves the tables unread.
+r capture start d >"$W/start.log" 2>&1 || fail "capture start: $(tail -1 "$W/start.log")"
+setup -c 'REVOKE pg_stat_scan_tables FROM keeper'
+printf '%s\n' "${STATISTICS[@]}" >"$W/race"
+r capture stop d >"$W/stop.log" 2>&1 || fail "capture stop: $(tail -1 "$W/stop.log")"
+! grep -a 'marker of keeper' "$W/production.log" || fail "clerk's function ran as keeper"
+grep -q 'could not be read' "$W/stop.log" || fail "the stop names no unread table: $(cat "$W/stop.log")"

@@ -454,7 +454,10 @@ final class BypassCheck {
           });
     } catch (Overtaken _) {
       reader.requireSnapshot();
-      doubt(writers, "clients were changing a table whose rows might have shown it");
+      doubt(
+          writers,
+          "a table whose rows might have shown it could not be read, since clients were changing it"
+              + " or production's URL cannot act as its owner");
       return List.of();
     }
   }
