@@ -9,6 +9,7 @@
 **Fix.** The greeting names the defaults among its start-up, and a replay leaves out those that are under test. So no list of spellings is needed. A role that is the default one is not recorded, unless the session's SQL set a role.
 The first try gave a false regression: a replay set the session's user again, which drops a default role.
 Two independent model-run tests of the fix then found that a change to another role's default dropped a session's older one. A change now counts only for the users whom it reaches (`judging/another-roles-change-drops-an-older-default`).
+A session whose routine had given up its start-up's role got that back, so such a session's role is always recorded. So is the order beside `German` (`judging/open-session-gets-its-startup-role-back`).
 
 **Cost.** None.
 

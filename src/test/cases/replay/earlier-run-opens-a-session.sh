@@ -11,7 +11,7 @@ connect = lambda: psycopg.connect(sys.argv[1], autocommit=True, prepare_threshol
 for _ in range(40):  # They reach every loop of a test gateway, and leave it no session to lose.
     with connect() as session:
         session.execute("SELECT 'first'")
-time.sleep(8)
+time.sleep(20)
 connect().execute("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n")
 PY
 stop
@@ -27,7 +27,7 @@ await has_run 40
 await finds "$database" "pg_stat_activity WHERE usename = 'shop' HAVING count(*) = 0"
 # The new session falls due, and waits in the paused gateway's socket. The operator gives that run up.
 kill -STOP "$earlier"; kill -CONT "$later"
-sleep 10; kill_own -9 $first; wait $first 2>/dev/null
+sleep 22; kill_own -9 $first; wait $first 2>/dev/null
 timeout 150 "$REPRISE" replay c --no-restore --json >"$W/run.json" 2>"$W/run.log" & second=$!
 has_begun() { has_ended $second || has_run 60; }
 eventually has_begun

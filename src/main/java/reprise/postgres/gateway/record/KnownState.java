@@ -82,7 +82,7 @@ public final class KnownState {
   public void ask(Hints hints, Hazards hazards, Consumer<Frame> failed) {
     var names = new ArrayList<>(List.of("session_authorization"));
     var unlessDefault = new ArrayList<>(hints.settings());
-    (memory.setsRole ? names : unlessDefault).add("role");
+    (memory.setsRole || askedFor.containsKey("role") ? names : unlessDefault).add("role");
     names.addAll(memory.customSettings);
     var resets = new ArrayList<>(OwnSettings.OF_A_POOLER);
     resets.addAll(hazards.pooled() ? wished : List.of());

@@ -83,6 +83,8 @@ final class OwnSettings {
   private void leaveOrderOfDates() {
     String order =
         Objects.requireNonNullElse(resets.remove(DATE_STYLE), "").replaceFirst("^\\w+", "");
-    settings.computeIfPresent(DATE_STYLE, (_, value) -> value.replace(order, ""));
+    // German alone chooses an order.
+    settings.computeIfPresent(
+        DATE_STYLE, (_, value) -> value.startsWith("German") ? value : value.replace(order, ""));
   }
 }
