@@ -10,6 +10,7 @@
 The first try gave a false regression: a replay set the session's user again, which drops a default role.
 Two independent model-run tests of the fix then found that a change to another role's default dropped a session's older one. A change now counts only for the users whom it reaches (`judging/another-roles-change-drops-an-older-default`).
 A session whose routine had given up its start-up's role got that back, so such a session's role is always recorded. So is the order beside `German` (`judging/open-session-gets-its-startup-role-back`).
+The same tester found that `UPDATE … SET role` counted as setting one. The first case now has such an update.
 
 **Cost.** None.
 

@@ -3,11 +3,11 @@
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_interleaving.sh"
 servers
 for url in "$DIRECT" "$SERVER"; do q "$url" -c 'CREATE ROLE owner; CREATE ROLE web LOGIN NOINHERIT IN ROLE owner; ALTER ROLE web SET role = owner'; done
-setup -c "CREATE TABLE t (body text); INSERT INTO t VALUES ('parcels'); ALTER TABLE t OWNER TO owner" -c "ALTER DATABASE app SET default_text_search_config = 'english'"
+setup -c "CREATE TABLE t (body text, role text); INSERT INTO t VALUES ('parcels'); ALTER TABLE t OWNER TO owner" -c "ALTER DATABASE app SET default_text_search_config = 'english'"
 clients <<'PY'
 if not TRIGGER: start()
 web, search = login('web'), login('postgres')
-run(web, 'SELECT 1'); run(search, 'SELECT 1')
+run(web, 'UPDATE t SET role = role WHERE false' if TRIGGER else 'SELECT 1'); run(search, 'SELECT 1')
 if TRIGGER: start()
 run(web, 'TABLE t')
 run(search, "SELECT count(*) FROM t WHERE to_tsvector(body) @@ to_tsquery('parcel')")

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.SessionState;
@@ -27,6 +28,11 @@ final class OwnSettings {
   /** What may give DateStyle an order of day and month. */
   private static final Pattern ORDER =
       Pattern.compile("(?i)\\$|\\b(mdy|dmy|ymd|us|(non)?euro\\w*|german)\\b");
+
+  private static final Pattern SETS_ROLE =
+      Pattern.compile("(?i)\\bset(\\s+session)?\\s+\"?role\\b|set_config\\s*\\(\\s*'role'");
+
+  private static final Pattern UPDATE = Pattern.compile("(?i)\\bupdate\\b");
 
   final Map<String, String> settings;
   final Map<String, String> resets;
@@ -56,6 +62,13 @@ final class OwnSettings {
         && !ORDER.matcher(asked.getOrDefault(DATE_STYLE, "")).find()) {
       leaveOrderOfDates();
     }
+  }
+
+  /** An UPDATE may set a column of that name. */
+  static boolean maySetRole(String sql) {
+    return (sql.contains("role") || sql.contains("ROLE"))
+        && Stream.of(sql.split(";"))
+            .anyMatch(it -> SETS_ROLE.matcher(it).find() && !UPDATE.matcher(it).find());
   }
 
   static boolean mayOrderDates(String sql) {

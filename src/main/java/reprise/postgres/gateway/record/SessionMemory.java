@@ -41,9 +41,6 @@ public final class SessionMemory {
 
   private static final Pattern SETS_UP = Pattern.compile("(?i)\\s*(set|show|begin|start)\\b");
 
-  private static final Pattern SETS_ROLE =
-      Pattern.compile("(?i)\\bset(\\s+session)?\\s+\"?role\\b|set_config\\s*\\(\\s*'role'");
-
   private final KeptStatements confirmed;
   private final ReportedSettings reported;
 
@@ -304,7 +301,7 @@ public final class SessionMemory {
 
   void noteSettings(String text) {
     hasSentSql = true;
-    setsRole |= (text.contains("role") || text.contains("ROLE")) && SETS_ROLE.matcher(text).find();
+    setsRole |= OwnSettings.maySetRole(text);
     ordersDates |= OwnSettings.mayOrderDates(text);
     checkInterval.note(text);
     if (!zones.changed() && ZoneChanges.mayBeIn(text)) {
