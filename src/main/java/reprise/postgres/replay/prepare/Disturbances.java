@@ -88,7 +88,7 @@ public record Disturbances(
 
   /** Keeps the definitions and settings with which the run begins. */
   public static void begin(Database database) {
-    database.execute("DELETE FROM reprise.begun");
+    database.execute("TRUNCATE reprise.begun");
     state(database).storeIn(database, "reprise.begun");
     SettingEdits.marks(database).storeIn(database, "reprise.begun");
     new RestoredCode(LeftAlone.outlinesOf(database, isWatched(database)))
