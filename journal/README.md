@@ -228,6 +228,10 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A parameter of an indexed function refused the start](bug-word-in-an-indexed-function-refuses-the-start.md)
 - [SQL that PL/Tcl computes, or that `xpath_table` joins, reached the test server](bug-computed-sql-in-other-languages.md)
 - [A renewal that was cut off left a key beside another's certificate](bug-renewal-splits-a-pair.md)
+- [A capture of an earlier release trusted PL/Tcl by itself](bug-earlier-captures-trusted-languages.md)
+- [An indexed function that reads a table and calls into an open schema fails the start (open)](bug-indexed-function-calls-into-an-open-schema.md)
+- [A URL that may only read gave a user's code the closed catalogs](bug-reader-gave-the-closed-catalogs-away.md)
+- [A session that cannot log in as its own user has the test URL's login (open)](bug-session-without-a-login-has-the-urls.md)
 
 ### Production's clients on PostgreSQL
 
@@ -282,6 +286,15 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Uploads in open transactions killed a recording gateway](bug-open-uploads-kill-the-gateway.md)
 - [Many `COPY`s at once killed a recording gateway](bug-parallel-copies-kill-the-gateway.md)
 - [Probes behind a row limit still changed what a client saw](bug-probes-behind-a-suspended-write.md)
+- [A bypassing session's deferred audit stored `COMMIT` for a whole capture](bug-deferred-audit-made-past-the-gateways.md)
+- [A gateway served with a key that did not fit its certificate](bug-gateway-serves-with-a-key-that-does-not-fit.md)
+- [Pgpool-II hung recorded sessions](bug-pgpool-hangs-a-client.md)
+- [A pooler's spelling of an encoding failed a valid query](bug-pooler-echoes-an-encodings-spelling.md)
+- [A pooler's second name in statement mode lost its clients](bug-poolers-alias-in-statement-mode.md)
+- [A rule that was made amid a pooled query lost its rows](bug-rule-made-amid-a-pooled-query.md)
+- [Reprise's settings stayed on a pooler's connections](bug-settings-stay-on-a-poolers-connection.md)
+- [A start filled a pooler's pool](bug-start-fills-a-poolers-pool.md)
+- [Harms and refusals that stay](harms-that-stay.md)
 
 ### Lost or failed captures
 
@@ -347,6 +360,14 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [`--trust owners` hid a bypassing write](bug-trusted-owners-hide-a-bypassing-write.md)
 - [Two gateways' sessions were merged in a complete capture](bug-two-gateways-share-a-seat.md)
 - [A write to a table that the catalog lacks hung every stop](bug-write-to-an-unlisted-table-hung-the-stop.md)
+- [A view that compares rows with an extension's operator refuses the start](bug-dump-of-a-mixed-row-comparison.md)
+- [A pack was lost with the power](bug-packed-file-is-lost-with-the-power.md)
+- [Behind a pooler, a start failed on a database in LATIN1](bug-pooler-fails-a-start-on-latin1.md)
+- [A restart after a killed stop lost the row changes](bug-restart-after-a-killed-stop.md)
+- [A salvage with row changes loses the last moments before a failover](bug-salvage-ends-at-a-failover.md)
+- [A salvage ran through a crash behind a pooler](bug-salvage-spans-a-crash-behind-a-pooler.md)
+- [Sessions shared a pooler's server process unnoticed](bug-shared-process-goes-unnoticed.md)
+- [A gateway took one statement's name for another's](bug-statement-names-are-confused.md)
 
 ### Cuts and slices
 
@@ -392,6 +413,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A stretch hid a migration's wrong rows](bug-stretch-hides-a-migrations-wrong-rows.md)
 - [Behind a cut, a view found an extension's setting undefined](bug-cut-forgets-a-library-that-a-view-reads.md)
 - [A resumed run left some of a lost attempt's rows uncompared](bug-lost-rows-were-not-compared.md)
+- [A client's asynchronous commits spoilt a resumed run](bug-clients-async-commits-spoil-a-resumed-run.md)
+- [A cut forgot an uncommon extension's library](bug-cut-forgets-an-uncommon-library.md)
 
 ### Hidden regressions
 
@@ -447,6 +470,12 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A role that a user gained before the restore was no change](bug-role-gained-before-the-restore.md)
 - [A setting that was changed and changed back during a run went unnoticed](bug-setting-changed-back-during-a-run.md)
 - [An uncommon extension's setting was no change](bug-uncommon-extensions-setting.md)
+- [`compare` takes noise for a change, and a change for noise](bug-compare-and-noise.md)
+- [A new version's definition could differ in its name, rights, identities or built-ins](bug-definition-differs-in-detail.md)
+- [An open session pinned a database's or a role's default](bug-open-session-pins-a-respelt-default.md)
+- [A refused try let a plain replay skip the change](bug-refused-try-lets-a-replay-skip-the-change.md)
+- [A session's record pinned its server's defaults](bug-sessions-pin-the-servers-defaults.md)
+- [The statements of an idle session with temporary tables were never checked](bug-unrun-statement-beside-a-temporary-table.md)
 
 ### The store
 
@@ -558,6 +587,12 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A repeated stop failed with "other bytes"](bug-stop-that-another-build-began.md)
 - [Stored code on an identity's sequence ended a replay](bug-stored-code-holds-an-identitys-sequence.md)
 - [`up` exited 0 beside a node that kept dying](bug-up-succeeds-beside-a-dead-node.md)
+- [`check` advised a step that kept the old password](bug-check-advises-a-step-that-keeps-the-old-password.md)
+- [`check` missed that a pooler passes no row changes](bug-check-misses-that-a-pooler-passes-no-row-changes.md)
+- [A waking test gateway opened a session of an earlier run](bug-earlier-run-opens-a-session.md)
+- [A server that stood still held a replay for good](bug-frozen-server-holds-a-restore.md)
+- [A full disk on production was not named](bug-full-production-disk-is-not-named.md)
+- [A restore ran one program for each change of search path](bug-one-restore-for-each-search-path.md)
 
 ### False regressions and needless doubts
 
@@ -716,3 +751,21 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A change to an upgraded clone's rights or rules went unnoticed](bug-upgraded-clones-rights.md)
 - [A time constant is read under the zone of its Parse](bug-zone-changes-after-a-parse.md)
 - [`capture show` left out a drained gateway's last requests](bug-drained-gateways-last-requests-were-not-counted.md)
+- [A replayed ALTER of an identity made sessions forget their draws](bug-altered-identity-forgets-its-draws.md)
+- [A random default went to the wrong row](bug-default-handed-to-the-wrong-row.md)
+- [An earlier release's capture gave that release's false regressions](bug-earlier-captures-order.md)
+- [An edit between a killed adopt and the next became the base](bug-edit-after-a-killed-adopt.md)
+- [Dynamic SQL lost a table whose name it glued together](bug-format-glues-an-identifier.md)
+- [A restore went on without a key when its disk was full](bug-full-disk-in-a-restore.md)
+- [An heir's dropped default hid its domain's](bug-heir-gets-a-null-default.md)
+- [A replay lets an identity's sequence be disowned](bug-identitys-sequence-is-disowned.md)
+- [A pooled session that set its time zone was in doubt](bug-pooled-session-that-sets-its-zone-is-in-doubt.md)
+- [A pooler hid an advisory lock from before the start](bug-pooler-hides-an-earlier-advisory-lock.md)
+- [A routine's TRUNCATE put every table in doubt](bug-reload-in-doubt-taints-every-table.md)
+- [A restored definition called a later overload](bug-restore-takes-a-later-overload.md)
+- [A change to a clone's rights went unnoticed if pg_upgrade came before adopt](bug-rights-change-before-an-upgrade.md)
+- [Code that caught its own timeout was a regression](bug-routine-catches-its-timeout.md)
+- [A schema change ran code that its text does not show](bug-schema-change-runs-unspelled-code.md)
+- [A site's routine was lost in another version of its extension](bug-sites-function-in-a-newer-extension.md)
+- [A default with a stand-in compared citext as text](bug-stand-in-loses-a-hidden-operator.md)
+- [adopt missed a delete that was not counted](bug-uncounted-delete-is-missed.md)

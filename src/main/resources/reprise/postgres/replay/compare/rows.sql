@@ -2,6 +2,7 @@
 
 -- One row for each step that failed to write production's rows.
 CREATE TABLE IF NOT EXISTS reprise.applied (origin text, relation text, state text, problem text);
+ALTER TABLE reprise.applied REPLICA IDENTITY FULL;
 -- What each update or delete found in the columns that it replaced, and whether this run had written that row.
 CREATE TABLE IF NOT EXISTS reprise.overwritten (position bigint, relation text, key jsonb, found jsonb,
   fresh boolean);

@@ -104,6 +104,8 @@ END $$;
 
 -- The defaults that a command has been shown otherwise, each with the table and column under which it asks for values.
 CREATE TABLE IF NOT EXISTS reprise.lifted (relation regclass, col name, asker oid, asked text, fill text);
+-- A publication of all tables would forbid a DELETE.
+ALTER TABLE reprise.lifted REPLICA IDENTITY FULL;
 
 -- A default is cast to its column's new type from its own, which a stand-in's cast would hide.
 CREATE OR REPLACE PROCEDURE reprise.lift_casts(relation regclass, words text)
