@@ -28,6 +28,7 @@ kill -CONT "$gateway"
 await answers "$POOLER"
 q "$GW" -c 'SELECT count(*) FROM cache' >/dev/null
 echo "BEGIN; COMMIT; SHOW work_mem;" >&"${COPROC[1]}"; answered
+sleep 2 # Two crashes within a second are a known issue of their own.
 restart
 await answers "$POOLER"
 stop_g production_lost
