@@ -10,4 +10,6 @@
 
 **Fix.** So only answers with a probe vouch.
 
+**Left.** The test's control, in which the WAL stays, gave `regressions` once while its two crashes came in quick succession, and passed with 2 s between them. The likely cause is that the WAL dates a restart only to the second, so the salvage takes both for one.
+
 **Test.** `capture/salvage-spans-a-crash-behind-a-pooler`.

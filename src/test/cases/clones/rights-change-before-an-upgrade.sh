@@ -5,6 +5,7 @@ rule='RULE note AS ON DELETE TO invite WHERE old.guest IN (1, 2) DO ALSO INSERT 
 setup -c 'CREATE ROLE clerk; CREATE TABLE invite (id serial PRIMARY KEY, guest int); CREATE TABLE gone (id int); CREATE SCHEMA old' \
   -c 'GRANT ALL ON invite TO clerk; GRANT SELECT (id) ON gone TO PUBLIC; GRANT USAGE ON SCHEMA old TO clerk' \
   -c "CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE POLICY own ON gone TO clerk USING (true)" -c "CREATE $rule"
+setup -c "CREATE FUNCTION label(information_schema.sql_identifier) RETURNS int LANGUAGE sql AS 'SELECT 1'" # That type's OID differs between versions.
 backup; start_without_copy
 q "$GW" -c 'TABLE gone' -c 'SET ROLE clerk' -c 'UPDATE invite SET guest = 1' >/dev/null
 stop

@@ -27,7 +27,7 @@ public final class AccessRules {
       ), objects (name, owner, acl) AS (
         SELECT name, relowner, coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)) FROM relations
         UNION ALL SELECT name || '.' || attname, relowner, attacl FROM relations r JOIN pg_attribute ON attrelid = r.oid WHERE NOT attisdropped
-        UNION ALL SELECT format('%s.%s(%s)', nspname, proname, proargtypes), proowner, coalesce(proacl, acldefault('f', proowner))
+        UNION ALL SELECT format('%s.%s(%s)', nspname, proname, {arguments}), proowner, coalesce(proacl, acldefault('f', proowner))
         FROM pg_proc p JOIN spaces n ON n.oid = pronamespace WHERE (p.tableoid, p.oid) NOT IN (TABLE members)
           AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'i')
         UNION ALL SELECT nspname, nspowner, coalesce(nspacl, acldefault('n', nspowner)) FROM spaces
@@ -42,11 +42,22 @@ public final class AccessRules {
       FROM pg_rewrite w JOIN relations r ON r.oid = ev_class WHERE ev_type <> '1'
       """;
 
+  /** The OIDs of information_schema's types differ between versions. */
+  private static final String TYPE_NAMES =
+      """
+      ARRAY(SELECT typname FROM unnest(proargtypes) WITH ORDINALITY AS given (oid, place) JOIN pg_type USING (oid) ORDER BY place)
+      """;
+
   private AccessRules() {}
 
-  /** Each begins with its object's name. */
+  /** In the form that adopted clones keep. */
   static Set<String> of(Database database) {
-    return database.rows(ACCESS).stream()
+    return of(database, "proargtypes");
+  }
+
+  /** Each begins with its object's name. */
+  private static Set<String> of(Database database, String arguments) {
+    return database.rows(ACCESS.replace("{arguments}", arguments)).stream()
         .map(row -> row.getFirst() + " " + ReprintedDefinitions.essence(row.getLast()))
         .collect(Collectors.toCollection(TreeSet::new));
   }
@@ -54,7 +65,7 @@ public final class AccessRules {
   /** A hash for each name, since a rule may have a password. */
   public static Map<String, String> hashesOf(Database database) {
     var hashes = new TreeMap<String, String>();
-    of(database).forEach(it -> hashes.merge(it.split("[ (]", 2)[0], it, String::concat));
+    of(database, TYPE_NAMES).forEach(it -> hashes.merge(it.split("[ (]", 2)[0], it, String::concat));
     hashes.replaceAll((_, all) -> Templates.hash(all));
     return hashes;
   }
