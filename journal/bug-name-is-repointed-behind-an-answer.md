@@ -30,3 +30,6 @@ Now only a process of the session's own user counts, if no recorded session has 
 A reload that also changes the name's user, or whose process a newer session of that name then gets, is seen only by the login at the end.
 
 **Tests.** `proxy/poolers-name-is-repointed-behind-an-answer`, `-for-a-while`, `poolers-closed-name-is-repointed`, `-for-a-plain-user`, `closed-database-behind-a-pooler-is-a-gap`, and the marked `poolers-closed-name-is-repointed-and-back`.
+
+**A second client.** Processes that a recorded session had used were passed over, to avoid a needless gap. An independent model-run test of that fix showed that a second client of the moved name then hid the first one's read.
+No process is passed over now for a name that a recorded session of the same gateway has had (`proxy/second-client-hides-a-moved-read`). Gateways do not tell each other their sessions' names, so that case is open across gateways.

@@ -16,12 +16,12 @@ exec 7>"$W/in"
 exec 8> >(q "${DIRECT%/*}/billing" >"$W/holder" 2>&1 7>&-)
 echo "SELECT 'held' FROM pg_advisory_lock(1);" >&8; await grep -qs held "$W/holder"
 echo "SELECT 'done' FROM pg_advisory_xact_lock(1);" >&7; await activity "wait_event = 'advisory'"
-sessions "$GW" <<<'a.execute("SELECT 1"); b.execute("SELECT 2")'
+sessions "$GW" <<<'a.execute("SELECT 1"); b.execute("SELECT 2")' || fail "set-up: the clients failed"
 exec 8>&-; await grep -qx done "$W/client.out"
 # A job connects directly beside another client's block.
 exec 8> >(q "${GW/\/app/\/billing}" >"$W/block" 2>&1 7>&-)
 echo 'BEGIN; SELECT current_database();' >&8; await grep -qsx billing "$W/block"
-sleep 3 # A process's age is known only to within a login's time.
+sleep 6 # A process's age is known only to within a login's time.
 exec 9> >(q "$DIRECT" >"$W/job" 2>&1 7>&- 8>&-)
 echo "SELECT 'here';" >&9; await grep -qsx here "$W/job"
 echo 'COMMIT; \echo done' >&8; await grep -qx done "$W/block"

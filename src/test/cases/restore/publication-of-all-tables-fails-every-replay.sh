@@ -5,4 +5,4 @@ servers
 setup -c 'CREATE TABLE a (t uuid DEFAULT gen_random_uuid()); CREATE TABLE b (t uuid DEFAULT gen_random_uuid())' \
   -c "CREATE PUBLICATION cdc FOR $(when 'ALL TABLES' 'TABLE a')" 2>/dev/null
 capture -c 'CREATE TABLE c () INHERITS (a, b)' -c 'TABLE c'
-unchanged
+expect consistent

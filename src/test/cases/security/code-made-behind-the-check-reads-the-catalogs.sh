@@ -25,4 +25,4 @@ setup -c 'REVOKE pg_stat_scan_tables FROM keeper'
 printf '%s\n' "${STATISTICS[@]}" >"$W/race"
 r capture stop d >"$W/stop.log" 2>&1 || fail "capture stop: $(tail -1 "$W/stop.log")"
 ! grep -a 'marker of keeper' "$W/production.log" || fail "clerk's function ran as keeper"
-grep -q 'could not be read' "$W/stop.log" || fail "the stop names no unread table: $(cat "$W/stop.log")"
+grep -q 'might have shown it could not be read' "$W/stop.log" || fail "the stop names no unread table: $(cat "$W/stop.log")"

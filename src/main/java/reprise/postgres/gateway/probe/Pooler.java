@@ -33,6 +33,7 @@ public final class Pooler {
 
   private final Map<Long, Long> news = new HashMap<>();
   private final Set<Pool> withBlocks = ConcurrentHashMap.newKeySet();
+  private final Set<String> recordedNames = ConcurrentHashMap.newKeySet();
   private OptionalLong sharedSince = OptionalLong.empty();
 
   /**
@@ -67,9 +68,17 @@ public final class Pooler {
     return last.first < visit && visit < clock;
   }
 
-  /** Whether a recorded session has been on it, at any gateway. */
-  public synchronized boolean hasSeen(long process) {
-    return tenures.containsKey(process) || visits.containsKey(process);
+  public void sawSessionIn(Pool pool) {
+    recordedNames.add(pool.database);
+  }
+
+  /**
+   * Whether a recorded session has been on it, at any gateway. That explains nothing if one here
+   * had this name too.
+   */
+  public synchronized boolean servesOthers(long process, String name) {
+    return !recordedNames.contains(name)
+        && (tenures.containsKey(process) || visits.containsKey(process));
   }
 
   public synchronized Map<Long, Long> takeNews() {

@@ -125,7 +125,11 @@ final class StrayWatch {
       lookedAtNanos = until;
       found =
           database
-              .mayHaveGained(user.get(), recording.pooler::hasSeen, whereabouts.askedNanos(), until)
+              .mayHaveGained(
+                  user.get(),
+                  it -> recording.pooler.servesOthers(it, name),
+                  whereabouts.askedNanos(),
+                  until)
               .thenCompose(
                   may ->
                       may

@@ -238,6 +238,7 @@ public final class SessionRecorder {
 
   /** Takes a transaction's server process, behind a pooler. */
   void noteProcess(long now, long clock) {
+    recording.pooler.sawSessionIn(pool);
     if (!recording.pooler.keepsProcess(session, process, now, clock)) {
       sessionLog.gap(Pooler.SHARES);
     }
