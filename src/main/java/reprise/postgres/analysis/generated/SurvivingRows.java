@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.generated;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class SurvivingRows {
   /** {@code command} tells apart the statements of the transaction that wrote it. */
   private record Row(String command, Map<String, String> values) {}
 
-  /** Each row has its command, and then the columns. */
+  /** Each row has its command, or by key its {@code xmin} there, and then the columns. */
   private record Stored(List<String> columns, StoredRows byXid, StoredRows byKey) {
     List<Row> writtenBy(long xid) {
       return byXid.withNumber(xid & 0xFFFFFFFFL).stream().map(it -> row(columns, it)).toList();
@@ -206,7 +207,9 @@ public final class SurvivingRows {
                               KeyValues.ofText(
                                   family, row.values.getOrDefault(table.key().get(i).name(), "")));
               if (place.isRow()) {
-                byKey.add(place.low(), cells);
+                var withWriter = new ArrayList<>(found);
+                withWriter.remove(1);
+                byKey.add(place.low(), withWriter);
               }
             });
     return new Stored(wanted.columns, byXid, byKey);
@@ -245,6 +248,13 @@ public final class SurvivingRows {
         .filter(column -> !Writes.sequenceOf(column.fill()).isEmpty())
         .map(Catalog.Column::name)
         .toList();
+  }
+
+  /** Whether that transaction wrote the rows that have these keys at the end. */
+  boolean areFrom(Table table, List<Touch> rows, long xid) {
+    String xmin = Long.toString(xid & 0xFFFFFFFFL);
+    return rows.stream()
+        .allMatch(row -> row.isRow() && stored(table).withKey(row.low()).command.equals(xmin));
   }
 
   /** Whether the capture may have set a sequence back, or given a row a key that one gives too. */

@@ -58,6 +58,7 @@ public final class WritingTransaction {
 
   private boolean runsOpaqueCode;
   private @Nullable Set<Effects> undone;
+  private @Nullable Boolean deletesNothing;
 
   /** Whether a statement's writes may have been rolled back to a savepoint. */
   private final boolean rollsBack;
@@ -261,10 +262,24 @@ public final class WritingTransaction {
    * See {@link SurvivingRows#byKey}. A row that it rolled back may have given its key to another.
    */
   List<String> byKey(Table table, String column, List<Touch> rows, boolean drawn, Effects insert) {
-    boolean keysRecur = !drawn || survivors.mayDrawKeysAgain(table);
+    boolean keysRecur = !drawn || (survivors.mayDrawKeysAgain(table) && !stillHas(table, rows));
     return keysRecur && rollsBack && undone().contains(insert)
         ? List.of()
         : survivors.byKey(table, column, rows, keysRecur);
+  }
+
+  /** Whether the last rows with these keys are those that it inserted first. */
+  private boolean stillHas(Table table, List<Touch> rows) {
+    if (deletesNothing == null) {
+      deletesNothing =
+          statements.stream()
+              .allMatch(
+                  it ->
+                      !it.isObscure()
+                          && it.accesses.stream()
+                              .noneMatch(one -> one.mode() == Effects.Mode.DELETE));
+    }
+    return deletesNothing && !rollsBack && survivors.areFrom(table, rows, xid);
   }
 
   /** Those of its statements that it has ever rolled back to a savepoint. */

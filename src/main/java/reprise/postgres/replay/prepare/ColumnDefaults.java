@@ -47,7 +47,7 @@ public final class ColumnDefaults {
         Set.copyOf(
             database.rows("SELECT attrelid, attname FROM pg_attribute WHERE attidentity <> ''"));
     Map<String, String> defaults =
-        database.pairs("SELECT adrelid || ' ' || adnum, oid FROM pg_attrdef");
+        database.pairs("SELECT concat(adrelid, ' ', adnum), oid FROM pg_attrdef");
     for (Catalog.Relation table : test.catalog().relations()) {
       for (Catalog.Column column : table.columns()) {
         if (column.derived()

@@ -1,0 +1,7 @@
+# Without row changes, a serial table with a random default has an insert and a delete, and another sequence is set. CONTROL=1 draws from that one.
+# Right: `consistent`.
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
+servers
+setup -c 'CREATE SEQUENCE other; CREATE TABLE job (id serial PRIMARY KEY, token uuid DEFAULT gen_random_uuid(), v int); INSERT INTO job (v) VALUES (0)'
+capture -c 'INSERT INTO job (v) VALUES (1)' -c 'DELETE FROM job WHERE id = 1' -c "SELECT $(when "setval('other', 5)" "nextval('other')")" -c 'TABLE job'
+expect consistent
