@@ -35,7 +35,7 @@ public final class AccessRules {
       )
       SELECT concat_ws(' ', name, grantee, privilege_type, is_grantable), '' FROM objects, aclexplode(nullif(acl, '{}'))
       WHERE privilege_type <> 'MAINTAIN' AND NOT (name = 'public' AND grantee = owner)
-      UNION SELECT name || ' of ' || owner, '' FROM objects WHERE acl IS NOT NULL AND name <> 'public'
+      UNION SELECT concat(name, ' of ', owner), '' FROM objects WHERE acl IS NOT NULL AND name <> 'public'
       UNION SELECT concat_ws(' ', name, polname, polcmd, polpermissive, ARRAY(SELECT unnest(polroles) ORDER BY 1)), ''
       FROM pg_policy JOIN relations r ON r.oid = polrelid
       UNION SELECT concat_ws(' ', name, ev_enabled), pg_get_ruledef(w.oid)
