@@ -131,7 +131,8 @@ class Server:
 
 
 class Rig:
-    def __init__(self, stack, options):
+    def __init__(self, stack, options, entrance=lambda rig: rig.production.url()):
+        """`entrance` gives the URL by which Reprise reaches production."""
         self.folder = pathlib.Path(
             options.folder or stack.enter_context(tempfile.TemporaryDirectory(prefix="reprise-bench-")))
         self.folder.mkdir(exist_ok=True)
@@ -140,7 +141,7 @@ class Rig:
         self.production = Server(stack, self.folder, options.base_port, max(300, options.clients + 100))
         self.test = Server(stack, self.folder, options.base_port + 1, max(300, options.clients + 100))
         stack.callback(self.reprise, "down", "--allow-gap", "--disconnect")
-        self.reprise("up", "--production", self.production.url(), "--test", self.test.url(), "--base-port",
+        self.reprise("up", "--production", entrance(self), "--test", self.test.url(), "--base-port",
                      options.base_port + 10, *(["--gateways", options.gateways] if options.gateways else []))
 
     def reprise(self, *arguments, exits=(0,)):
