@@ -35,6 +35,27 @@ The median recording rate is 13% lower, and below the earlier build's range. The
 
 The start, stop and restore are within noise. The faster replay and earlier verdict are no gain: the captures were smaller.
 
+## Behind PgBouncer
+
+`bench/postgres-setups pooler --seconds 3` has 32 pgbench clients on two gateways, and PgBouncer 1.18 in session mode between those and the server. A short session makes one read.
+`REPRISE` named each build's launcher. All six captures were complete, and none was replayed. The host took under 0.1 cores from each run.
+
+| | 79ff76bc | 7a8a8c29 |
+|---|---|---|
+| `capture start` on new nodes, s | 5.6, 5.1, **5.6** | 5.4, 5.7, **5.5** |
+| The next start, s | 6.0, 4.7, **4.8** | **4.9**, 4.9, 5.5 |
+| Short sessions a second, PgBouncer alone | 4,858, 5,416, **4,896** | 5,453, 5,237, **5,255** |
+| While recording | 2,149, **2,260**, 2,324 | 2,270, 2,212, **2,253** |
+| Long sessions' reads a second, PgBouncer alone | 29,907, **34,018**, 34,026 | **33,894**, 31,854, 35,397 |
+| While recording | 11,824, 12,509, **12,262** | **12,860**, 13,328, 12,310 |
+| Long sessions' TPC-B transactions a second, PgBouncer alone | 3,843, 4,326, **4,233** | **4,167**, 4,308, 4,148 |
+| While recording | 2,715, **2,840**, 2,961 | 3,044, **2,876**, 2,804 |
+| Requests captured | 90,797, **95,398**, 97,039 | 100,115, **98,413**, 94,132 |
+| `capture stop`, s | 6.9, 5.7, **6.1** | 6.0, **5.9**, 5.9 |
+
+**These runs show no cost.** The medians of the starts, the stop, short sessions and TPC-B are within the earlier build's range. The 5% more reads are no proven gain, since the ranges overlap.
+Each load lasts only 3 s and the ranges are up to 14% wide, so a cost of a few percent is not ruled out. All traffic is local: a further round trip costs more over a network.
+
 ## A large catalog
 
 `bench/postgres-setups catalog` has 2,000 tables, each with a key, a sequence and a view. It captures one write and one read. Each start is the first on new nodes, and all six captures were complete.
@@ -54,7 +75,7 @@ Both builds take about ten times as long to start here as on `depot`. Where that
 
 | Where | What could still cost |
 |---|---|
-| Poolers | Everything |
+| Poolers | Transaction and statement mode, idle sessions of other databases, queries of several writes, stalled pools, logins with passwords or TLS, more than two gateways |
 | Recording | `shop`, latencies, a start under load or with `--no-copy`, a stop after many rollbacks or bypassing writes |
 | Restores and replays | Hidden operators and overloads, clones and `adopt`, a test server without a superuser, upgrades |
 | Others | Salvage, the store, and every fix after a section's build |
