@@ -435,3 +435,18 @@ An independent model-run reading compared each changed test with its earlier for
 | `ReplayTest` expects `cancel`'s new advice. Clean-ups signal only their own processes. `salvage-ends-at-a-restart` has another message for the same wait. | Yes. Elsewhere only signatures, comments and recorded durations changed. |
 
 Afterwards the first case was given that race. Its function must fail there, and never run as the URL's user.
+
+## Changes since 79ff76b
+
+A model that wrote none of them read each. It ran five cases.
+
+| Change | Is it as strict? |
+|---|---|
+| `identity-copied-since-a-snapshot.sql` runs its `ALTER` under REPEATABLE READ, where a replay still remakes the sequence. | Not alone. Its old workload is kept as `identity-kept-since-a-snapshot.sql`, which must be `consistent`. A first copy of that overwrote another script, which the reader noticed. |
+| `slower-half-is-a-fifth-slower` judges stored timings, and not the clock. | It keeps its limit and its marker, but no longer runs `compare`. |
+| `code-made-behind-the-check-reads-the-catalogs` expects a refusal. | Yes, once mended: it also races a stop without the role. |
+| `_upgrade-guide.sh` grants `pg_stat_scan_tables`, as the guide does. | Yes. |
+| Cases whose markers are gone or have moved to narrower ones, and more checks in two scripts and two Java tests | Stricter. |
+| The new `salvage-spans-a-crash-behind-a-pooler` waits 2 s between its crashes, after its control failed once. | It still tests its fix. That failure's cause is only inferred, and is a known issue with no test. |
+
+The race that was added last above, and the narrowed wait of `cancel-ends-a-replay-that-prepares`, were read too, and are sound.
