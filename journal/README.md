@@ -163,6 +163,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [What safer recording and ordering cost](costs-of-safer-recording.md)
 - [What exact rules cost](costs-of-exact-rules.md)
 - [What checked reads cost](costs-of-checked-reads.md)
+- [What the fixes to poolers and restores cost](costs-of-pooler-and-restore-fixes.md)
 - [PostgreSQL figures of earlier builds](earlier-postgres-figures.md)
 
 ### Testing
