@@ -11,4 +11,4 @@
 **Failed fix.** It first named a routine by its arguments' OIDs. An independent model-run test found that those of `information_schema`'s types change in an upgrade, which refused an untouched clone.
 The form that `adopt` keeps still has them, so such a routine refuses the replays of a clone that is upgraded after `adopt`.
 
-**Test.** `clones/rights-change-before-an-upgrade`.
+**Tests.** `clones/rights-change-before-an-upgrade`, and the marked `clones/upgrade-after-adopt-renumbers-an-argument`.
