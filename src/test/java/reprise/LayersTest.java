@@ -56,7 +56,7 @@ class LayersTest {
   void thePartsOfPostgresAreLayered() {
     assertLayers("reprise.postgres.sql", "text", "parse");
     assertLayers("reprise.postgres.changes", "logical wal");
-    assertLayers("reprise.postgres.state", "scan", "describe", "base", "cut", "advance");
+    assertLayers("reprise.postgres.state", "scan", "describe", "base", "stored", "cut", "advance");
     assertLayers(
         "reprise.postgres.gateway", "wire", "statement", "redact", "probe", "record", "proxy");
     assertLayers("reprise.postgres.capture", "production", "stream", "roster", "lifecycle");

@@ -64,6 +64,10 @@ public final class Captures {
     return vault;
   }
 
+  public static String nameOf(String folder) {
+    return CaptureLayout.nameOf(folder);
+  }
+
   /** The key of a part of the base, in the capture's folder. */
   public static String baseKey(int part) {
     return "base/" + part;

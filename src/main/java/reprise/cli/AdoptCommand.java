@@ -81,7 +81,7 @@ final class AdoptCommand extends ClusterCommand {
     Replays.checkReplayable(capture, cluster);
     BiFunction<TestServer, Cluster, CompletableFuture<Clones.Adopted>> on =
         (server, view) ->
-            new Clones(server, new OffLoop(env), vault, view)
+            new Clones(server, new OffLoop(env), view)
                 .adopt(capture, database, inPlace, trust.names, context.progress());
     var others = new ArrayList<Supplier<CompletableFuture<Clones.Adopted>>>();
     if (!inPlace) {

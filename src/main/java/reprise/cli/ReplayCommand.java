@@ -32,6 +32,7 @@ import reprise.plan.read.Trace;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.replay.coordinate.TestServer;
 import reprise.postgres.replay.database.UntestedChange;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Control;
 import reprise.replay.coordinator.Replays;
@@ -198,7 +199,8 @@ final class ReplayCommand extends ClusterCommand {
             .offload(
                 () -> {
                   UntestedChange.requireNone(
-                      cluster, new OffLoop(in.context.env()), in.vault, in.capture);
+                      cluster,
+                      new CaptureStart(new OffLoop(in.context.env()), in.vault, in.capture));
                   return Done.DONE;
                 });
   }

@@ -21,6 +21,7 @@ import reprise.postgres.replay.database.ProductionServer;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.DatabaseProperties;
 import reprise.postgres.state.describe.RoleList;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.vault.Vault;
@@ -73,7 +74,7 @@ public final class RoleCopy {
           "this cluster takes production's roles from its captures: unpack one first");
     }
     for (Manifest capture : captures) {
-      Beginning beginning = Beginning.read(loop, vault, capture.folder());
+      Beginning beginning = new CaptureStart(loop, vault, capture).beginning();
       RoleList roles = beginning.shell().roleList();
       if (roles == null) {
         outcome.leftOut.add(

@@ -27,6 +27,7 @@ import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.RecoveryPoint;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -60,7 +61,7 @@ public final class Production implements CaptureSource {
     loop = new OffLoop(env);
     this.cluster = cluster;
     gateways = new Gateways(env, cluster, vault);
-    rehearsal = new TrialRestore(loop, vault, ServerUrl.find(cluster, Node.Side.TEST));
+    rehearsal = new TrialRestore(ServerUrl.find(cluster, Node.Side.TEST));
   }
 
   private ServerUrl url() {
@@ -97,7 +98,7 @@ public final class Production implements CaptureSource {
           if (!capture.opening().backend().equals(Beginning.BACKEND)) {
             return Optional.empty();
           }
-          RecoveryPoint point = Beginning.read(loop, vault, folder).recovery();
+          RecoveryPoint point = new CaptureStart(loop, vault, capture).beginning().recovery();
           return Optional.of(
               new Basis(
                   RowRecording.mayBeWhole(loop, vault, folder),
@@ -117,7 +118,7 @@ public final class Production implements CaptureSource {
           try {
             Opening opening = open(folder, tries);
             if (copy) {
-              rehearsal.run(folder, opening);
+              rehearsal.run(new CaptureStart(loop, vault, folder, opening));
             }
             return opening;
           } catch (Overtaken overtaken) {
@@ -194,7 +195,7 @@ public final class Production implements CaptureSource {
     return env.offload(
         () -> {
           CompletableFuture<Optional<String>> lost = gateways.rowChanges(vault, folder).whyLost();
-          Beginning beginning = Beginning.read(loop, vault, folder);
+          Beginning beginning = new CaptureStart(loop, vault, capture).beginning();
           var gaps =
               new ArrayList<>(
                   BypassAlarm.gaps(loop, vault, folder, () -> beginning.moment().snapshot()));

@@ -6,23 +6,19 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.CaptureSource;
-import reprise.capture.Captures;
 import reprise.model.Failure;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
-import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
-import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.base.Restore;
 import reprise.postgres.state.describe.Beginning;
-import reprise.vault.Vault;
+import reprise.postgres.state.stored.CaptureStart;
 
 /**
  * Restores a new capture's schema on the test server, without its rows. So a missing extension or
  * locale, or SQL that the server's version rejects, is found at the start and not after the window.
  */
-record TrialRestore(OffLoop loop, Vault vault, Optional<ServerUrl> test) {
+record TrialRestore(Optional<ServerUrl> test) {
   private static final Logger LOG = LoggerFactory.getLogger(TrialRestore.class);
 
   /** A syntax error at the name of the failing entry's own schema, object or owner. */
@@ -30,12 +26,12 @@ record TrialRestore(OffLoop loop, Vault vault, Optional<ServerUrl> test) {
       Pattern.compile("pg_restore failed: [^:]* (\\w+)[ :].*syntax error at or near \"\\1\"");
 
   /** A capture needs no test server, so one that is away or not set up only gets a warning. */
-  void run(String folder, CaptureSource.Opening opening) {
+  void run(CaptureStart capture) {
     test.flatMap(url -> Database.ifAnswering(url, TrialRestore::skip))
         .ifPresent(
             server -> {
               try (server) {
-                run(server, folder, opening);
+                run(server, capture);
               }
             });
   }
@@ -52,23 +48,19 @@ record TrialRestore(OffLoop loop, Vault vault, Optional<ServerUrl> test) {
     return false;
   }
 
-  private void run(Database server, String folder, CaptureSource.Opening opening) {
-    Beginning beginning = Beginning.read(loop, vault, folder);
+  private void run(Database server, CaptureStart capture) {
+    Beginning beginning = capture.beginning();
     var missing = new TreeSet<>(beginning.shell().roles());
     missing.removeIf(server::hasRole);
-    if (server.serverIdentity().equals(opening.database())) {
+    if (server.serverIdentity().equals(capture.opening.database())) {
       skip("the test URL leads to production's own server");
     } else if (!missing.isEmpty()) {
       skip(
           "the test server lacks the roles %s: run `reprise roles`"
               .formatted(String.join(", ", missing)));
     } else {
-      var archive =
-          new Archive(
-              opening.baseParts() - 1,
-              part -> loop.require(vault, folder, Captures.baseKey(part + 1)));
       try {
-        new Restore(server, Restore.scratchName(), beginning, archive).rehearse();
+        new Restore(server, Restore.scratchName(), beginning, capture.base()).rehearse();
       } catch (Failure failure) {
         if (failure.kind == Failure.Kind.UNREACHABLE) {
           throw failure;

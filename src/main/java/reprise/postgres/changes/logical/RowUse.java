@@ -51,10 +51,6 @@ public record RowUse(
     return vault.get(folder, KEY).thenApply(blob -> blob.map(CODEC::decode));
   }
 
-  public static Optional<RowUse> read(OffLoop loop, Vault vault, String folder) {
-    return loop.call(() -> read(vault, folder));
-  }
-
   /** Whether a replay may write any of production's rows. */
   public boolean isApplied() {
     return strays > 0 || mends;

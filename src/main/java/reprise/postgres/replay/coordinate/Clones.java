@@ -16,15 +16,14 @@ import reprise.postgres.state.advance.Adoption;
 import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.advance.Bases;
 import reprise.postgres.state.advance.Templates;
-import reprise.postgres.state.base.Archive;
-import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.StoredCapture;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
-import reprise.vault.Vault;
 
 /** A test server's physical clones of production, for captures that have no copy of the rows. */
-public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster) {
+public record Clones(TestServer test, OffLoop loop, Cluster cluster) {
   /**
    * @param database the clone's name by now
    * @param firstRequest where its replays begin
@@ -47,33 +46,30 @@ public record Clones(TestServer test, OffLoop loop, Vault vault, Cluster cluster
               server,
               ServerUrl.find(cluster, Node.Side.PRODUCTION).orElse(null),
               capture.opening().database());
-          new UndoubtedLanguages(Beginning.read(loop, vault, capture.folder()), trusted)
-              .requireTrustIn(loop, vault, capture.folder());
+          StoredCapture stored = test.stored(capture);
+          new UndoubtedLanguages(stored.start.format(), trusted).requireTrustIn(stored);
           var templates = new Templates(cluster);
           var adoption =
               Adoption.begin(
-                  loop,
-                  vault,
                   server,
-                  capture,
+                  stored,
                   database,
                   stage -> loop.env().execute(() -> progress.update(stage, 0, 0, "")));
           String name = Objects.requireNonNullElse(database, adoption.usualName());
           BaseState state = adoption.run(templates, name, trusted, !inPlace);
           if (inPlace) {
-            name = useUp(server, templates, capture, state);
+            name = useUp(server, templates, stored.start, state);
           }
           return new Adopted(capture.name(), name, state.commits(), state.position());
         });
   }
 
-  private String useUp(Database server, Templates templates, Manifest capture, BaseState state) {
+  private String useUp(
+      Database server, Templates templates, CaptureStart capture, BaseState state) {
     var restored = new Restored(cluster);
     String name = restored.newName(server, capture.name());
-    Beginning beginning = Beginning.read(loop, vault, capture.folder());
-    List<String> leftOut =
-        new Bases(server, templates, capture, beginning, Archive.of(loop, vault, capture))
-            .useUp(name, state);
+
+    List<String> leftOut = new Bases(server, templates, capture, capture.base()).useUp(name, state);
     try (var database = new Database(server.url().withDatabase(name))) {
       AsRestored.keep(database, leftOut);
     }

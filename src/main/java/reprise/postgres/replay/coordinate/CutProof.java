@@ -1,7 +1,6 @@
 package reprise.postgres.replay.coordinate;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import reprise.capture.CaptureSource;
 import reprise.capture.Uncertainty;
@@ -12,7 +11,6 @@ import reprise.postgres.replay.database.Contents;
 import reprise.postgres.replay.database.TableMapping;
 import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.cut.Cuts;
-import reprise.postgres.state.describe.End;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.replay.TestDatabase;
 
@@ -28,8 +26,7 @@ record CutProof(String flaw, List<String> unverified) {
   static final CutProof SOUND = new CutProof("", List.of());
 
   /** For a database that has been taken as far as cuts reach. */
-  static CutProof of(
-      Database database, Cuts cuts, BaseState base, AdvancingDatabase approach, End end) {
+  static CutProof of(Database database, Cuts cuts, BaseState base, AdvancingDatabase approach) {
     if (!cuts.placeEveryCommit()) {
       return new CutProof(
           "the capture's requests do not account for all of its row changes", List.of());
@@ -46,7 +43,7 @@ record CutProof(String flaw, List<String> unverified) {
     if (obstructed) {
       approach.passObstacle(database);
     }
-    var layout = new TableMapping(end.moment().catalog(), Catalog.read(database));
+    var layout = new TableMapping(cuts.capture.end.moment().catalog(), Catalog.read(database));
     List<String> differing = new Contents(database, base.last(), layout, Set.of()).differingRows();
     var unflawed =
         new CutProof(
@@ -58,7 +55,7 @@ record CutProof(String flaw, List<String> unverified) {
       return unflawed;
     }
     // A schema change that is run again draws other random values.
-    CaptureSource.Closing closing = Objects.requireNonNull(cuts.capture.closing());
+    CaptureSource.Closing closing = cuts.capture.end.closing;
     List<String> wrong =
         differing.stream()
             .filter(

@@ -20,6 +20,7 @@ import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.state.cut.Cuts;
+import reprise.postgres.state.stored.StoredCapture;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
@@ -124,7 +125,7 @@ public final class LoadService {
   }
 
   private Loaded load(Request request, Job job) {
-    var cuts = new Cuts(new OffLoop(env), vault, request.capture);
+    var cuts = new Cuts(new StoredCapture(new OffLoop(env), vault, request.capture));
     long mostBytes = env.heapBytes() / HEAP_PER_COMMIT_BYTE;
     var count = new AtomicLong();
     var whole = new AtomicBoolean(true);

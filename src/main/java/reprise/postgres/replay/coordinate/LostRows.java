@@ -1,7 +1,6 @@
 package reprise.postgres.replay.coordinate;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import reprise.model.TableDigests;
@@ -92,8 +91,7 @@ record LostRows(Cuts cuts, ReplayAttempt.Ticket lost, ReplayAttempt.Ticket next,
     var rest = new TreeMap<>(ContentDigests.sum(all, touched.leftOut()).tables());
     database.execute("ROLLBACK");
     database.column(UNLOGGED).forEach(rest::remove);
-    rest.keySet()
-        .removeIf(table -> Objects.requireNonNull(cuts.capture.closing()).taints(table, 1, beyond));
+    rest.keySet().removeIf(table -> cuts.capture.end.closing.taints(table, 1, beyond));
     return new TableDigests(rest);
   }
 }

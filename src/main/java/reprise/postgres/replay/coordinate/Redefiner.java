@@ -26,7 +26,6 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
-import reprise.vault.Vault;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -35,8 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param ticket that of the run for which the database has been prepared
  */
-record Redefiner(
-    OffLoop loop, Cluster cluster, Vault vault, Cuts cuts, ReplayAttempt.Ticket ticket) {
+record Redefiner(OffLoop loop, Cluster cluster, Cuts cuts, ReplayAttempt.Ticket ticket) {
   /** Returns the statements that it has run. */
   List<String> run(Redefinition change) {
     Env env = loop.env();
@@ -44,7 +42,8 @@ record Redefiner(
     List<Request> requests =
         loop.call(
             () ->
-                RequestLookup.of(env, new Captures(env, vault), cuts.capture)
+                RequestLookup.of(
+                        env, new Captures(env, cuts.capture.start.vault), cuts.capture.manifest)
                     .thenCompose(
                         it -> it.read(steps, BlockReader.Need.EVERYTHING, BlockReader::requests)));
     var crossing = new Crossing(cuts.index.sessionsAt(steps.getFirst()), Map.of(), Map.of());

@@ -36,7 +36,7 @@ record RemoteLoader(OffLoop loop, List<Node> gateways) implements RowLoad.Runner
     var request =
         new LoadService.Request(
             UUID.randomUUID().toString(),
-            cuts.capture,
+            cuts.capture.manifest,
             url.address().toString(),
             url.database(),
             load);

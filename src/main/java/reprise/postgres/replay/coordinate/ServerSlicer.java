@@ -41,11 +41,10 @@ import reprise.postgres.state.advance.Templates;
 import reprise.postgres.state.cut.Crossing;
 import reprise.postgres.state.cut.Cuts;
 import reprise.postgres.state.cut.Redefinition;
-import reprise.postgres.state.describe.Beginning;
-import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.Usage;
 import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.stored.StoredCapture;
 import reprise.replay.Cut;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
@@ -83,7 +82,7 @@ final class ServerSlicer implements Slicer.Resuming {
   private final TestServer server;
   private final OffLoop loop;
   private final Cluster cluster;
-  private final Vault vault;
+
   private final Runs runs;
   private final RowLoad.Runner loader;
   private volatile @Nullable Cuts opened;
@@ -101,7 +100,7 @@ final class ServerSlicer implements Slicer.Resuming {
     this.server = server;
     this.loop = loop;
     this.cluster = cluster;
-    this.vault = vault;
+
     runs = new Runs(loop.env(), vault);
     loader = RemoteLoader.of(loop, cluster);
   }
@@ -143,7 +142,7 @@ final class ServerSlicer implements Slicer.Resuming {
         .offload(
             () ->
                 // Nothing tells which of the notifications that were heard are from before a cut.
-                stretch.from() == 1 && Notifications.areRecorded(loop, vault, capture.folder())
+                stretch.from() == 1 && Notifications.areRecorded(server.stored(capture))
                     ? 1
                     : Math.max(
                         stretch.from(), open(capture).below(Math.min(judged, stretch.until() - 1))))
@@ -161,7 +160,7 @@ final class ServerSlicer implements Slicer.Resuming {
                 server.onServer(
                     any -> {
                       Cuts cuts = open(capture);
-                      Usage usage = Needs.read(loop, vault, capture.folder()).usage();
+                      Usage usage = server.stored(capture).whole.needs().usage();
                       return new LostRows(cuts, before, after, Math.min(cuts.end, furthest + 1))
                           .compare(any.url(), info.asyncCommit() || usage.setsCommitMode());
                     }));
@@ -197,7 +196,7 @@ final class ServerSlicer implements Slicer.Resuming {
 
   /** A slice needs what the capture does, and a few connections for the replay's own work. */
   private int roomOn(Database database, Manifest capture) {
-    Needs needs = Needs.read(loop, vault, capture.folder());
+    Needs needs = server.stored(capture).whole.needs();
     long cores = database.number("SELECT current_setting('max_parallel_workers')");
     long room =
         fitting(
@@ -246,12 +245,12 @@ final class ServerSlicer implements Slicer.Resuming {
     return server.onServer(
         database ->
             (restoring
-                    ? new Templates(cluster).adopted(database, capture)
+                    ? new Templates(cluster).adopted(database, server.stored(capture).start)
                     : new Restored(cluster).newest(database))
                 .flatMap(
                     name -> {
                       try (var base = new Database(database.url().withDatabase(name))) {
-                        return BaseState.read(base, capture);
+                        return BaseState.read(base, server.stored(capture).start);
                       }
                     })
                 .map(BaseState::position)
@@ -386,7 +385,7 @@ final class ServerSlicer implements Slicer.Resuming {
 
   private Redefiner redefiner(Database database, Cuts cuts, ReplayAttempt.Ticket ticket) {
     database.text("SELECT set_config('reprise.run', ?, false)", ticket.token());
-    return new Redefiner(loop, cluster, vault, cuts, ticket);
+    return new Redefiner(loop, cluster, cuts, ticket);
   }
 
   @Override
@@ -397,7 +396,7 @@ final class ServerSlicer implements Slicer.Resuming {
   }
 
   FinalState finish(RunFinisher finish, Database database, Slice slice) {
-    Cuts cuts = open(finish.capture());
+    Cuts cuts = open(finish.capture().manifest);
     RunInfo info = loop.call(() -> runs.info(finish.ticket().run()));
     long end = Crossing.endOf(slice, cuts.index);
     boolean early = end < cuts.end;
@@ -414,10 +413,7 @@ final class ServerSlicer implements Slicer.Resuming {
         finish.ticket().unchanged() ? List.of() : cuts.redefinitions(first, end);
     var reruns =
         new RerunRows(
-            cuts,
-            Objects.requireNonNull(cuts.capture.closing()),
-            finish.ticket().untested(),
-            info.triesASlice());
+            cuts, cuts.capture.end.closing, finish.ticket().untested(), info.triesASlice());
     Rerun rerun =
         (scratch, change, redefiner) -> {
           if (checked.contains(change)) {
@@ -429,7 +425,7 @@ final class ServerSlicer implements Slicer.Resuming {
         };
     TableDigests expected =
         layout != null && unknown
-            ? new Contents(database, base(database, cuts.capture).last(), layout, Set.of())
+            ? new Contents(database, BaseState.of(database, cuts.capture).last(), layout, Set.of())
                 .digests()
             : expectedAt(database, cuts, end, info, rerun, checked.isEmpty());
     reruns.untested.forEach(part -> loop.call(() -> runs.leaveUntested(info.run(), part)));
@@ -438,7 +434,7 @@ final class ServerSlicer implements Slicer.Resuming {
             .finalState(database, expected, layout, cuts.commitsBetween(slice.from(), end))
             .expecting(expected);
     // A capture's taints do not name the tables that it made and dropped again.
-    Set<String> lasting = base(database, cuts.capture).last().tables().keySet();
+    Set<String> lasting = BaseState.of(database, cuts.capture).last().tables().keySet();
     state =
         state.doubting(
             expected.tables().keySet().stream().filter(it -> !lasting.contains(it)).toList(),
@@ -471,19 +467,19 @@ final class ServerSlicer implements Slicer.Resuming {
         : state;
   }
 
-  private static boolean hasWrongRows(Manifest capture, TableDigests expected, FinalState state) {
+  private static boolean hasWrongRows(
+      StoredCapture capture, TableDigests expected, FinalState state) {
     return expected.differences(state.digests()).stream()
         .anyMatch(
             table ->
                 !state.doubtful().contains(table)
-                    && !Objects.requireNonNull(capture.closing())
-                        .taints(table, Uncertainty.END, Uncertainty.END));
+                    && !capture.end.closing.taints(table, Uncertainty.END, Uncertainty.END));
   }
 
   private TableDigests expectedAt(
       Database database, Cuts cuts, long end, RunInfo info, Rerun rerun, boolean mayForecast) {
     if (end == cuts.end) {
-      return base(database, cuts.capture).last();
+      return BaseState.of(database, cuts.capture).last();
     }
     String forecast = database.text("TABLE reprise.expected");
     return forecast.isEmpty() || !mayForecast
@@ -502,7 +498,7 @@ final class ServerSlicer implements Slicer.Resuming {
     }
     try {
       own.complete(
-          loop.call(() -> runs.anyHasNote(cuts.capture.folder(), PROVED))
+          loop.call(() -> runs.anyHasNote(cuts.capture.start.folder, PROVED))
               ? CutProof.SOUND
               : prove(cuts, info));
       return own.join();
@@ -518,7 +514,7 @@ final class ServerSlicer implements Slicer.Resuming {
     LOG.warn(
         "the run has differences: checking that the capture's row changes lead to production's last"
             + " rows");
-    End end = End.read(loop, vault, cuts.capture.folder());
+
     CutProof proof =
         inScratchAt(
             cuts,
@@ -526,7 +522,7 @@ final class ServerSlicer implements Slicer.Resuming {
             info,
             (_, change, redefiner) -> redefiner.run(change),
             (scratch, approach) ->
-                CutProof.of(scratch, cuts, base(scratch, cuts.capture), approach, end));
+                CutProof.of(scratch, cuts, BaseState.of(scratch, cuts.capture), approach));
     if (proof.equals(CutProof.SOUND)) {
       loop.call(() -> runs.note(info.wholeRun(), PROVED));
     }
@@ -542,12 +538,13 @@ final class ServerSlicer implements Slicer.Resuming {
       BiFunction<Database, AdvancingDatabase, T> work) {
     TestServer scratch = server.onSeat(cluster.seat() + Cluster.MOST_SEATS + 1);
     try {
-      loop.call(() -> scratch.restore(cuts.capture, Progress.NONE));
+      loop.call(() -> scratch.restore(cuts.capture.manifest, Progress.NONE));
       return loop.call(
           () ->
               scratch.inNewest(
                   database -> {
-                    var approach = new AdvancingDatabase(cuts, base(database, cuts.capture));
+                    var approach =
+                        new AdvancingDatabase(cuts, BaseState.of(database, cuts.capture));
                     if (cuts.redefinitions(1, position).isEmpty()) {
                       approach.rollToward(database, position, RowLoad.Runner.HERE);
                     } else {
@@ -571,14 +568,14 @@ final class ServerSlicer implements Slicer.Resuming {
   }
 
   private BaseState base(Database database, Manifest capture) {
-    return BaseState.of(database, capture, Beginning.read(loop, vault, capture.folder()));
+    return BaseState.of(database, server.stored(capture));
   }
 
   /** Refused unless the capture can be cut. */
   Cuts open(Manifest capture) {
     Cuts known = opened;
-    if (known == null || !known.capture.folder().equals(capture.folder())) {
-      known = new Cuts(loop, vault, capture);
+    if (known == null || !known.capture.start.folder.equals(capture.folder())) {
+      known = new Cuts(server.stored(capture));
       opened = known;
     }
     return known;

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
@@ -75,8 +74,10 @@ import reprise.postgres.state.base.Restore;
 import reprise.postgres.state.base.RestoredCode;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureBoundary;
-import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Needs;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.Segment;
+import reprise.postgres.state.stored.StoredCapture;
 import reprise.replay.Cut;
 import reprise.replay.NextAttempt;
 import reprise.replay.Repeatability;
@@ -101,8 +102,6 @@ public final class TestServer implements TestDatabase {
   private static final Duration ANSWER = Duration.ofSeconds(5);
   private static final String SERVERS = "server/";
 
-  private record Accepted(Beginning beginning, Users users) {}
-
   private final Env env;
   private final Cluster cluster;
   private final OffLoop loop;
@@ -120,6 +119,7 @@ public final class TestServer implements TestDatabase {
   private final ServerSlicer slicer;
   private final Profiler profiler;
   private Set<String> trusted = Set.of();
+  private volatile @Nullable StoredCapture opened;
 
   public TestServer(Env env, Cluster cluster, Vault vault) {
     this(env, cluster, vault, ServerUrl.of(cluster, Node.Side.TEST), false);
@@ -152,6 +152,16 @@ public final class TestServer implements TestDatabase {
     return slicer;
   }
 
+  /** The same object for each call, so that a run reads each of the capture's records once. */
+  StoredCapture stored(Manifest capture) {
+    StoredCapture known = opened;
+    if (known == null || !known.start.folder.equals(capture.folder())) {
+      known = new StoredCapture(loop, vault, capture);
+      opened = known;
+    }
+    return known;
+  }
+
   /** Lets a restore keep these functions, languages or extensions, which may reach outside. */
   public void trust(Set<String> code) {
     trusted = code;
@@ -164,27 +174,26 @@ public final class TestServer implements TestDatabase {
     return onServer(
         server -> {
           loop.call(stillWanted);
-          Accepted accepted = accept(server, capture);
-          accepted.users.requireMemberships();
-          Beginning beginning = accepted.beginning;
+          Users users = accept(server, stored(capture));
+          users.requireMemberships();
+          CaptureStart start = stored(capture).start;
           OldRestores.makeRoom(server, restored.spent(server));
           String name = restored.newName(server, capture.name());
-          var captures = new Captures(env, vault);
+          Archive base = start.base();
           int parts = capture.opening().baseParts();
           var archive =
               new Archive(
                   parts - 1,
                   part -> {
                     env.execute(() -> progress.update("restoring", part, parts, "into " + name));
-                    return loop.call(() -> captures.readBase(capture, part + 1));
+                    return base.parts().apply(part);
                   });
           List<String> leftOut =
-              new Bases(server, templates, capture, beginning, archive)
+              new Bases(server, templates, start, archive)
                   .make(name, trusted, old -> OldRestores.makeRoom(server, old));
           try (var database = new Database(url.withDatabase(name))) {
             AsRestored.keep(
-                database,
-                Stream.concat(leftOut.stream(), accepted.users.missingRights().stream()).toList());
+                database, Stream.concat(leftOut.stream(), users.missingRights().stream()).toList());
           }
           loop.call(stillWanted);
           restored.markComplete(server, name, capture.name());
@@ -196,7 +205,7 @@ public final class TestServer implements TestDatabase {
   /** The rows are checked as the attempt begins, once no write to them can go unnoticed. */
   @Override
   public CompletableFuture<Done> checkReady(Manifest capture) {
-    return onServer(server -> accept(server, capture)).thenApply(_ -> Done.DONE);
+    return onServer(server -> accept(server, stored(capture))).thenApply(_ -> Done.DONE);
   }
 
   @Override
@@ -221,17 +230,17 @@ public final class TestServer implements TestDatabase {
         database -> {
           String token = Takeover.claim(database, loop, next);
           OldRestores.freeSlots(database, restored);
-          ReplayAttempt.Ticket ticket = prepare(database, capture, next.run(), token, start);
+          ReplayAttempt.Ticket ticket =
+              prepare(database, stored(capture), next.run(), token, start);
           if (ticket.slice() != null) {
             slicer.begin(database, capture, ticket, ticket.slice());
           }
-          var notifications = new Notifications(loop, vault, capture.folder());
+          var notifications = new Notifications(stored(capture));
           Optional.ofNullable(notificationsByRun.get(next.run())).ifPresent(notifications::follow);
           notificationsByRun.clear();
           notifications.listen(database.url());
           notificationsByRun.put(next.run(), notifications);
-          profiler.begin(
-              database, ticket, () -> Needs.read(loop, vault, capture.folder()).connections());
+          profiler.begin(database, ticket, () -> stored(capture).whole.needs().connections());
           return Json.MAPPER.writeValueAsString(ticket);
         });
   }
@@ -270,11 +279,12 @@ public final class TestServer implements TestDatabase {
   }
 
   ReplayAttempt.Ticket prepare(
-      Database database, Manifest capture, String run, String token, @Nullable Cut start) {
-    Beginning beginning = Beginning.read(loop, vault, capture.folder());
+      Database database, StoredCapture stored, String run, String token, @Nullable Cut start) {
+    Manifest capture = stored.manifest;
+    Beginning beginning = stored.start.beginning();
     Catalog captured = beginning.moment().catalog();
     Catalog catalog = Catalog.read(database);
-    Needs needs = Needs.read(loop, vault, capture.folder());
+    Needs needs = stored.whole.needs();
     var roles = new Users(database, beginning, needs);
     AsRestored.requireKept(database);
     database.execute("SET default_transaction_read_only = off");
@@ -286,9 +296,9 @@ public final class TestServer implements TestDatabase {
     for (String code : trusted) {
       loop.call(() -> new Runs(env, vault).note(asked.wholeRun(), Runs.TRUSTS + code));
     }
-    new UndoubtedLanguages(beginning, trusted).requireTrustIn(database);
+    new UndoubtedLanguages(beginning.format(), trusted).requireTrustIn(database);
     Disturbances.watch(database, token);
-    AsRestored.followUpgrade(database, () -> definitionsOf(capture, beginning));
+    AsRestored.followUpgrade(database, () -> definitionsOf(stored.start));
     var asRestored = new AsRestored(database);
     if (asked.restore()) {
       asRestored.requireSameSchema();
@@ -300,8 +310,7 @@ public final class TestServer implements TestDatabase {
     var test = new Schema(catalog);
     int version =
         Objects.requireNonNullElseGet(
-            captured.majorVersion(),
-            () -> Archive.of(loop, vault, capture).majorVersion(database.url()));
+            captured.majorVersion(), () -> stored.start.base().majorVersion(database.url()));
     // A control has the minor version that production runs now.
     Integer minor = isControl ? null : beginning.minorVersion();
     List<Deviation> changes =
@@ -318,12 +327,12 @@ public final class TestServer implements TestDatabase {
     var columnDefaults = new ColumnDefaults(database, production, test, replaced);
     StandIns.install(database, asRestored, columnDefaults, replaced, token);
     Remotes.cutInReplays(database, trusted);
-    Optional<RowUse> rows = RowUse.read(loop, vault, capture.folder());
+    Optional<RowUse> rows = stored.whole.rowUse();
     rows.ifPresent(it -> RowFunctions.install(database, capture.folder(), it.allTables()));
     rows.filter(it -> it.strays() > 0 || start != null)
         .ifPresent(_ -> RowFunctions.waiveChecks(database, asRestored));
-    // Without production's last catalog, the final state can only be compared by whole rows.
-    var layout = new TableMapping(beginning.format().hasEnd() ? captured : catalog, catalog);
+
+    var layout = new TableMapping(stored.start.digestedCatalog(catalog), catalog);
     Slice slice =
         start == null
             ? null
@@ -333,7 +342,7 @@ public final class TestServer implements TestDatabase {
                     .map(Slice::until)
                     .orElseGet(() -> slicer.open(capture).end - 1));
     if (start == null) {
-      requireBase(database, BaseState.of(database, capture, beginning), layout);
+      requireBase(database, BaseState.of(database, stored), layout);
     } else {
       slicer.requireStart(database, capture, layout, start);
     }
@@ -376,7 +385,7 @@ public final class TestServer implements TestDatabase {
         ChangedRules.of(asRestored),
         StandIns.nameOf(database),
         borrowing(capture, asRestored, roles, startups),
-        database.isSuperuser() ? Set.of() : tableMakers(capture, beginning, asRestored),
+        database.isSuperuser() ? Set.of() : tableMakers(stored, asRestored),
         changes.isEmpty() && captured.majorVersion() != null && asked.restore(),
         asked.unordered(),
         isControl,
@@ -403,18 +412,15 @@ public final class TestServer implements TestDatabase {
     }
   }
 
-  private Set<String> tableMakers(Manifest capture, Beginning beginning, AsRestored asRestored) {
-    CaptureBoundary last =
-        beginning.format().hasEnd()
-            ? End.read(loop, vault, capture.folder()).moment()
-            : beginning.moment();
+  private static Set<String> tableMakers(StoredCapture capture, AsRestored asRestored) {
+    CaptureBoundary last = capture.end.findMoment().orElseGet(capture.start::moment);
     return TableMakers.in(asRestored.definitions, last.catalog());
   }
 
-  private RestoredCode definitionsOf(Manifest capture, Beginning beginning) {
-    Archive archive = Archive.of(loop, vault, capture);
+  private RestoredCode definitionsOf(CaptureStart capture) {
     try (var server = new Database(url)) {
-      return new Restore(server, Restore.scratchName(), beginning, archive).definitions(trusted);
+      return new Restore(server, Restore.scratchName(), capture.beginning(), capture.base())
+          .definitions(trusted);
     }
   }
 
@@ -473,8 +479,7 @@ public final class TestServer implements TestDatabase {
 
   @Override
   public CompletableFuture<Repeatability> repeatabilityOf(Manifest capture) {
-    return env.offload(
-        () -> CapturedRepeatability.of(capture, Needs.read(loop, vault, capture.folder())));
+    return env.offload(() -> CapturedRepeatability.of(capture, stored(capture).whole.needs()));
   }
 
   @Override
@@ -536,10 +541,8 @@ public final class TestServer implements TestDatabase {
             database.execute("SET default_transaction_read_only = off");
             Notifications notifications =
                 Objects.requireNonNullElseGet(
-                    notificationsByRun.get(ticket.run()),
-                    () -> new Notifications(loop, vault, capture.folder()));
-            return work.apply(
-                new RunFinisher(loop, vault, capture, ticket, notifications), database);
+                    notificationsByRun.get(ticket.run()), () -> new Notifications(stored(capture)));
+            return work.apply(new RunFinisher(stored(capture), ticket, notifications), database);
           }
         });
   }
@@ -584,37 +587,43 @@ public final class TestServer implements TestDatabase {
   }
 
   /** Refuses a capture that this server cannot, or must not, take. */
-  private Accepted accept(Database server, Manifest capture) {
-    if (!capture.opening().backend().equals(Beginning.BACKEND)) {
+  private Users accept(Database server, StoredCapture capture) {
+    acceptBase(server, capture.start);
+    capture.segments().forEach(segment -> acceptSessions(server, segment));
+    new UndoubtedLanguages(capture.start.format(), trusted).requireTrustIn(capture);
+    var users = new Users(server, capture.start.beginning(), capture.whole.needs());
+    users.requireRoles();
+    return users;
+  }
+
+  private void acceptBase(Database server, CaptureStart capture) {
+    if (!capture.opening.backend().equals(Beginning.BACKEND)) {
       throw Failure.refused(capture.name() + " was not captured from PostgreSQL");
     }
     if (isControl) {
       ControlServer.requireFit(url, production, test);
-      Beginning captured = Beginning.read(loop, vault, capture.folder());
-      ControlServer.requireVersionOf(captured, server);
-      ControlServer.requireSettingsOf(captured, production, server);
+      ControlServer.requireVersionOf(capture.beginning(), server);
+      ControlServer.requireSettingsOf(capture.beginning(), production, server);
     }
-    ProductionServer.requireOther(server, production, capture.opening().database());
-    if (production == null && Beginning.read(loop, vault, capture.folder()).hasRows()) {
-      ProductionServer.requireUnrelated(server, capture.opening().database());
+    ProductionServer.requireOther(server, production, capture.opening.database());
+    if (production == null && capture.beginning().hasRows()) {
+      ProductionServer.requireUnrelated(server, capture.opening.database());
     }
     if (!isControl && !url.address().equals(firstTest.address())) {
       ControlServer.requireLike(firstTest, server);
     }
-    Needs needs = Needs.read(loop, vault, capture.folder());
+  }
+
+  private void acceptSessions(Database server, Segment segment) {
+    int sessions = segment.needs().connections();
     long allowed = server.number("SELECT current_setting('max_connections')::int");
-    if (allowed < needs.connections()) {
+    if (allowed < sessions) {
       throw Failure.refused(
           "the capture has %d sessions at once, and the test server's max_connections is %d"
-              .formatted(needs.connections(), allowed));
+              .formatted(sessions, allowed));
     }
-    requireSockets(needs.connections());
-    RowUse.read(loop, vault, capture.folder()).ifPresent(it -> it.requireAllowedOn(server));
-    Beginning beginning = Beginning.read(loop, vault, capture.folder());
-    new UndoubtedLanguages(beginning, trusted).requireTrustIn(loop, vault, capture.folder());
-    var users = new Users(server, beginning, needs);
-    users.requireRoles();
-    return new Accepted(beginning, users);
+    requireSockets(sessions);
+    segment.rowUse().ifPresent(it -> it.requireAllowedOn(server));
   }
 
   /** Sessions are spread by a hash, so each gateway needs room for more than an even share. */

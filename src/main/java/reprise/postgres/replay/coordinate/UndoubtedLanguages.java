@@ -7,26 +7,22 @@ import java.util.stream.Stream;
 import reprise.model.Failure;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
-import reprise.postgres.connection.OffLoop;
-import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureBoundary;
-import reprise.postgres.state.describe.End;
-import reprise.vault.Vault;
+import reprise.postgres.state.describe.CaptureFormat;
+import reprise.postgres.state.stored.StoredCapture;
 
 /**
  * Refuses an earlier release's capture that has a language whose SQL passes no fence, unless the
  * user trusts it. Its requests are in no doubt, so cutting the code off would give regressions.
  */
-record UndoubtedLanguages(Beginning beginning, Set<String> trusted) {
+record UndoubtedLanguages(CaptureFormat format, Set<String> trusted) {
   /** Comes before a restore, which may run the routines too. */
-  void requireTrustIn(OffLoop loop, Vault vault, String folder) {
-    if (beginning.format().undoubtedLanguages().isEmpty()) {
+  void requireTrustIn(StoredCapture capture) {
+    if (format.undoubtedLanguages().isEmpty()) {
       return;
     }
     Stream<CaptureBoundary> ends =
-        beginning.format().hasEnd()
-            ? Stream.of(beginning.moment(), End.read(loop, vault, folder).moment())
-            : Stream.of(beginning.moment());
+        Stream.concat(Stream.of(capture.start.moment()), capture.end.findMoment().stream());
     require(ends.flatMap(it -> it.catalog().routines().stream()).map(Catalog.Routine::language));
   }
 
@@ -39,7 +35,7 @@ record UndoubtedLanguages(Beginning beginning, Set<String> trusted) {
     String names =
         languages
             .distinct()
-            .filter(beginning.format().undoubtedLanguages()::contains)
+            .filter(format.undoubtedLanguages()::contains)
             .filter(it -> !trusted.contains(it))
             .sorted()
             .collect(joining(","));

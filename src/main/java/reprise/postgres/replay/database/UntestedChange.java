@@ -3,19 +3,16 @@ package reprise.postgres.replay.database;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
-import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.base.Dump;
-import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.Fingerprint;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
-import reprise.vault.Vault;
 
 /** Keeps a replay that restores from passing for a test of what was changed after a restore. */
 public final class UntestedChange {
@@ -44,16 +41,10 @@ public final class UntestedChange {
   }
 
   /** Refused if the test database is this capture's, has been changed, and has had no replay. */
-  public static void requireNone(Cluster cluster, OffLoop loop, Vault vault, Manifest capture) {
+  public static void requireNone(Cluster cluster, CaptureStart capture) {
     ServerUrl url = ServerUrl.of(cluster, Node.Side.TEST);
     ask(url, new Restored(cluster)::newestByHand)
-        .flatMap(
-            name ->
-                ask(
-                    url.withDatabase(name),
-                    database ->
-                        ifChanged(
-                            database, capture, Beginning.read(loop, vault, capture.folder()))))
+        .flatMap(name -> ask(url.withDatabase(name), database -> ifChanged(database, capture)))
         .ifPresent(
             changed -> {
               throw Failure.refused(
@@ -64,12 +55,11 @@ public final class UntestedChange {
             });
   }
 
-  private static Optional<ServerUrl> ifChanged(
-      Database database, Manifest capture, Beginning captured) {
+  private static Optional<ServerUrl> ifChanged(Database database, CaptureStart capture) {
     return Optional.of(database)
         .filter(_ -> isNeverReplayed(database))
         .flatMap(_ -> BaseState.read(database, capture))
-        .filter(base -> hasOtherVersion(database) || hasOtherRows(database, base, captured))
+        .filter(base -> hasOtherVersion(database) || hasOtherRows(database, base, capture))
         .map(_ -> database.url());
   }
 
@@ -89,10 +79,9 @@ public final class UntestedChange {
     return !versionOf(database).startsWith(database.text("TABLE reprise.restored_version"));
   }
 
-  private static boolean hasOtherRows(Database database, BaseState base, Beginning captured) {
+  private static boolean hasOtherRows(Database database, BaseState base, CaptureStart capture) {
     Catalog own = Catalog.read(database);
-    var layout =
-        new TableMapping(captured.format().hasEnd() ? captured.moment().catalog() : own, own);
+    var layout = new TableMapping(capture.digestedCatalog(own), own);
     return Dump.hiddenRows(database, "the test URL").isEmpty()
         && !new Contents(database, base.first(), layout, layout.added()).differingRows().isEmpty();
   }

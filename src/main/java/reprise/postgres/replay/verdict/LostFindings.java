@@ -1,15 +1,12 @@
 package reprise.postgres.replay.verdict;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import reprise.capture.Uncertainty;
 import reprise.model.TableDigests;
 import reprise.postgres.connection.Database;
 import reprise.postgres.replay.prepare.Disturbances;
-import reprise.postgres.state.describe.Needs;
-import reprise.run.Runs;
 
 /** Keeps for a run's verdict what only a lost attempt's database shows. */
 public record LostFindings(RunFinisher finish, Database database) {
@@ -44,8 +41,7 @@ public record LostFindings(RunFinisher finish, Database database) {
     crashIn(database).ifPresent(this::remark);
     // A crash explains no mismatch, since no session of the attempt has run anything after one.
     database.execute("INSERT INTO reprise.no_crash DEFAULT VALUES");
-    var rows =
-        new RowFindings(finish.loop(), finish.vault(), database, finish.ticket(), this::isTainted);
+    var rows = new RowFindings(finish.capture(), database, finish.ticket(), this::isTainted);
     rows.compareRows(List.of(), commits);
     rows.untested.forEach(it -> remark("in an attempt that was lost, " + it));
     if (!rows.overwritten.isEmpty()) {
@@ -53,8 +49,7 @@ public record LostFindings(RunFinisher finish, Database database) {
           "an attempt that was lost had other rows than production's in %s, until they were overwritten: replay again"
               .formatted(TableDigests.some(rows.overwritten)));
     }
-    boolean changesSchema =
-        Needs.read(finish.loop(), finish.vault(), finish.capture().folder()).changesSchema();
+    boolean changesSchema = finish.capture().whole.needs().changesSchema();
     if (Disturbances.commitsIn(database, changesSchema) > 0) {
       remark("someone else wrote to the database of an attempt that was lost: replay again");
     }
@@ -62,11 +57,10 @@ public record LostFindings(RunFinisher finish, Database database) {
   }
 
   private boolean isTainted(String table) {
-    return Objects.requireNonNull(finish.capture().closing()).taints(table, 1, Uncertainty.END);
+    return finish.capture().end.closing.taints(table, 1, Uncertainty.END);
   }
 
   private void remark(String text) {
-    var runs = new Runs(finish.loop().env(), finish.vault());
-    finish.loop().call(() -> runs.remark(finish.ticket().run(), text));
+    finish.capture().start.loop.call(() -> finish.runs().remark(finish.ticket().run(), text));
   }
 }

@@ -25,12 +25,11 @@ import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.raw.Drift;
 import reprise.postgres.raw.ReceivedNotifications;
 import reprise.postgres.replay.change.Notifiers;
-import reprise.postgres.state.describe.Beginning;
-import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Needs;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.StoredCapture;
 import reprise.run.RunInfo;
 import reprise.run.Runs;
-import reprise.vault.Vault;
 
 /**
  * Compares a run's notifications with those that production's sessions got. It listens on their
@@ -92,24 +91,31 @@ public final class Notifications {
   private @Nullable Listening listening;
 
   /** Reads production's. Gateways record on for a while after a capture's end. */
-  public Notifications(OffLoop loop, Vault vault, String folder) {
-    this.loop = loop;
-    List<String> keys = loop.call(() -> vault.keys(folder, ReceivedNotifications.KEYS));
+  public Notifications(StoredCapture capture) {
+    CaptureStart stored = capture.start;
+    loop = stored.loop;
+    List<String> keys = keysOf(stored);
     if (keys.isEmpty()) {
       return;
     }
-    long start = Beginning.read(loop, vault, folder).moment().snapshot().clock();
-    long end = End.read(loop, vault, folder).moment().snapshot().clock();
+    long start = stored.moment().snapshot().clock();
+    long end = capture.end.moment().snapshot().clock();
     long surelyBefore = end - LAG_MICROS - Drift.bothWays(end - start);
     keys.stream()
-        .flatMap(key -> ReceivedNotifications.read(loop.require(vault, folder, key)).stream())
+        .flatMap(
+            key ->
+                ReceivedNotifications.read(loop.require(stored.vault, stored.folder, key)).stream())
         .filter(it -> it.time() < end)
         .limit(MOST)
         .forEach(it -> expect(it, it.time() < surelyBefore ? State.DUE : State.LATE));
   }
 
-  public static boolean areRecorded(OffLoop loop, Vault vault, String folder) {
-    return !loop.call(() -> vault.keys(folder, ReceivedNotifications.KEYS)).isEmpty();
+  public static boolean areRecorded(StoredCapture capture) {
+    return !keysOf(capture.start).isEmpty();
+  }
+
+  private static List<String> keysOf(CaptureStart stored) {
+    return stored.loop.call(() -> stored.vault.keys(stored.folder, ReceivedNotifications.KEYS));
   }
 
   private void expect(ReceivedNotifications.Notification heard, State state) {

@@ -14,18 +14,14 @@ import reprise.capture.Uncertainty;
 import reprise.capture.Uncertainty.Cause;
 import reprise.model.Sensitive;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.changes.logical.Authors;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
-import reprise.postgres.connection.OffLoop;
 import reprise.postgres.replay.compare.Divergence;
 import reprise.postgres.replay.compare.MendFindings;
 import reprise.postgres.replay.execute.ReplayAttempt;
-import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureBoundary;
-import reprise.postgres.state.describe.End;
-import reprise.vault.Vault;
+import reprise.postgres.state.stored.StoredCapture;
 
 /** What production's row changes add to a run's verdict. Without them, that is nothing. */
 final class RowFindings {
@@ -40,8 +36,7 @@ final class RowFindings {
   /** Whether any table may differ for a {@link Divergence}. */
   boolean diverged;
 
-  private final OffLoop loop;
-  private final Vault vault;
+  private final StoredCapture capture;
   private final Database database;
   private final ReplayAttempt.Ticket ticket;
   private final Predicate<String> inDoubt;
@@ -50,17 +45,16 @@ final class RowFindings {
 
   /** {@code inDoubt} tells of a table whether it may differ without a regression. */
   RowFindings(
-      OffLoop loop,
-      Vault vault,
+      StoredCapture capture,
       Database database,
       ReplayAttempt.Ticket ticket,
       Predicate<String> inDoubt) {
-    this.loop = loop;
-    this.vault = vault;
+    this.capture = capture;
+
     this.database = database;
     this.ticket = ticket;
     this.inDoubt = inDoubt;
-    use = RowUse.read(loop, vault, ticket.captureFolder());
+    use = capture.whole.rowUse();
     use.ifPresent(
         it -> {
           judgeBypasses(it);
@@ -78,10 +72,9 @@ final class RowFindings {
     if (use.isEmpty()) {
       return;
     }
-    String folder = ticket.captureFolder();
-    RowLog log = RowLog.open(loop, vault, folder).orElseThrow();
-    CaptureBoundary first = Beginning.read(loop, vault, folder).moment();
-    CaptureBoundary last = End.read(loop, vault, folder).moment();
+    RowLog log = capture.whole.rowLog().orElseThrow();
+    CaptureBoundary first = capture.start.moment();
+    CaptureBoundary last = capture.end.moment();
     ticket.untested().anyUpgrade().ifPresent(_ -> noteUpgrade());
     var window = new RowLog.Window(log, first.snapshot(), last.snapshot(), commits);
     Overwrites.differences(database, window).forEach(this::judgeOverwrite);
@@ -100,7 +93,7 @@ final class RowFindings {
               window::forEach,
               tables.stream().flatMap(List::stream).collect(Collectors.toSet()),
               use.get().schemaChanged());
-      tables.forEach(it -> notes.addAll(rows.describe(it, new Authors(loop, vault, folder))));
+      tables.forEach(it -> notes.addAll(rows.describe(it, capture.whole.authors())));
     }
   }
 

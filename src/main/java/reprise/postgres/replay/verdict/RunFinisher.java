@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,7 +15,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
-import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.capture.Uncertainty.Cause;
 import reprise.model.TableDigests;
@@ -38,14 +36,12 @@ import reprise.postgres.replay.prepare.Disturbances;
 import reprise.postgres.replay.prepare.LeftAlone;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.state.advance.BaseState;
-import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.describe.CaptureFormat;
-import reprise.postgres.state.describe.End;
-import reprise.postgres.state.describe.FailedBypasses;
 import reprise.postgres.state.describe.MadeDefinitions;
 import reprise.postgres.state.describe.Needs;
-import reprise.postgres.state.describe.Sequences;
 import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.stored.StoredCapture;
 import reprise.replay.TestDatabase.FinalState;
 import reprise.run.Baselines;
 import reprise.run.Finding;
@@ -53,22 +49,29 @@ import reprise.run.Runs;
 import reprise.run.StatementName;
 import reprise.run.Undecidable;
 import reprise.run.UntestedPart;
-import reprise.vault.Vault;
 
 /** Ends a run on the test database, off the loop. */
 public record RunFinisher(
-    OffLoop loop,
-    Vault vault,
-    Manifest capture,
-    ReplayAttempt.Ticket ticket,
-    Notifications notifications) {
+    StoredCapture capture, ReplayAttempt.Ticket ticket, Notifications notifications) {
   public FinalState finalState(Database database) {
     TableDigests expected = base(database).last();
     return finalState(database, expected, null, _ -> true).expecting(expected);
   }
 
   private BaseState base(Database database) {
-    return BaseState.of(database, capture, Beginning.read(loop, vault, capture.folder()));
+    return BaseState.of(database, capture);
+  }
+
+  private OffLoop loop() {
+    return capture.start.loop;
+  }
+
+  Runs runs() {
+    return new Runs(loop().env(), capture.start.vault);
+  }
+
+  private Baselines baselines() {
+    return new Baselines(runs(), capture.start.folder);
   }
 
   /**
@@ -80,16 +83,15 @@ public record RunFinisher(
       TableDigests expected,
       @Nullable TableMapping earlier,
       LongPredicate commits) {
-    CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
+    CaptureSource.Closing closing = capture.end.closing;
     PreparedTransactions.rollBack(database, database.url().database());
     Catalog catalog = Catalog.read(database);
     CaptureFormat format = format();
-    Catalog last =
-        format.hasEnd() ? End.read(loop, vault, capture.folder()).moment().catalog() : catalog;
+    Catalog last = capture.end.findMoment().map(CaptureBoundary::catalog).orElse(catalog);
     TableMapping layout = earlier != null ? earlier : new TableMapping(last, catalog);
     var contents = new Contents(database, expected, layout, ticket.added());
     contents.excuseStaleViews(base(database).first(), view -> !isRefreshedAfterChange(view));
-    Needs.Causes causes = Needs.read(loop, vault, capture.folder()).causes();
+    Needs.Causes causes = capture.whole.needs().causes();
     // Such a view only repeats tables that are compared, as of a moment that is not known.
     contents.excuseViews(
         view ->
@@ -126,7 +128,7 @@ public record RunFinisher(
         expected.differences(contents.digests()).stream()
             .filter(table -> !covers(doubtful, table) && !isInDoubt(closing, table))
             .toList();
-    var lessons = new LoginFindings(loop, new Runs(loop.env(), vault), ticket);
+    var lessons = new LoginFindings(loop(), runs(), ticket);
     if (unexplained.isEmpty()
         && foreignWrites == 0
         && rows.doubt().isEmpty()
@@ -145,16 +147,17 @@ public record RunFinisher(
     if (!contents.uncompared.isEmpty()) {
       notes.add("Not compared: " + String.join(", ", contents.uncompared) + ".");
     }
-    if (earlier == null && format.hasEnd()) {
+    if (earlier == null) {
       compareDefinitions(database);
     }
-    FailedBypasses.read(loop, vault, capture.folder()).tables().stream()
+    capture.end.failedBypasses().stream()
         .flatMap(table -> ticket.untested().partsOfBypass(table).stream())
         .forEach(this::leaveUntested);
     var positions = new RestoredSequences(database, ticket.run());
-    loop.call(() -> vault.get(capture.folder(), Sequences.KEY))
+    capture
+        .end
+        .sequences()
         .filter(_ -> ticket.slice() == null)
-        .map(Sequences.CODEC::decode)
         .ifPresent(
             sequences -> {
               positions.checkEnd(sequences, last, ticket.changedCode());
@@ -183,8 +186,7 @@ public record RunFinisher(
   /** A definition that the user has changed since the restore differs on purpose. */
   private void compareDefinitions(Database database) {
     Optional<String> upgrade = ticket.untested().anyUpgrade();
-    MadeDefinitions made =
-        upgrade.isEmpty() ? null : End.read(loop, vault, capture.folder()).made();
+    MadeDefinitions made = upgrade.isEmpty() ? null : capture.end.madeDefinitions().orElse(null);
     for (String object : made == null ? List.<String>of() : made.differencesIn(database)) {
       if (!ticket.untested().reach().leadsToChangedDefinition(object)) {
         leaveUntested(
@@ -194,13 +196,13 @@ public record RunFinisher(
   }
 
   private void leaveUntested(UntestedPart part) {
-    loop.call(() -> new Runs(loop.env(), vault).leaveUntested(ticket.run(), part));
+    loop().call(() -> runs().leaveUntested(ticket.run(), part));
   }
 
   /** A refresh that leaves production's rows as they were may still give other ones here. */
   private boolean isRefreshedAfterChange(String digestName) {
     String view = digestName.substring(ContentDigests.VIEW.length());
-    var runs = new Runs(loop.env(), vault);
+
     return ticket
             .untested()
             .reach()
@@ -209,7 +211,9 @@ public record RunFinisher(
             .isPresent()
         && Stream.of(Tokens.of(view).lastName(), DefiningCode.ANY_VIEW)
             .anyMatch(
-                it -> loop.call(() -> runs.hasNote(ticket.run(), DefiningCode.noteOfRefresh(it))));
+                it ->
+                    loop()
+                        .call(() -> runs().hasNote(ticket.run(), DefiningCode.noteOfRefresh(it))));
   }
 
   /** Whether a view in doubt can go uncompared. It is then untested, if an upgrade reaches it. */
@@ -232,17 +236,16 @@ public record RunFinisher(
     if (open == 0) {
       return 0;
     }
-    var races = new Races(new Runs(loop.env(), vault), ticket);
+    var races = new Races(runs(), ticket);
     long unproved =
         differing.stream().mapToLong(causes::of).reduce(causes.followingPlans(), (a, b) -> a | b);
-    return open & ~loop.call(() -> races.settle(unproved)) & loop.call(races::lost);
+    return open & ~loop().call(() -> races.settle(unproved)) & loop().call(races::lost);
   }
 
   private RowFindings rowFindings(Database database, List<String> doubtful) {
-    CaptureSource.Closing closing = Objects.requireNonNull(capture.closing());
+    CaptureSource.Closing closing = capture.end.closing;
     return new RowFindings(
-        loop,
-        vault,
+        capture,
         database,
         ticket,
         table -> covers(doubtful, table) || closing.taints(table, 1, Uncertainty.END));
@@ -254,10 +257,9 @@ public record RunFinisher(
 
   private Optional<Finding> firstMismatch() {
     var found = new ArrayList<Finding>();
-    loop.call(
-        () ->
-            new Runs(loop.env(), vault)
-                .findings(ticket.run(), 1, first -> completedFuture(found.addAll(first))));
+    loop()
+        .call(
+            () -> runs().findings(ticket.run(), 1, first -> completedFuture(found.addAll(first))));
     return found.stream().findFirst();
   }
 
@@ -270,17 +272,13 @@ public record RunFinisher(
   }
 
   private Disturbances disturbances(Database database) {
-    Beginning beginning = Beginning.read(loop, vault, capture.folder());
-    Needs needs = Needs.read(loop, vault, capture.folder());
-    BaseState base = BaseState.of(database, capture, beginning);
+    BaseState base = base(database);
     return Disturbances.of(
         database,
-        needs.changesSchema(),
+        capture.whole.needs().changesSchema(),
         LeftAlone.of(
-            beginning.moment(),
-            beginning.format().hasEnd()
-                ? Optional.of(End.read(loop, vault, capture.folder()).moment())
-                : Optional.empty(),
+            capture.start.moment(),
+            capture.end.findMoment(),
             base.first(),
             base.last(),
             ticket.changedCode()));
@@ -300,18 +298,17 @@ public record RunFinisher(
   }
 
   private Optional<UnverifiedClone> unverifiedClone(Database database) {
-    var baselines = new Baselines(new Runs(loop.env(), vault), capture.folder());
+
     return Optional.ofNullable(base(database).unverified())
-        .map(id -> new UnverifiedClone(loop, baselines, id));
+        .map(id -> new UnverifiedClone(loop(), baselines(), id));
   }
 
   private CaptureFormat format() {
-    return Beginning.read(loop, vault, capture.folder()).format();
+    return capture.start.format();
   }
 
   private Optional<Uncertainty> doubtAboutRestore(Database database) {
-    if (format().hasEarlierOrder()
-        && !loop.call(new Baselines(new Runs(loop.env(), vault), capture.folder())::anyClean)) {
+    if (format().hasEarlierOrder() && !loop().call(baselines()::anyClean)) {
       return Optional.of(
           Uncertainty.whole(
               Cause.EARLIER_ORDER,
@@ -324,9 +321,15 @@ public record RunFinisher(
     String detail =
         "a restore cannot copy %s, which may be why the replay differs. %s"
             .formatted(String.join(", or ", ticket.unlike()), Baselines.ADVICE);
-    Catalog production = Beginning.read(loop, vault, capture.folder()).moment().catalog();
+    Catalog production = capture.start.moment().catalog();
     Optional<OmissionReach> reach = OmissionReach.of(ticket.unlike(), database, production);
-    reach.ifPresent(it -> loop.call(() -> new Captures(loop.env(), vault).read(capture, it)));
+    reach.ifPresent(
+        it ->
+            loop()
+                .call(
+                    () ->
+                        new Captures(loop().env(), capture.start.vault)
+                            .read(capture.manifest, it)));
     return reach
         .map(it -> it.doubt(detail))
         .or(() -> Optional.of(Uncertainty.whole(Cause.INEXACT_RESTORE, detail)));
@@ -344,7 +347,7 @@ public record RunFinisher(
       // It decides which triggers fire.
       test.relations().forEach(table -> changed.add(table.name()));
     }
-    Map<String, Set<String>> varying = Needs.read(loop, vault, capture.folder()).chanceChannels();
+    Map<String, Set<String>> varying = capture.whole.needs().chanceChannels();
     untested.addAll(notifications.findings(production, test, changed, varying, wasUndecidable()));
     if (!ticket.changedDefaults().isEmpty()) {
       untested.addFirst(
@@ -372,15 +375,12 @@ public record RunFinisher(
       changes.ifPresent(
           it -> untested.add("the capture is too old to vouch for these changes: " + it));
     }
-    untested.addAll(loop.call(() -> new Runs(loop.env(), vault).remarks(ticket.run())));
+    untested.addAll(loop().call(() -> runs().remarks(ticket.run())));
     return String.join("; ", untested);
   }
 
   private Predicate<String> wasUndecidable() {
-    var all =
-        new Undecidable(
-            loop.call(() -> new Runs(loop.env(), vault).undecidableGroups(ticket.run())),
-            List.of());
+    var all = new Undecidable(loop().call(() -> runs().undecidableGroups(ticket.run())), List.of());
     return text -> all.countOf(Set.of(StatementName.of(text))) > 0;
   }
 

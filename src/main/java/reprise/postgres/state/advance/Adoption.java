@@ -12,15 +12,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
-import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
-import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.SessionPool;
-import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.base.EventTriggers;
 import reprise.postgres.state.base.NewDatabase;
 import reprise.postgres.state.base.Remotes;
@@ -28,14 +24,12 @@ import reprise.postgres.state.base.Restore;
 import reprise.postgres.state.base.Unlogged;
 import reprise.postgres.state.cut.Cuts;
 import reprise.postgres.state.describe.Beginning;
-import reprise.postgres.state.describe.End;
-import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.RecoveryPoint;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.ScanRange;
 import reprise.postgres.state.scan.ScanSession;
-import reprise.vault.Vault;
+import reprise.postgres.state.stored.StoredCapture;
 
 /**
  * Makes a physical clone of production a capture's base. It changes nothing on a server until that
@@ -46,10 +40,8 @@ public final class Adoption {
   private static final String WRITING =
       "SET default_transaction_read_only = off; SET session_replication_role = replica";
 
-  private final OffLoop loop;
-  private final Vault vault;
   private final Database server;
-  private final Manifest capture;
+  private final StoredCapture capture;
   private final Consumer<String> progress;
   private final Beginning beginning;
   private final RecoveryPoint point;
@@ -65,53 +57,48 @@ public final class Adoption {
    * @param progress takes the name of each stage
    */
   public static Adoption begin(
-      OffLoop loop,
-      Vault vault,
       Database server,
-      Manifest capture,
+      StoredCapture capture,
       @Nullable String database,
       Consumer<String> progress) {
-    Beginning beginning = Beginning.read(loop, vault, capture.folder());
-    RecoveryPoint point = beginning.recovery();
+    RecoveryPoint point = capture.start.beginning().recovery();
     if (point == null) {
       throw Failure.refused(
-          capture.name()
+          capture.start.name()
               + " was started without --no-copy, and so has its own rows: just replay it");
     }
-    CloneCheck.requireOrigin(server, point, RecoveryLimit.read(loop, vault, capture.folder()));
+    CloneCheck.requireOrigin(server, point, capture.end.recoveryLimit());
     CloneCheck.requireUnused(server, point, Objects.requireNonNullElse(database, point.database()));
     var unwatched = UnwatchedCommits.upToNow(server);
     progress.accept("making the clone harmless");
     new CloneQuarantine(server).impose();
-    return new Adoption(loop, vault, server, capture, beginning, unwatched, progress);
+    return new Adoption(server, capture, unwatched, progress);
   }
 
   private Adoption(
-      OffLoop loop,
-      Vault vault,
       Database server,
-      Manifest capture,
-      Beginning beginning,
+      StoredCapture capture,
       UnwatchedCommits unwatched,
       Consumer<String> progress) {
-    this.loop = loop;
-    this.vault = vault;
+
     this.server = server;
     this.capture = capture;
-    this.beginning = beginning;
+    beginning = capture.start.beginning();
     this.unwatched = unwatched;
     this.progress = progress;
-    String folder = capture.folder();
+
     point = Objects.requireNonNull(beginning.recovery());
-    limit = RecoveryLimit.read(loop, vault, folder);
+    limit = capture.end.recoveryLimit();
     progress.accept("reading the row changes");
     history =
         new History(
-            RowLog.open(loop, vault, folder)
+            capture
+                .whole
+                .rowLog()
                 .orElseThrow(
                     () ->
                         Failure.refused(
-                            capture.name()
+                            capture.start.name()
                                 + " has lost its row changes, so no clone can be brought to its"
                                 + " start: capture again")),
             beginning.moment().snapshot(),
@@ -121,8 +108,8 @@ public final class Adoption {
             history,
             point,
             beginning.moment().snapshot(),
-            End.read(loop, vault, folder).moment().snapshot(),
-            () -> new Cuts(loop, vault, capture));
+            capture.end.moment().snapshot(),
+            () -> new Cuts(capture));
   }
 
   /** The name of production's database. */
@@ -160,7 +147,7 @@ public final class Adoption {
         mendAndSave(clone, state);
       }
     }
-    templates.adopt(server, name, capture);
+    templates.adopt(server, name, capture.start);
     if (state.unverified() != null) {
       LOG.warn(
           "the clone has commits that may be edits, and its statistics may no longer show those. So"
@@ -198,7 +185,7 @@ public final class Adoption {
 
   private Optional<BaseState> toppedUp(Database clone) {
     Optional<BaseState> state =
-        BaseState.read(clone, capture)
+        BaseState.read(clone, capture.start)
             .filter(_ -> clone.text("SELECT to_regclass('reprise.restored_on')").isEmpty())
             .filter(_ -> !BaseState.hasOtherDefinitions(clone));
     if (state.isEmpty() && !clone.text("SELECT to_regnamespace('reprise')").isEmpty()) {
@@ -228,7 +215,7 @@ public final class Adoption {
   private void mendAndSave(Database clone, BaseState state) {
     if (BaseState.lostUnloggedRows(clone)) {
       clone.execute(WRITING);
-      Unlogged.restore(clone, beginning, Archive.of(loop, vault, capture));
+      Unlogged.restore(clone, beginning, capture.start.base());
     }
     state.saveIn(clone);
   }
@@ -238,12 +225,12 @@ public final class Adoption {
     var check = new CloneCheck(clone, point);
     check.requireReadable();
     String system = clone.text("SELECT system_identifier::text || '/' FROM pg_control_system()");
-    boolean upgraded = !capture.opening().database().startsWith(system);
+    boolean upgraded = !capture.start.opening.database().startsWith(system);
     check.requireSameSchema(beginning.moment(), upgraded);
     boolean counted = check.requireNoCountedWrites();
     ClonePosition.Found found = new ClonePosition(clone, history, point).find();
     int count = found.count();
-    long end = End.read(loop, vault, capture.folder()).moment().snapshot().clock();
+    long end = capture.end.moment().snapshot().clock();
     boolean unverified =
         (counted ? unwatched.butCountedIn(clone, upgraded, point, end) : unwatched)
             .anyAfter(clone, found.genuine());
@@ -274,10 +261,10 @@ public final class Adoption {
     }
     // Those commits may have added a job, or turned one on.
     new CloneQuarantine(server).impose();
-    Unlogged.restore(clone, beginning, Archive.of(loop, vault, capture));
+    Unlogged.restore(clone, beginning, capture.start.base());
     var state =
         new BaseState(
-            Templates.idOf(capture),
+            Templates.idOf(capture.start.folder),
             position,
             missing.size(),
             TableDigests.NONE,
@@ -335,7 +322,7 @@ public final class Adoption {
 
   private TableDigests last(NewDatabase at, BaseState state) {
     try (var database = new Database(at.url)) {
-      boolean changesSchema = Needs.read(loop, vault, capture.folder()).changesSchema();
+      boolean changesSchema = capture.whole.needs().changesSchema();
       var digests = new FinalDigests(database, history, point, limit);
       if (changesSchema && !isCutThroughout()) {
         digests.loseRewritten(limit);
@@ -343,7 +330,7 @@ public final class Adoption {
       return digests.of(
           state.first(),
           topUp.from(state.position()),
-          Objects.requireNonNull(capture.closing()).digests(),
+          capture.end.closing.digests(),
           changesSchema);
     }
   }

@@ -1,20 +1,19 @@
 package reprise.postgres.state.advance;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.TableDigests;
 import reprise.postgres.connection.Database;
-import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CatalogVersions;
 import reprise.postgres.state.describe.SchemaOutline;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.StoredCapture;
 
 /**
  * What a database holds as a capture's base. It is kept in the database itself, so each copy has
@@ -25,7 +24,8 @@ import reprise.postgres.state.describe.SchemaOutline;
  *     the window.
  * @param commits how many topped a clone up
  * @param first the digests of its rows
- * @param last those of production's rows at the capture's end
+ * @param last those of production's rows at the capture's end. A restore stores none, since it may
+ *     come before the end. {@link #of} adds them.
  * @param leftOut what it lacks of production's, in words
  * @param unverified tells a clone that may have been edited from all others. Otherwise it is null.
  */
@@ -44,24 +44,31 @@ public record BaseState(
       """;
 
   /** That of a base which the capture has itself. */
-  public static BaseState copied(Manifest capture, List<String> leftOut) {
+  static BaseState copied(CaptureStart capture, List<String> leftOut) {
     return new BaseState(
-        Templates.idOf(capture),
+        Templates.idOf(capture.folder),
         1,
         0,
-        capture.opening().digests(),
-        Objects.requireNonNull(capture.closing()).digests(),
+        capture.opening.digests(),
+        TableDigests.NONE,
         leftOut,
         null);
   }
 
-  /** That of a test database. */
-  public static BaseState of(Database database, Manifest capture, Beginning beginning) {
+  /** That of a test database, with its digests at both ends. */
+  public static BaseState of(Database database, StoredCapture capture) {
+    BaseState state = require(database, capture.start);
+    return capture.start.beginning().hasRows()
+        ? state.withDigests(state.first, RestoredRows.atEnd(state.first, capture))
+        : state;
+  }
+
+  static BaseState require(Database database, CaptureStart capture) {
     return read(database, capture)
         .or(
             () ->
                 Optional.of(capture)
-                    .filter(_ -> beginning.hasRows())
+                    .filter(_ -> capture.beginning().hasRows())
                     .map(it -> copied(it, List.of())))
         .orElseThrow(
             () -> Failure.refused(database.url() + " is not the capture's base: restore it first"));
@@ -82,13 +89,13 @@ public record BaseState(
   }
 
   /** Empty if the database is no base of this capture. */
-  public static Optional<BaseState> read(Database database, Manifest capture) {
+  public static Optional<BaseState> read(Database database, CaptureStart capture) {
     return database.text("SELECT to_regclass('reprise.base')").isEmpty()
         ? Optional.empty()
         : Optional.of(
                 Json.MAPPER.readValue(
                     database.text("SELECT state FROM reprise.base"), BaseState.class))
-            .filter(it -> it.capture.equals(Templates.idOf(capture)));
+            .filter(it -> it.capture.equals(Templates.idOf(capture.folder)));
   }
 
   /** It also notes what will show a later crash or schema change. */

@@ -17,7 +17,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.Archive;
@@ -27,6 +26,7 @@ import reprise.postgres.state.base.Restore;
 import reprise.postgres.state.base.Unlogged;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.RecoveryPoint;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.runtime.Address;
 import reprise.runtime.Build;
 
@@ -54,20 +54,15 @@ public final class Bases {
 
   private final Database server;
   private final Templates templates;
-  private final Manifest capture;
+  private final CaptureStart capture;
   private final Beginning beginning;
   private final Archive archive;
 
-  public Bases(
-      Database server,
-      Templates templates,
-      Manifest capture,
-      Beginning beginning,
-      Archive archive) {
+  public Bases(Database server, Templates templates, CaptureStart capture, Archive archive) {
     this.server = server;
     this.templates = templates;
     this.capture = capture;
-    this.beginning = beginning;
+    beginning = capture.beginning();
     this.archive = archive;
   }
 
@@ -127,7 +122,7 @@ public final class Bases {
             database.execute("SET session_replication_role = replica");
             Unlogged.restore(database, beginning, archive);
           }
-          return BaseState.of(database, capture, beginning)
+          return BaseState.require(database, capture)
               .lacking(Remotes.cutInClone(database, point.database(), trusted));
         });
   }

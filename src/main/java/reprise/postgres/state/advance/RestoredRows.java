@@ -17,6 +17,7 @@ import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.describe.BaseParts;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.ScanRange;
+import reprise.postgres.state.stored.StoredCapture;
 
 /**
  * Finds the tables that print otherwise straight after a restore, as when a value does not survive
@@ -28,7 +29,7 @@ final class RestoredRows {
 
   private RestoredRows() {}
 
-  /** The same state, in which such a table differs by as much at both ends. */
+  /** The same state, in which such a table has the digest that it prints here. */
   static BaseState allowedFor(Database database, BaseState state, Catalog production) {
     if (Dump.hiddenRows(database, "the test URL").isPresent()) {
       // A replay is refused for that.
@@ -46,9 +47,26 @@ final class RestoredRows {
             });
     var added = new TableDigests(offsets);
     return state
-        .withDigests(
-            ContentDigests.sum(state.first(), added), ContentDigests.sum(state.last(), added))
+        .withDigests(ContentDigests.sum(state.first(), added), state.last())
         .lacking(offsets.keySet().stream().map(it -> "some values in " + it).toList());
+  }
+
+  /** Production's last digests, each off by as much as the restore's first one. */
+  static TableDigests atEnd(TableDigests restored, StoredCapture capture) {
+    var offsets = new TreeMap<String, Digest>();
+    capture
+        .start
+        .opening
+        .digests()
+        .tables()
+        .forEach(
+            (table, wanted) -> {
+              Digest found = restored.tables().getOrDefault(table, wanted);
+              if (!found.equals(wanted)) {
+                offsets.put(table, new Digest(0, found.sum() - wanted.sum()));
+              }
+            });
+    return ContentDigests.sum(capture.end.closing.digests(), new TableDigests(offsets));
   }
 
   private static Map<String, Digest> digestsOf(Database database, Catalog production) {

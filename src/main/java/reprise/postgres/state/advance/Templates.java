@@ -6,10 +6,12 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Hashes;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.NewDatabase;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.runtime.Cluster;
 
 /**
@@ -34,8 +36,8 @@ public final class Templates {
   }
 
   /** Tells a capture from others of its name. Its folder is a secret. */
-  static String idOf(Manifest capture) {
-    return capture.name() + " " + hash(capture.folder());
+  static String idOf(String folder) {
+    return Captures.nameOf(folder) + " " + hash(folder);
   }
 
   static String newName() {
@@ -47,17 +49,17 @@ public final class Templates {
   }
 
   /** The comment of one that was restored. It serves only while these terms stay the same. */
-  String restoredMark(Manifest capture, String terms) {
-    return mark + idOf(capture) + "," + RESTORED + hash(terms);
+  String restoredMark(CaptureStart capture, String terms) {
+    return mark + idOf(capture.folder) + "," + RESTORED + hash(terms);
   }
 
   /** The clone that was adopted for a capture. */
-  public Optional<String> adopted(Database server, Manifest capture) {
-    return find(server, adoptedMark(capture));
+  public Optional<String> adopted(Database server, CaptureStart capture) {
+    return find(server, adoptedMark(capture.folder));
   }
 
   /** An earlier clone becomes the user's again. */
-  void adopt(Database server, String name, Manifest capture) {
+  void adopt(Database server, String name, CaptureStart capture) {
     adopted(server, capture)
         .ifPresent(
             earlier -> {
@@ -66,7 +68,7 @@ public final class Templates {
                   "ALTER DATABASE %s RESET default_transaction_read_only"
                       .formatted(Database.quote(earlier)));
             });
-    seal(server, name, adoptedMark(capture));
+    seal(server, name, adoptedMark(capture.folder));
   }
 
   /**
@@ -81,8 +83,8 @@ public final class Templates {
         name);
   }
 
-  private String adoptedMark(Manifest capture) {
-    return mark + idOf(capture) + "," + ADOPTED;
+  private String adoptedMark(String folder) {
+    return mark + idOf(folder) + "," + ADOPTED;
   }
 
   Optional<String> find(Database server, String comment) {
@@ -96,7 +98,7 @@ public final class Templates {
 
   /** All but the clones that were adopted for these captures. */
   public List<String> dispensable(Database server, List<Manifest> captures) {
-    List<String> needed = captures.stream().map(this::adoptedMark).toList();
+    List<String> needed = captures.stream().map(it -> adoptedMark(it.folder())).toList();
     return own(server, comment -> !needed.contains(comment));
   }
 

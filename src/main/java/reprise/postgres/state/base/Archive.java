@@ -14,12 +14,8 @@ import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import reprise.capture.Captures;
-import reprise.capture.Manifest;
 import reprise.model.Failure;
-import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
-import reprise.vault.Vault;
 
 /** A dump's parts, as pg_restore reads them. */
 public record Archive(int count, IntFunction<byte[]> parts) {
@@ -70,14 +66,6 @@ public record Archive(int count, IntFunction<byte[]> parts) {
 
   private static String header(Pattern line, String listed) {
     return line.matcher(listed).results().findFirst().orElseThrow().group(1);
-  }
-
-  /** A capture's whole base. */
-  public static Archive of(OffLoop loop, Vault vault, Manifest capture) {
-    var captures = new Captures(loop.env(), vault);
-    return new Archive(
-        capture.opening().baseParts() - 1,
-        part -> loop.call(() -> captures.readBase(capture, part + 1)));
   }
 
   /** That of the server which was dumped. */

@@ -99,7 +99,7 @@ public final class Restore {
     properties = beginning.shell();
     production = beginning.moment().catalog();
     fingerprint = beginning.moment().fingerprint();
-    doubtsImmutableCode = beginning.version() >= 4;
+    doubtsImmutableCode = beginning.format().doubtsImmutableCode();
   }
 
   /**

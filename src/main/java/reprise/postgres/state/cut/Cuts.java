@@ -8,45 +8,38 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Failure;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowIndex;
-import reprise.postgres.changes.logical.RowLog;
-import reprise.postgres.changes.logical.RowUse;
-import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Snapshot;
-import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureBoundary;
-import reprise.postgres.state.describe.End;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.StoredCapture;
 import reprise.replay.RowChanges;
-import reprise.vault.Vault;
 
 /** Where one capture can be cut, and the commits between its cuts. Use it off the loop. */
 public final class Cuts {
   private static final Logger LOG = LoggerFactory.getLogger(Cuts.class);
 
-  public final Manifest capture;
+  public final StoredCapture capture;
   public final CutIndex index;
   public final CaptureBoundary beginning;
 
   /** The cut after the last request. */
   public final long end;
 
-  private final OffLoop loop;
-  private final Vault vault;
   private @Nullable RowIndex rows;
 
   /** Refused unless the capture can be cut. */
-  public Cuts(OffLoop loop, Vault vault, Manifest capture) {
-    this.loop = loop;
-    this.vault = vault;
+  public Cuts(StoredCapture capture) {
     this.capture = capture;
-    String folder = capture.folder();
-    if (RowUse.read(loop, vault, folder).isEmpty()) {
+    CaptureStart start = capture.start;
+    if (capture.whole.rowUse().isEmpty()) {
       throw none(
-          RowLog.whyLost(loop, vault, folder)
+          capture
+              .whole
+              .whyRowsAreLost()
               .map(why -> "its row changes were lost: " + why)
               .orElse(
                   "it has no row changes: it was started with --no-row-changes, or production did"
@@ -54,14 +47,15 @@ public final class Cuts {
                       + " need"));
     }
     index =
-        CutIndex.open(loop, vault, folder)
+        CutIndex.open(start.loop, start.vault, start.folder)
             .orElseThrow(() -> none("an earlier release stopped it, and noted no cuts"));
     Uncertainty obstacle = index.obstacle().orElse(null);
     if (obstacle != null && !index.hasWorkBefore(obstacle.first())) {
       throw none(obstacle.detail());
     }
-    beginning = Beginning.read(loop, vault, folder).moment();
-    end = loop.call(() -> new RowChanges(loop.env(), vault).evenCuts(capture, 1)).getLast();
+    beginning = start.moment();
+    var changes = new RowChanges(start.loop.env(), start.vault);
+    end = start.loop.call(() -> changes.evenCuts(capture.manifest, 1)).getLast();
   }
 
   static Failure none(String why) {
@@ -137,7 +131,7 @@ public final class Cuts {
 
   /** Whether each commit of the row changes has its place among the requests. */
   public boolean placeEveryCommit() {
-    Snapshot last = End.read(loop, vault, capture.folder()).moment().snapshot();
+    Snapshot last = capture.end.moment().snapshot();
     return LongStream.range(beginning.snapshot().lowestUnseen(), last.xmax())
             .filter(last::sees)
             .filter(rows()::has)
@@ -147,9 +141,7 @@ public final class Cuts {
 
   public synchronized RowIndex rows() {
     if (rows == null) {
-      rows =
-          RowIndex.onDemand(
-              RowLog.open(loop, vault, capture.folder()).orElseThrow(), beginning.snapshot());
+      rows = RowIndex.onDemand(capture.whole.rowLog().orElseThrow(), beginning.snapshot());
     }
     return rows;
   }

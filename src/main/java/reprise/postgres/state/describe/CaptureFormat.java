@@ -29,6 +29,11 @@ public record CaptureFormat(int version) {
     return version > 4;
   }
 
+  /** Whether its stop put in doubt the requests that name immutable code which is cut off. */
+  public boolean doubtsImmutableCode() {
+    return version >= 4;
+  }
+
   /** Whether its stop kept an {@link End}. */
   public boolean hasEnd() {
     return version > 1;

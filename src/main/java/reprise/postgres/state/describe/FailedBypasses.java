@@ -2,8 +2,6 @@ package reprise.postgres.state.describe;
 
 import java.util.List;
 import reprise.model.Codec;
-import reprise.postgres.connection.OffLoop;
-import reprise.vault.Vault;
 
 /**
  * The tables that someone past the gateways tried to write to. A write that fails or finds no row
@@ -12,11 +10,4 @@ import reprise.vault.Vault;
 public record FailedBypasses(List<String> tables) {
   public static final String KEY = "postgres/failed-bypasses";
   public static final Codec<FailedBypasses> CODEC = Codec.json(FailedBypasses.class);
-
-  /** A capture before format 12 knows of none. */
-  public static FailedBypasses read(OffLoop loop, Vault vault, String folder) {
-    return loop.call(() -> vault.get(folder, KEY))
-        .map(CODEC::decode)
-        .orElseGet(() -> new FailedBypasses(List.of()));
-  }
 }

@@ -7,8 +7,6 @@ import java.util.Objects;
 import java.util.Set;
 import reprise.model.Codec;
 import reprise.model.Touch;
-import reprise.postgres.connection.OffLoop;
-import reprise.vault.Vault;
 
 /**
  * What a capture's sessions ask of a test server.
@@ -99,9 +97,5 @@ public record Needs(
     deallocates = Objects.requireNonNullElse(deallocates, changesSchema);
     preparedTransactions = Objects.requireNonNullElse(preparedTransactions, 0);
     causes = Objects.requireNonNullElse(causes, Causes.anyOf(racedTables, racesFollowPlans));
-  }
-
-  public static Needs read(OffLoop loop, Vault vault, String folder) {
-    return CODEC.decode(loop.require(vault, folder, KEY));
   }
 }

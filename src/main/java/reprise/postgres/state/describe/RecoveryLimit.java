@@ -4,8 +4,6 @@ import java.util.Map;
 import java.util.Objects;
 import reprise.model.Codec;
 import reprise.postgres.connection.Database;
-import reprise.postgres.connection.OffLoop;
-import reprise.vault.Vault;
 
 /**
  * What a stop notes of a capture with no copy of the rows. That is after the last snapshot, and
@@ -38,10 +36,6 @@ public record RecoveryLimit(
 
   public RecoveryLimit {
     files = Objects.requireNonNullElse(files, Map.of());
-  }
-
-  public static RecoveryLimit read(OffLoop loop, Vault vault, String folder) {
-    return CODEC.decode(loop.require(vault, folder, KEY));
   }
 
   public static RecoveryLimit write(Database production) {

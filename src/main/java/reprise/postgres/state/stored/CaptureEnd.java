@@ -1,0 +1,70 @@
+package reprise.postgres.state.stored;
+
+import java.util.List;
+import java.util.Optional;
+import reprise.capture.CaptureSource.Closing;
+import reprise.model.Codec;
+import reprise.postgres.state.describe.CaptureBoundary;
+import reprise.postgres.state.describe.End;
+import reprise.postgres.state.describe.FailedBypasses;
+import reprise.postgres.state.describe.MadeDefinitions;
+import reprise.postgres.state.describe.RecoveryLimit;
+import reprise.postgres.state.describe.Sequences;
+
+/** What only {@code capture stop} learns of production. */
+public final class CaptureEnd {
+  public final Closing closing;
+  private final CaptureStart start;
+  private final Lazy<Optional<End>> end;
+
+  CaptureEnd(CaptureStart start, Closing closing) {
+    this.start = start;
+    this.closing = closing;
+    end =
+        new Lazy<>(
+            () ->
+                start.format().hasEnd()
+                    ? Optional.of(require(End.KEY, Codec.json(End.class)))
+                    : Optional.empty());
+  }
+
+  /** Empty in the first format. */
+  public Optional<CaptureBoundary> findMoment() {
+    return end.get().map(End::moment);
+  }
+
+  /** For work on row changes, notifications or anything else that the first format lacks. */
+  public CaptureBoundary moment() {
+    return findMoment().orElseThrow();
+  }
+
+  /** Empty before format 11, and in a capture that ends before the last snapshot. */
+  public Optional<MadeDefinitions> madeDefinitions() {
+    return end.get().map(End::made);
+  }
+
+  /** Empty if the capture ends before the stop. */
+  public Optional<Sequences> sequences() {
+    return find(Sequences.KEY, Sequences.CODEC);
+  }
+
+  /** See {@link FailedBypasses}. A capture before format 12 knows of none. */
+  public List<String> failedBypasses() {
+    return find(FailedBypasses.KEY, FailedBypasses.CODEC)
+        .map(FailedBypasses::tables)
+        .orElse(List.of());
+  }
+
+  /** For a capture with no copy of the rows. */
+  public RecoveryLimit recoveryLimit() {
+    return require(RecoveryLimit.KEY, RecoveryLimit.CODEC);
+  }
+
+  private <T> T require(String key, Codec<T> codec) {
+    return codec.decode(start.loop.require(start.vault, start.folder, key));
+  }
+
+  private <T> Optional<T> find(String key, Codec<T> codec) {
+    return start.loop.call(() -> start.vault.get(start.folder, key)).map(codec::decode);
+  }
+}

@@ -1,0 +1,45 @@
+package reprise.postgres.state.stored;
+
+import java.util.Optional;
+import reprise.postgres.changes.logical.Authors;
+import reprise.postgres.changes.logical.RowLog;
+import reprise.postgres.changes.logical.RowUse;
+import reprise.postgres.state.describe.Needs;
+
+/** A stretch of a capture that has been put in order, and what ordering has learnt of it. */
+public final class Segment {
+  private final CaptureStart start;
+  private final Lazy<Needs> needs;
+  private final Lazy<Optional<RowUse>> rowUse;
+
+  Segment(CaptureStart start) {
+    this.start = start;
+    needs =
+        new Lazy<>(
+            () -> Needs.CODEC.decode(start.loop.require(start.vault, start.folder, Needs.KEY)));
+    rowUse = new Lazy<>(() -> start.loop.call(() -> RowUse.read(start.vault, start.folder)));
+  }
+
+  public Needs needs() {
+    return needs.get();
+  }
+
+  /** Empty if it has no row changes. */
+  public Optional<RowUse> rowUse() {
+    return rowUse.get();
+  }
+
+  /** Empty unless its row changes are whole. */
+  public Optional<RowLog> rowLog() {
+    return RowLog.open(start.loop, start.vault, start.folder);
+  }
+
+  /** Empty too if it never had any. */
+  public Optional<String> whyRowsAreLost() {
+    return RowLog.whyLost(start.loop, start.vault, start.folder);
+  }
+
+  public Authors authors() {
+    return new Authors(start.loop, start.vault, start.folder);
+  }
+}
