@@ -44,7 +44,8 @@ final class WorkloadCommands {
         required = true,
         description =
             "hot-row, hot-write or hot-table; or scan-heavy, long-transactions, session-churn,"
-                + " commit-storm or big-rows. `load` also has shop and depot, on PostgreSQL.")
+                + " commit-storm or big-rows. `load` also has shop, depot and orders, on"
+                + " PostgreSQL.")
     String name;
 
     @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
@@ -53,7 +54,7 @@ final class WorkloadCommands {
     @Option(
         names = "--sessions",
         paramLabel = "N",
-        description = "Default: 6000, or 64 for shop and depot.")
+        description = "Default: 6000, or 64 for shop, depot and orders.")
     @Nullable Integer sessions;
 
     @Option(names = "--tables", paramLabel = "N", description = "Default: 400.")

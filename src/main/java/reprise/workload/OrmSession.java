@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ final class OrmSession {
 
   private static final List<String> WRITES = List.of("INSERT", "UPDATE", "DELETE");
 
+  final int number;
   final RandomGenerator random;
 
   private final Connection connection;
@@ -61,7 +63,13 @@ final class OrmSession {
   private int requests;
   private boolean inBlock;
 
-  OrmSession(Connection connection, Style style, Traffic.Driver driver, RandomGenerator random) {
+  OrmSession(
+      int number,
+      Connection connection,
+      Style style,
+      Traffic.Driver driver,
+      RandomGenerator random) {
+    this.number = number;
     this.connection = connection;
     this.style = style;
     this.driver = driver;
@@ -75,6 +83,10 @@ final class OrmSession {
 
   static long[] column(List<Row> rows, int column) {
     return rows.stream().mapToLong(row -> row.number(column)).toArray();
+  }
+
+  static String repeated(String item, int times) {
+    return String.join(", ", Collections.nCopies(times, item));
   }
 
   /** Returns how many requests it made. A block that loses a conflict is not tried again. */

@@ -24,7 +24,7 @@ public final class OrmTraffic implements Traffic {
   public static final int SESSIONS = 64;
 
   private static final Map<String, IntFunction<OrmApplication>> BY_NAME =
-      Map.of("shop", Shop::new, "depot", Depot::new);
+      Map.of("shop", Shop::new, "depot", Depot::new, "orders", Orders::new);
 
   private final String name;
   private final int users;
@@ -81,14 +81,14 @@ public final class OrmTraffic implements Traffic {
       Connection connection =
           job.bypassesGateways() ? driver.connectDirectly(Map.of()) : driver.connect(Map.of());
       return new Paced(
-          new OrmSession(connection, OrmSession.Style.PREPARED, driver, random),
+          new OrmSession(number, connection, OrmSession.Style.PREPARED, driver, random),
           () -> new Route(job.name(), 1, job.work()),
           _ -> (double) job.period().toNanos());
     }
     // Half each way. Sessions take the gateways in turn, so plain turns could give each only one.
     var style = OrmSession.Style.values()[Integer.bitCount(number) % 2];
     return new Paced(
-        new OrmSession(driver.connect(style.properties()), style, driver, random),
+        new OrmSession(number, driver.connect(style.properties()), style, driver, random),
         () -> draw(random),
         requests -> 1e9 * requests * users / rate);
   }

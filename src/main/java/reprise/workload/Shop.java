@@ -2,11 +2,11 @@ package reprise.workload;
 
 import static reprise.workload.OrmSession.column;
 import static reprise.workload.OrmSession.newKey;
+import static reprise.workload.OrmSession.repeated;
 
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -328,9 +328,5 @@ final class Shop implements OrmApplication {
 
   private long recentOrder(OrmSession db) {
     return Math.max(1, latestOrder.get() - db.random.nextInt(200));
-  }
-
-  private static String repeated(String item, int times) {
-    return String.join(", ", Collections.nCopies(times, item));
   }
 }

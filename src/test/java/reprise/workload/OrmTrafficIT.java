@@ -50,7 +50,7 @@ class OrmTrafficIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"shop, 0.2, stores", "depot, 0.5, stock"})
+  @CsvSource({"shop, 0.2, stores", "depot, 0.5, stock", "orders, 0.13, tariffs|freight_for"})
   void writesAndTheHotObjectHaveTheirShares(String name, double writes, String hot)
       throws Exception {
     try (var server =
@@ -77,7 +77,7 @@ class OrmTrafficIT {
       var counts =
           sql.executeQuery(
               """
-              SELECT sum(calls) FILTER (WHERE query ~ '^(INSERT|UPDATE|DELETE)'),
+              SELECT sum(calls) FILTER (WHERE query ~ '^(INSERT|UPDATE|DELETE|CALL|SELECT reserve_)'),
                 sum(calls) FILTER (WHERE regexp_replace(query, '/\\*.*', '') ~ '%s')
               FROM pg_stat_statements\
               """
