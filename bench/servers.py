@@ -63,11 +63,12 @@ def cpu_seconds(processes):
 
 
 def pgbouncer(stack, folder, port, url, **settings):
-    """Starts one in front of that URL, and returns its own."""
+    """Starts one in front of that URL, and returns its own, which needs no password."""
     config, behind = folder / f"pgbouncer-{port}.ini", urllib.parse.urlsplit(url)
+    login = f" user={behind.username} password={behind.password}" if behind.password else ""
     (folder / "users").write_text('"postgres" ""\n')
     config.write_text(
-        f"[databases]\npostgres = host={behind.hostname} port={behind.port}\n[pgbouncer]\nlisten_addr = 127.0.0.1\n"
+        f"[databases]\npostgres = host={behind.hostname} port={behind.port}{login}\n[pgbouncer]\nlisten_addr = 127.0.0.1\n"
         f"listen_port = {port}\nunix_socket_dir =\nauth_type = trust\nauth_file = {folder}/users\n"
         + "".join(f"{name} = {value}\n" for name, value in settings.items()))
     return proxy(stack, port, *UNPRIVILEGED, shutil.which("pgbouncer") or "/usr/sbin/pgbouncer", "-q", config)[0]
