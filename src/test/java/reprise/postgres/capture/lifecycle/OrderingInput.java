@@ -3,7 +3,14 @@ package reprise.postgres.capture.lifecycle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import reprise.postgres.state.describe.Needs;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +46,22 @@ public final class OrderingInput {
   private static final String OPENING = FOLDER + "@opening";
   private static final Codec<Opening> OPENING_CODEC = Codec.json(Opening.class);
 
-  /** {@code blobs} is the capture's folder after the pass. */
-  public record Ordered(
-      List<Request> requests, Ordering.Summary summary, SortedMap<String, byte[]> blobs) {}
+  /** All output of a pass but its requests. {@code blobs} are those that it saved. */
+  public record Findings(Ordering.Summary summary, SortedMap<String, byte[]> blobs) {
+    /** Equal findings have equal lines. */
+    public List<String> lines() {
+      Base64.Encoder text = Base64.getEncoder();
+      var lines = new ArrayList<String>();
+      lines.add(text.encodeToString(Needs.CODEC.encode(summary.needs())));
+      lines.add(summary.caveats() + " " + summary.taints() + " " + summary.rows());
+      lines.add(summary.recordedXids().recorded() + " " + summary.recordedXids().claimed());
+      lines.add(Arrays.toString(summary.reach().firsts().requests()));
+      blobs.forEach((key, bytes) -> lines.add(key + " " + text.encodeToString(bytes)));
+      return lines;
+    }
+  }
+
+  public record Ordered(List<Request> requests, Findings findings) {}
 
   /** By {@code folder@key}. */
   private final SortedMap<String, byte[]> blobs = new TreeMap<>();
@@ -88,22 +108,35 @@ public final class OrderingInput {
   }
 
   public Ordered order(OffLoop loop) {
-    Vault vault = vault(loop);
-    OrderingPass pass = pass(loop, vault, FOLDER, OPENING_CODEC.decode(blobs.get(OPENING)));
     var batches = new ArrayList<CompletableFuture<List<Request>>>();
-    Ordering.Summary summary =
-        pass.run(batch -> batches.add(CompletableFuture.supplyAsync(batch)), Progress.NONE);
-    pass.saveIndexes();
-    var after = new TreeMap<String, byte[]>();
-    loop.call(() -> vault.keys(FOLDER, ""))
-        .forEach(key -> after.put(key, loop.require(vault, FOLDER, key)));
+    Findings found = run(loop, batch -> batches.add(CompletableFuture.supplyAsync(batch)));
     return new Ordered(
         batches.stream()
             .flatMap(batch -> batch.join().stream())
             .sorted(Comparator.comparing(Request::key))
             .toList(),
-        summary,
-        after);
+        found);
+  }
+
+  /** {@code batches} is as for an {@link Ordering}. */
+  public Findings run(OffLoop loop, Consumer<Supplier<List<Request>>> batches) {
+    Vault vault = vault(loop);
+    OrderingPass pass = pass(loop, vault, FOLDER, OPENING_CODEC.decode(blobs.get(OPENING)));
+    Ordering.Summary summary = pass.run(batches, Progress.NONE);
+    pass.saveIndexes();
+    var added = new TreeMap<String, byte[]>();
+    loop.call(() -> vault.keys(FOLDER, "")).stream()
+        .filter(key -> !blobs.containsKey(FOLDER + "@" + key))
+        .forEach(key -> added.put(key, loop.require(vault, FOLDER, key)));
+    return new Findings(summary, added);
+  }
+
+  /** From the first snapshot to the last. */
+  public Duration window(OffLoop loop) {
+    Vault vault = vault(loop);
+    long first = Beginning.read(loop, vault, FOLDER).moment().snapshot().clock();
+    long last = End.read(loop, vault, FOLDER).moment().snapshot().clock();
+    return Duration.of(last - first, ChronoUnit.MICROS);
   }
 
   private Vault vault(OffLoop loop) {

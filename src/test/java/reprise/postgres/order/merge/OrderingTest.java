@@ -29,7 +29,6 @@ import reprise.postgres.connection.OffLoop;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.state.describe.Needs;
 
 /**
  * Orders saved raw streams, with no server. {@code tools/random-workloads} leaves such an {@code
@@ -190,9 +189,7 @@ class OrderingTest {
       var block = new BlockBuilder();
       ordered.requests().forEach(block::add);
       lines.add(text.encodeToString(block.finish().bytes()));
-      lines.add(text.encodeToString(Needs.CODEC.encode(ordered.summary().needs())));
-      lines.add(ordered.summary().caveats().toString());
-      ordered.blobs().forEach((key, bytes) -> lines.add(key + " " + text.encodeToString(bytes)));
+      lines.addAll(ordered.findings().lines());
     }
     return lines;
   }

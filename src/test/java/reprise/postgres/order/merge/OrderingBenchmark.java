@@ -1,0 +1,157 @@
+package reprise.postgres.order.merge;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import reprise.capture.Captures;
+import reprise.capture.Manifest;
+import reprise.capture.block.BlockBuilder;
+import reprise.host.Host;
+import reprise.host.TestHosts;
+import reprise.host.deploy.ClusterFolder;
+import reprise.model.Hashes;
+import reprise.model.Request;
+import reprise.postgres.capture.lifecycle.OrderingInput;
+import reprise.postgres.capture.lifecycle.Production;
+import reprise.postgres.connection.OffLoop;
+import reprise.runtime.Progress;
+import reprise.postgres.connection.WorkQueue;
+import reprise.vault.TappedVault;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
+
+/**
+ * The Java half of {@code bench/postgres-order}.
+ *
+ * <ul>
+ *   <li>{@code save CLUSTER CAPTURE FILE} stops a capture, and saves its {@link OrderingInput}.
+ *   <li>{@code order FILE ROUNDS} orders that, and prints each round's speed and a hash of its
+ *       output.
+ * </ul>
+ */
+public final class OrderingBenchmark {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /** Set it to sample the live heap every so many batches, which makes the times useless. */
+  private static final int HEAP_EVERY = Integer.getInteger("heaps", 0);
+
+  private final LongAdder requests = new LongAdder();
+  private final LongAdder hash = new LongAdder();
+  private final WorkQueue backlog = new WorkQueue(WorkQueue.ofThisMachine());
+  private final Map<Long, Long> nanosBefore = new TreeMap<>();
+  private final Map<String, Long> serialNanos = new TreeMap<>();
+  private final StringBuilder heaps = new StringBuilder();
+  private long batches;
+
+  private OrderingBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException {
+    if (arguments[0].equals("save")) {
+      save(Path.of(arguments[1]), arguments[2], Path.of(arguments[3]));
+      return;
+    }
+    Path file = Path.of(arguments[1]);
+    OrderingInput input = OrderingInput.read(file);
+    try (var hosts = new TestHosts()) {
+      var loop = new OffLoop(hosts.loop(Files.createTempDirectory(file.getParent(), "host")));
+      for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
+        System.out.println(file.getFileName() + ": " + new OrderingBenchmark().time(input, loop));
+      }
+    }
+  }
+
+  private static void save(Path folder, String name, Path file) throws IOException {
+    var settings = new ClusterFolder(folder).load();
+    try (var host = new Host(folder.resolve("stops"), settings.credentials(null), Duration.ZERO)) {
+      var loop = new OffLoop(host.startLoop("stops"));
+      Vault vault = Vaults.connect(loop.env(), settings.cluster());
+      var keepsStreams = new TappedVault(vault, (_, _, _) -> {});
+      var source = new Production(loop.env(), settings.cluster(), keepsStreams);
+      Manifest capture =
+          loop.call(() -> new Captures(loop.env(), vault).stop(name, source, Progress.NONE));
+      OrderingInput.of(loop, vault, capture).write(file);
+    }
+  }
+
+  private String time(OrderingInput input, OffLoop loop) {
+    double window = input.window(loop).toMillis() / 1e3;
+    for (long thread : THREADS.getAllThreadIds()) {
+      nanosBefore.put(thread, THREADS.getThreadCpuTime(thread));
+    }
+    long processorBefore = processorNanos();
+    long collectingBefore = collectingMillis();
+    long began = System.nanoTime();
+    OrderingInput.Findings found = input.run(loop, this::take);
+    backlog.await();
+    double seconds = (System.nanoTime() - began) / 1e9;
+    double processor = processorNanos() - processorBefore;
+    long count = requests.sum();
+    return "%d requests in %.2f s, %.0f a second, %.1f times production's pace. µs a request: %.1f in all, %s. Pauses %.2f s. Output %016x%s"
+        .formatted(
+            count,
+            seconds,
+            count / seconds,
+            window / seconds,
+            processor / 1e3 / count,
+            serialNanos.entrySet().stream()
+                .map(it -> "%.1f %s".formatted(it.getValue() / 1e3 / count, it.getKey()))
+                .collect(joining(", ")),
+            (collectingMillis() - collectingBefore) / 1e3,
+            Hashes.of(hash.sum(), Hashes.of(String.join("\n", found.lines()))),
+            heaps.isEmpty() ? "" : ". Live MiB:" + heaps);
+  }
+
+  /** Encodes a batch on another thread, as a stop does. */
+  private void take(Supplier<List<Request>> batch) {
+    noteSerialThreads();
+    if (HEAP_EVERY > 0 && ++batches % HEAP_EVERY == 0) {
+      System.gc();
+      heaps.append(" " + (ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20));
+    }
+    backlog.add(
+        earlier ->
+            CompletableFuture.allOf(earlier, CompletableFuture.runAsync(() -> encode(batch.get()))));
+  }
+
+  private void encode(List<Request> batch) {
+    var block = new BlockBuilder();
+    batch.forEach(block::add);
+    requests.add(batch.size());
+    hash.add(Hashes.of(block.finish().bytes()));
+  }
+
+  /** The stages' threads end with the pass, so each batch notes their times. */
+  private void noteSerialThreads() {
+    for (var thread : THREADS.getThreadInfo(THREADS.getAllThreadIds())) {
+      if (thread != null && thread.getThreadName().matches("main|stamping|indexing")) {
+        long nanos = THREADS.getThreadCpuTime(thread.getThreadId());
+        serialNanos.merge(
+            thread.getThreadName().replace("main", "merging"),
+            nanos - nanosBefore.getOrDefault(thread.getThreadId(), 0L),
+            Math::max);
+      }
+    }
+  }
+
+  private static long processorNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+
+  private static long collectingMillis() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+        .sum();
+  }
+}
