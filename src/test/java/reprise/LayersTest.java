@@ -1,5 +1,7 @@
 package reprise;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +14,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import reprise.postgres.order.doubt.SessionDoubts;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.ActionState;
+import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.TransactionState;
 
 class LayersTest {
   private static final JavaClasses MAIN =
@@ -51,7 +59,7 @@ class LayersTest {
         "setup");
   }
 
-  /** The packages within {@code analysis}, and those within {@code order}, use each other. */
+  /** The packages within {@code analysis} use each other. */
   @Test
   void thePartsOfPostgresAreLayered() {
     assertLayers("reprise.postgres.sql", "text", "parse");
@@ -59,6 +67,16 @@ class LayersTest {
     assertLayers("reprise.postgres.state", "scan", "describe", "base", "stored", "cut", "advance");
     assertLayers(
         "reprise.postgres.gateway", "wire", "statement", "redact", "probe", "record", "proxy");
+    assertLayers(
+        "reprise.postgres.order",
+        "model",
+        "session output",
+        "doubt",
+        "bypass",
+        "stamp",
+        "cuts",
+        "merge",
+        "stream");
     assertLayers("reprise.postgres.capture", "production", "stream", "roster", "lifecycle");
     assertLayers(
         "reprise.postgres.replay",
@@ -69,6 +87,29 @@ class LayersTest {
         "profile",
         "verdict",
         "coordinate");
+  }
+
+  /** Other threads read these while the stamping thread runs. */
+  @Test
+  void theOrderersFactsAreFrozen() {
+    fields()
+        .that()
+        .areDeclaredInClassesThat(
+            belongToAnyOf(CapturedSession.class, CapturedTransaction.class, Action.class))
+        .should()
+        .beFinal()
+        .check(MAIN);
+  }
+
+  @Test
+  void assemblyAndTheMergeKnowNothingOfTheStampersState() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("..order.session", "..order.merge", "..order.stream")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(TransactionState.class, ActionState.class, SessionDoubts.class)
+        .check(MAIN);
   }
 
   @Test

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import reprise.postgres.capture.production.LastWrite;
 import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.wal.WalCommits;
-import reprise.postgres.order.model.XidSummary;
+import reprise.postgres.order.bypass.XidSummary;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.Tokens;
 

@@ -14,6 +14,7 @@ import reprise.capture.block.BlockReader;
 import reprise.model.Statement;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.redact.KnownPasswords;
+import reprise.postgres.order.stream.RecordSource;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Exposure;
 import reprise.sqltext.SqlShape;
@@ -26,7 +27,7 @@ import reprise.vault.Vault;
  */
 public record RawBlocks(
     OffLoop loop, Vault vault, String folder, List<String> keys, KnownPasswords passwords)
-    implements Iterable<CompletableFuture<List<Exchange>>> {
+    implements RecordSource {
   private static final int READS_AT_ONCE = 8;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
@@ -76,7 +77,7 @@ public record RawBlocks(
     return ofEachBlock(all -> all.stream().map(it -> SqlShape.key(it.text())));
   }
 
-  /** From a pass of their own. */
+  @Override
   public Stream<Exchange> records() {
     return keys.stream()
         .gather(Gatherers.mapConcurrent(READS_AT_ONCE, key -> decode(OffLoop.await(fetch(key)))))

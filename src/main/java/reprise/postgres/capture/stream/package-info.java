@@ -1,4 +1,4 @@
-/** Reads the gateways' sealed raw streams for the ordering pass. */
+/** Reads the blocks of the gateways' raw streams from the vault. */
 @NullMarked
 package reprise.postgres.capture.stream;
 

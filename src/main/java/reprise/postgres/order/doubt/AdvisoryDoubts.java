@@ -2,7 +2,7 @@ package reprise.postgres.order.doubt;
 
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import reprise.postgres.analysis.footprint.SessionResidue;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
@@ -34,16 +34,24 @@ public final class AdvisoryDoubts {
   }
 
   /** {@code later} waits for the statements that ran beside it. */
-  void closed(CapturedTransaction transaction, Executor later) {
+  void closed(CapturedTransaction transaction, Consumer<Expiry> later) {
     if (!transactions.isEmpty() && transactions.contains(transaction)) {
-      later.execute(() -> transactions.remove(transaction));
+      later.accept(new Expiry.OfTransactionLocks(transaction));
     }
   }
 
   /** Only the end of a session that took such locks is ordered before their later uses. */
-  public void left(CapturedSession client, Executor later) {
-    if (client.advisoryLocks && sessions.contains(client)) {
-      later.execute(() -> sessions.remove(client));
+  public void left(CapturedSession client, Consumer<Expiry> later) {
+    if (client.totals.advisoryLocks && sessions.contains(client)) {
+      later.accept(new Expiry.OfSessionLocks(client));
     }
+  }
+
+  void end(CapturedTransaction transaction) {
+    transactions.remove(transaction);
+  }
+
+  void end(CapturedSession client) {
+    sessions.remove(client);
   }
 }

@@ -18,9 +18,9 @@ final class CachedTimes {
   private CachedTimes() {}
 
   /** Takes a session's next statement. Returns whether it is such a one. */
-  static boolean follow(Action action) {
+  static boolean follow(Action action, ZoneChanges zones) {
     CapturedSession client = action.transaction.client;
-    ZoneChanges zones = client.zones;
+
     Effects effects = action.footprint.effects;
     if (action.verb == Verb.SESSION || effects.changesSession()) {
       Tokens sql = effects.command();

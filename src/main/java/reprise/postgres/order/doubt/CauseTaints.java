@@ -1,9 +1,14 @@
 package reprise.postgres.order.doubt;
 
+import static reprise.postgres.order.model.TransactionState.RACES;
+import static reprise.postgres.order.model.TransactionState.UNLOGGED;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.Uncertainty;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Schema;
@@ -11,8 +16,9 @@ import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
 import reprise.postgres.order.model.Watchlist;
+import reprise.postgres.order.output.PendingStep;
+import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.state.describe.Needs.Causes;
 import reprise.sqltext.SqlShape;
 
@@ -22,16 +28,13 @@ import reprise.sqltext.SqlShape;
  *
  * <p>It follows the unlogged tables in the same way, in case someone else may have written to them.
  */
-public final class CauseTaints {
-  /** The cause that stands for those tables. It is not stored, and no race gets its bit. */
-  static final long UNLOGGED = Long.highestOneBit(Causes.RACES);
+public final class CauseTaints implements StepOutput.Listener {
 
-  public static final long RACES = Causes.RACES & ~UNLOGGED;
-
-  final PlaceRanges afterUnlogged = new PlaceRanges();
+  private final PlaceRanges afterUnlogged = new PlaceRanges();
 
   final TaintBounds bounds;
   private final Schema schema;
+  private final ConnectedSessions sessions;
   private final Map<String, Long> racesByText = new HashMap<>();
   private final Map<Long, Taints> taints = new HashMap<>();
 
@@ -42,7 +45,8 @@ public final class CauseTaints {
   private long followingPlans;
   private long advisoryLocks;
 
-  public CauseTaints(Schema schema) {
+  public CauseTaints(Schema schema, ConnectedSessions sessions) {
+    this.sessions = sessions;
     this.schema = schema;
     bounds = new TaintBounds(schema);
   }
@@ -60,9 +64,11 @@ public final class CauseTaints {
     }
   }
 
-  /** Takes a step once it has its place. */
-  public void placed(PendingStep step, long place) {
-    if (step.transaction != null && (step.transaction.causes & UNLOGGED) != 0) {
+  @Override
+  public void placed(@Nullable PendingStep step, long place) {
+    if (step != null
+        && step.transaction != null
+        && (step.transaction.stamping.causes & UNLOGGED) != 0) {
       afterUnlogged.add(place);
     }
   }
@@ -75,7 +81,12 @@ public final class CauseTaints {
     }
   }
 
-  List<String> tablesAfterUnlogged() {
+  /** The places of the steps that depend on unlogged tables. */
+  public List<Uncertainty.Range> placesAfterUnlogged() {
+    return afterUnlogged.ranges();
+  }
+
+  public List<String> tablesAfterUnlogged() {
     return new Causes(tables, 0).tablesOf(UNLOGGED);
   }
 
@@ -89,10 +100,8 @@ public final class CauseTaints {
   long follow(Action action, long own) {
     CapturedTransaction transaction = action.transaction;
     Effects effects = action.footprint.effects;
-    long causes = own | transaction.causes;
-    if (transaction.client.causes != 0 && effects.readsSession()) {
-      causes |= transaction.client.causes;
-    }
+    long causes = own | transaction.stamping.causes;
+    causes |= effects.readsSession() ? sessions.of(action).causes : 0;
     causes |= effects.usesAdvisoryLocks() ? advisoryLocks : 0;
     for (Map.Entry<Long, Taints> cause : taints.entrySet()) {
       if ((causes & cause.getKey()) == 0
@@ -101,7 +110,7 @@ public final class CauseTaints {
         causes |= cause.getKey();
       }
     }
-    followingPlans |= action.metDoubledKey ? own : 0;
+    followingPlans |= action.stamping.metDoubledKey ? own : 0;
     if (causes != 0) {
       taint(bounds.narrow(action.mayLock(), transaction), causes);
     }
@@ -111,16 +120,20 @@ public final class CauseTaints {
 
   /** One of its requests may fail, and take all that it has done with it. */
   public void include(CapturedTransaction transaction, long causes) {
-    if ((causes & ~transaction.causes) != 0) {
-      taint(bounds.narrow(transaction.held(), transaction), causes & ~transaction.causes);
+    if ((causes & ~transaction.stamping.causes) != 0) {
+      taint(
+          bounds.narrow(transaction.stamping.held(), transaction),
+          causes & ~transaction.stamping.causes);
     }
-    transaction.causes |= causes;
-    transaction.client.causes |= causes;
+    transaction.stamping.causes |= causes;
+    if (causes != 0) {
+      sessions.of(transaction).causes |= causes;
+    }
     advisoryLocks |= transaction.mayHoldAdvisoryLocks ? causes : 0;
   }
 
   /** Notes a race that has no aftermath. */
-  void noteContained() {
+  public void noteContained() {
     hasContained = true;
   }
 

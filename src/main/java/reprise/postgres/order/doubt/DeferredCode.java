@@ -5,13 +5,14 @@ import java.util.Map;
 import java.util.Objects;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.Tracker;
 import reprise.postgres.order.model.Watchlist;
 
 /**
  * The open transactions that have left a trigger to run at their commit. No probe shows what it
  * sees there, which matters only if another session changes that meanwhile.
  */
-public final class DeferredCode {
+public final class DeferredCode implements Tracker {
   private static final class Pending {
     boolean overtaken;
     boolean inDoubt;
@@ -21,6 +22,7 @@ public final class DeferredCode {
   private final Watchlist<CapturedTransaction> notOvertaken = new Watchlist<>();
 
   /** No probe dates a commit that fails, so any deferred check of one is followed too. */
+  @Override
   public void opened(CapturedTransaction transaction) {
     if (transaction.failedDeferredCheck()) {
       pending.put(transaction, watch(transaction));
@@ -34,12 +36,13 @@ public final class DeferredCode {
     }
   }
 
-  public void closed(CapturedTransaction transaction) {
+  @Override
+  public void released(CapturedTransaction transaction) {
     pending.remove(transaction);
     notOvertaken.remove(transaction);
     if (transaction.committed && !pending.isEmpty()) {
       for (CapturedTransaction other :
-          notOvertaken.find(Watchlist.allColumns(transaction.held()))) {
+          notOvertaken.find(Watchlist.allColumns(transaction.stamping.held()))) {
         Objects.requireNonNull(pending.get(other)).overtaken = true;
         notOvertaken.remove(other);
       }

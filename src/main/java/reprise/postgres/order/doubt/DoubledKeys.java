@@ -14,13 +14,14 @@ import reprise.postgres.analysis.footprint.UniqueKeys;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.TouchSet;
+import reprise.postgres.order.model.Tracker;
 import reprise.postgres.order.model.Watchlist;
 
 /**
  * A transaction under one snapshot may take a key that a later commit has freed, and then sees two
  * rows with it. The planner still takes the key for unique, so results there follow the plan.
  */
-public final class DoubledKeys {
+public final class DoubledKeys implements Tracker {
   /** A key that an open transaction takes at some time. */
   private record Wanted(CapturedTransaction transaction, Touch key) {}
 
@@ -31,6 +32,7 @@ public final class DoubledKeys {
   /** Only the open transactions that take a key at some time. */
   private final Map<CapturedTransaction, Keys> watched = new HashMap<>();
 
+  @Override
   public void opened(CapturedTransaction transaction) {
     if (transaction.takesKeys) {
       List<Wanted> wanted =
@@ -43,6 +45,7 @@ public final class DoubledKeys {
     }
   }
 
+  @Override
   public void closed(CapturedTransaction transaction) {
     Keys own = watched.remove(transaction);
     if (own != null) {
@@ -73,10 +76,10 @@ public final class DoubledKeys {
     if (footprint.effects.seesOwnWrites()) {
       keys.doubled.addAll(doubles);
     }
-    action.queriedDoubledKey =
+    action.stamping.queriedDoubledKey =
         UniqueKeys.trustedByQueries(footprint).stream().anyMatch(keys.doubled::conflictsWith);
-    action.metDoubledKey =
-        action.queriedDoubledKey
+    action.stamping.metDoubledKey =
+        action.stamping.queriedDoubledKey
             || UniqueKeys.trustedByLocks(footprint).stream().anyMatch(keys.doubled::conflictsWith);
     keys.doubled.addAll(doubles);
   }

@@ -9,8 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.model.Request;
@@ -27,11 +26,11 @@ import reprise.postgres.analysis.nondeterminism.Consequences;
 import reprise.postgres.analysis.nondeterminism.StoredTimes;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
-import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
 import reprise.postgres.order.model.TouchSet;
-import reprise.postgres.order.output.AdvisoryHolds;
+import reprise.postgres.order.model.Tracker;
+import reprise.postgres.order.output.PendingStep;
+import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.order.session.EarlyTransactions;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.result.SteadyColumns;
@@ -42,7 +41,7 @@ import reprise.postgres.state.describe.Needs;
  * Decides, in order, which requests may not be repeatable. A write that may come out differently
  * taints what it changes, and whatever later depends on that is in doubt too.
  */
-public final class Doubts {
+public final class Doubts implements Tracker {
   /** After these a write may lock other rows or fail, which upsets its whole transaction. */
   private static final Set<Doubt> UPSETTING =
       EnumSet.complementOf(EnumSet.of(Doubt.VOLATILE, Doubt.GENERATED, Doubt.SERVER_STATE));
@@ -68,6 +67,7 @@ public final class Doubts {
     }
   }
 
+  public final ConnectedSessions sessions;
   public final CauseTaints causeTaints;
   public final Lockers lockers;
   public final NondeterministicChannels channels = new NondeterministicChannels();
@@ -88,34 +88,43 @@ public final class Doubts {
   private final Cache<Effects, Consequences> consequences =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
-  /** {@code place} gives that of the next step. */
   public Doubts(
       Schema schema,
       CauseTaints causeTaints,
-      LongSupplier place,
+      ConnectedSessions sessions,
+      StepOutput output,
       UnseenLockers unseen,
       LockTimeouts lockTimeouts,
       StoredTimes storedTimes) {
     this.schema = schema;
+    this.sessions = sessions;
     this.storedTimes = storedTimes;
     this.lockTimeouts = lockTimeouts;
     lockers = new Lockers(unseen);
     earlierSettings = new EarlierSettings(schema.catalog());
-    taints = new TaintHistory(schema, place);
+    taints = new TaintHistory(schema, output);
     nondeterminism = new NondeterminismTracker(schema, storedTimes);
     unreplayed = new UnreplayedCommands(schema);
     this.causeTaints = causeTaints;
   }
 
+  @Override
+  public void opened(CapturedTransaction transaction) {
+    SessionDoubts session = sessions.of(transaction);
+    session.settingsInDoubt |= transaction.followsDroppedSetting;
+    session.cursors.beginTransaction();
+  }
+
   /** Why a session's next statement may not give production's result, leaving races aside. */
   public Set<Doubt> of(Action action) {
     Footprint footprint = action.footprint;
+    SessionDoubts session = sessions.of(action);
     Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
     doubts.addAll(footprint.doubts);
     if (doubts.contains(Doubt.SKIPS_LOCKED) && lockers.isAlone(action)) {
       doubts.remove(Doubt.SKIPS_LOCKED);
     }
-    if (lockTimeouts.follow(action)
+    if (lockTimeouts.follow(action, session)
         || (action.call.is(Exchange.Flag.NEAR_GAP) && AdvisoryHolds.mayBeTurnedAway(action))) {
       doubts.add(Doubt.SKIPS_LOCKED);
     }
@@ -136,16 +145,15 @@ public final class Doubts {
       doubts.add(Doubt.CURSOR);
     }
     if (action.transaction.client.state.hidden()
-        || action.transaction.client.earlierCursors.follow(action)
-        || (action.transaction.client.lacksTemporaryTables
-            && causeTaints.bounds.mayUseTemporaryTable(action))) {
+        || session.earlierCursors.follow(action)
+        || (session.lacksTemporaryTables && causeTaints.bounds.mayUseTemporaryTable(action))) {
       doubts.add(Doubt.HIDDEN_STATE);
     }
-    if (earlierSettings.follow(action)) {
+    if (earlierSettings.follow(action, session)) {
       doubts.add(Doubt.EARLIER_SETTING);
     }
-    action.mayHaveStaleTime = CachedTimes.follow(action);
-    if (action.mayHaveStaleTime) {
+    action.stamping.mayHaveStaleTime = CachedTimes.follow(action, session.zones);
+    if (action.stamping.mayHaveStaleTime) {
       doubts.add(Doubt.EARLIER_ZONE);
     }
     if (storedTimes.follow(footprint)) {
@@ -164,32 +172,33 @@ public final class Doubts {
     if (inheritsFromSession(action) || taints.reach(footprint.uses)) {
       doubts.add(Doubt.INHERITED);
     }
-    if (action.transaction.client.unsureSettings.reach(action)) {
+    if (session.unsureSettings.reach(action)) {
       doubts.add(Doubt.UNSURE_SETTING);
     }
-    followSession(action, doubts);
+    followSession(action, session, doubts);
     return doubts;
   }
 
   /** Notes what a statement with these doubts may leave otherwise in its session. */
-  private void followSession(Action action, Set<Doubt> doubts) {
+  private void followSession(Action action, SessionDoubts session, Set<Doubt> doubts) {
     Footprint footprint = action.footprint;
     Effects effects = footprint.effects;
-    CapturedSession client = action.transaction.client;
+
     boolean repeated = Collections.disjoint(doubts, UPSETTING);
     if (repeated && !Collections.disjoint(doubts, MADE_UP)) {
-      action.consequences = consequencesOf(footprint);
+      action.stamping.consequences = consequencesOf(footprint);
     }
     boolean setsOtherwise =
-        action.consequences.changesSession()
+        action.stamping.consequences.changesSession()
             || !(repeated || OF_UNFOLLOWED_CODE.containsAll(doubts));
-    client.unsureSettings.follow(action, setsOtherwise);
-    if (!client.currentValues.follow(footprint, repeated && !action.consequences.mayFail())) {
+    session.unsureSettings.follow(action, setsOtherwise);
+    if (!session.currentValues.follow(
+        footprint, repeated && !action.stamping.consequences.mayFail())) {
       doubts.add(Doubt.CURRENT_VALUE);
     }
-    action.consequences.sequences().forEach(client.currentValues::forget);
+    action.stamping.consequences.sequences().forEach(session.currentValues::forget);
     if (setsOtherwise && effects.changesSession() && effects.generation.peeksAtSequences) {
-      client.currentValues.forget("");
+      session.currentValues.forget("");
     }
   }
 
@@ -219,10 +228,10 @@ public final class Doubts {
 
   private boolean inheritsFromSession(Action action) {
     Effects effects = action.footprint.effects;
-    return action.transaction.doubtful
-        || (action.transaction.client.settingsInDoubt && effects.readsSettings())
-        || (action.transaction.client.locksInDoubt
-            && new SessionResidue(action.footprint).asksForLocks())
+    SessionDoubts session = sessions.of(action);
+    return action.transaction.stamping.doubtful
+        || (session.settingsInDoubt && effects.readsSettings())
+        || (session.locksInDoubt && new SessionResidue(action.footprint).asksForLocks())
         || advisoryLocks.reach(action);
   }
 
@@ -244,7 +253,7 @@ public final class Doubts {
             action.footprint.doubtedColumns(taints::reach, Set.of(Doubt.MATERIALIZED)));
       }
     } else if (doubts.equals(Set.of(Doubt.CURSOR))
-        && action.transaction.cursors.isSureFetch(action)) {
+        && sessions.of(action).cursors.isSureFetch(action)) {
       doubted = SteadyColumns.ALL_STEADY;
     }
     if (!doubted.isEmpty()) {
@@ -280,7 +289,7 @@ public final class Doubts {
     boolean raced = own != Directions.Race.NONE;
     if (raced) {
       step.directions.ownRace =
-          RaceRules.endsWithItsTransaction(action)
+          action.stamping.raceEndsWithItsTransaction()
               ? Needs.Causes.CONTAINED
               : causeTaints.raceOf(action.call.statement);
     }
@@ -293,7 +302,7 @@ public final class Doubts {
       step.directions.race = Directions.Race.AFTER;
     } else if (step.check != Request.Check.UNDECIDABLE && step.kind != Request.Kind.AUXILIARY) {
       step.directions.race = raced ? own : Directions.Race.AFTER;
-      Doubt cause = action.metDoubledKey ? Doubt.DOUBLED_KEY : Doubt.RACED_WRITE;
+      Doubt cause = action.stamping.metDoubledKey ? Doubt.DOUBLED_KEY : Doubt.RACED_WRITE;
       tally(raced ? cause : Doubt.AFTER_RACE, action.call.statement).requests++;
       nondeterminism.describe(step.directions, action, Set.of());
     }
@@ -306,7 +315,7 @@ public final class Doubts {
     commit.directions.race = race;
     commit.directions.ownRace = causeTaints.raceOf(commit.statement);
     causeTaints.include(transaction, commit.directions.ownRace);
-    commit.directions.races = transaction.races();
+    commit.directions.races = transaction.stamping.races();
   }
 
   /** Follows what neither undoing nor mending puts right: advisory locks and notifications. */
@@ -326,25 +335,26 @@ public final class Doubts {
             && (inheritsFromSession(action) || nondeterminism.reaches(action, doubts));
     if (doubts.isEmpty() && footprint.takesAnyRows()) {
       tally(Doubt.ARBITRARY, statement).requests++;
-    } else if (doubts.isEmpty() && action.hidesTies()) {
+    } else if (doubts.isEmpty() && action.stamping.hidesTies()) {
       tally(Doubt.ROW_ORDER, statement).requests++;
     } else if (doubts.isEmpty() && footprint.mayMeetBadRow()) {
       tally(Doubt.BAD_ROW, statement).requests++;
     } else if (doubts.isEmpty() && action.verb == Verb.MAINTENANCE) {
       tally(Doubt.MAINTAINS, statement).requests++;
     }
-    action.transaction.client.settingsInDoubt |=
-        !doubts.isEmpty() && footprint.effects.changesSession();
+    if (!doubts.isEmpty() && footprint.effects.changesSession()) {
+      sessions.of(action).settingsInDoubt = true;
+    }
     if (!doubts.isEmpty() && !action.failed()) {
       lostObjects.follow(action, doubts);
       if (unreplayed.upsetsAll(action)) {
-        action.transaction.doubtful = true;
+        action.transaction.stamping.doubtful = true;
         taintAll(doubts.iterator().next(), action);
       }
     }
     if (!action.transaction.committed && !action.verb.commitsUnseen()) {
       boolean writes = !doubts.isEmpty() && !footprint.releases.isEmpty();
-      action.transaction.doubtful |= writes || !footprint.values.unknown.isEmpty();
+      action.transaction.stamping.doubtful |= writes || !footprint.values.unknown.isEmpty();
       return;
     }
     for (Footprint.Cells cells : footprint.values.unknown) {
@@ -366,29 +376,39 @@ public final class Doubts {
       taint(cells.rows(), cells.columns(), cause, action, nondeterministic);
     }
     if (upsets && !footprint.releases.isEmpty()) {
-      action.transaction.doubtful = true;
-      for (Touch locked : TouchSet.union(List.of(action.transaction.held(), action.mayLock()))) {
+      action.transaction.stamping.doubtful = true;
+      for (Touch locked :
+          TouchSet.union(List.of(action.transaction.stamping.held(), action.mayLock()))) {
         taint(locked, Table.ALL, cause, action, nondeterministic);
       }
     }
   }
 
   /** Ends what a transaction's end settles. {@code later} waits for those that are open now. */
-  public void closed(CapturedTransaction transaction, Executor later) {
+  public void settle(CapturedTransaction transaction, Consumer<Expiry> later) {
+    SessionDoubts session = sessions.of(transaction);
     Action call = transaction.committingCall;
     if (call != null) {
-      transaction.client.settingsInDoubt |= call.footprint.effects.changesSession();
-      transaction.client.locksInDoubt |= new SessionResidue(call.footprint).keepsLock();
-      transaction.client.currentValues.follow(call.footprint, false);
-      transaction.client.unsureSettings.follow(call, true);
+      session.settingsInDoubt |= call.footprint.effects.changesSession();
+      session.locksInDoubt |= new SessionResidue(call.footprint).keepsLock();
+      session.currentValues.follow(call.footprint, false);
+      session.unsureSettings.follow(call, true);
       channels.note(call, true);
       if (causeTaints.bounds.mayMakeTemporaryTable(call)) {
-        transaction.client.lacksTemporaryTables = true;
+        session.lacksTemporaryTables = true;
       }
     }
-    transaction.client.unsureSettings.endTransaction();
+    session.unsureSettings.endTransaction();
     taints.closed(transaction, later);
     advisoryLocks.closed(transaction, later);
+  }
+
+  public void expire(Expiry expiry) {
+    switch (expiry) {
+      case Expiry.OfTaints(var cells, long before) -> cells.forEach(it -> taints.end(it, before));
+      case Expiry.OfTransactionLocks(var transaction) -> advisoryLocks.end(transaction);
+      case Expiry.OfSessionLocks(var client) -> advisoryLocks.end(client);
+    }
   }
 
   /** A bypass commit's rows cannot be applied if those that it needs, or their keys, may differ. */
@@ -409,7 +429,7 @@ public final class Doubts {
   /** Whether a statement with these doubts may lock other rows, or fail. */
   public static boolean upsets(Action action, Set<Doubt> doubts) {
     return action.footprint.mayBeRejected()
-        || action.consequences.mayFail()
+        || action.stamping.consequences.mayFail()
         || !Collections.disjoint(doubts, UPSETTING);
   }
 

@@ -9,8 +9,7 @@ import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.SettingNames;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.order.model.Action;
-import reprise.postgres.order.model.CapturedSession;
-import reprise.postgres.order.session.CallArguments;
+import reprise.postgres.order.model.CallArguments;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.sql.text.Tokens;
 
@@ -26,9 +25,8 @@ final class EarlierSettings {
   }
 
   /** Takes a session's next statement. Returns whether it may read such a setting. */
-  boolean follow(Action action) {
-    CapturedSession client = action.transaction.client;
-    SessionState state = client.state;
+  boolean follow(Action action, SessionDoubts session) {
+    SessionState state = action.transaction.client.state;
     // Only a session that was open at the start has settings.
     boolean any =
         state.unsure().contains(ANY_SETTING) || (names.setsOthers() && !state.settings().isEmpty());
@@ -36,12 +34,12 @@ final class EarlierSettings {
     if (!any && state.unsure().isEmpty()) {
       return false;
     }
-    client.unknownDefaults.follow(action);
+    session.unknownDefaults.follow(action);
     if (!effects.readsSettings()) {
       if (effects.changesSession() && !action.failed()) {
         namedBy(action).stream()
             .filter(it -> !it.equals(ANY_SETTING))
-            .forEach(client.ownSettings::add);
+            .forEach(session.ownSettings::add);
       }
       return false;
     }
@@ -49,17 +47,19 @@ final class EarlierSettings {
     Stream<String> uncopied =
         state.unsure().stream()
             .filter(
-                it -> !it.startsWith(SessionState.DEFAULT_OF) && !client.ownSettings.contains(it));
-    return Stream.concat(uncopied, client.unknownDefaults.inForce())
+                it -> !it.startsWith(SessionState.DEFAULT_OF) && !session.ownSettings.contains(it));
+    return Stream.concat(uncopied, session.unknownDefaults.inForce())
             .anyMatch(
                 it -> named.contains(it) || named.contains(ANY_SETTING) || names.spelt.contains(it))
-        || (any && (names.readsOthers() || !named.stream().allMatch(it -> isKnown(it, client))));
+        || (any
+            && (names.readsOthers()
+                || !named.stream().allMatch(it -> isKnown(it, state, session))));
   }
 
-  private boolean isKnown(String name, CapturedSession client) {
+  private boolean isKnown(String name, SessionState state, SessionDoubts session) {
     return names.spelt.contains(name)
-        || client.state.settings().containsKey(name)
-        || client.ownSettings.contains(name);
+        || state.settings().containsKey(name)
+        || session.ownSettings.contains(name);
   }
 
   private List<String> namedBy(Action action) {

@@ -1,14 +1,17 @@
 package reprise.postgres.order.doubt;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.walk.DdlCommands;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.Tracker;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
 
@@ -17,7 +20,7 @@ import reprise.postgres.sql.text.Verb;
  * definitions. No lock guards a name that is free, nor the look-up of one that is taken. So they
  * may have skipped their work before that commit, though a replay runs them after it.
  */
-public final class ExistenceChecks {
+public final class ExistenceChecks implements Tracker {
   /** A command that outlasts so many commits may have met any. */
   private static final int KEPT = 256;
 
@@ -30,15 +33,21 @@ public final class ExistenceChecks {
   private record Commit(CapturedSession client, long number, long answered, List<Tokens> commands) {
     boolean overlaps(Action action) {
       return client != action.transaction.client
-          && (number > action.schemaChangesBefore || answered > action.call.start);
+          && (number > action.stamping.schemaChangesBefore || answered > action.call.start);
     }
   }
 
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
   private long forgotten;
+  private long schemaChanges;
 
-  public void committed(CapturedTransaction transaction, long number) {
-    if (!transaction.mayDrop || transaction.xid == 0) {
+  @Override
+  public void closed(CapturedTransaction transaction) {
+    if (!transaction.committed || !transaction.mayDrop) {
+      return;
+    }
+    schemaChanges++;
+    if (transaction.xid == 0) {
       return;
     }
     List<Tokens> commands =
@@ -47,9 +56,34 @@ public final class ExistenceChecks {
             .flatMap(ExistenceChecks::commandsOf)
             .toList();
     long answered = transaction.end == null ? 0 : transaction.answered();
-    commits.add(new Commit(transaction.client, number, answered, commands));
+    commits.add(new Commit(transaction.client, schemaChanges, answered, commands));
     if (commits.size() > KEPT) {
       forgotten = commits.remove().number;
+    }
+  }
+
+  @Override
+  public void began(Action action, long place) {
+    action.stamping.schemaChangesBefore = schemaChanges;
+  }
+
+  /** Whether a commit since the statement began may have changed the schema. */
+  public boolean schemaChangedSince(Action action) {
+    return action.stamping.schemaChangesBefore != schemaChanges;
+  }
+
+  @Override
+  public void addDoubts(Action action, Set<Doubt> doubts) {
+    // Looking up a name that is a value takes no lock, so its object may be gone by the end.
+    if (doubts.contains(Doubt.SERVER_STATE) && schemaChangedSince(action)) {
+      doubts.add(Doubt.MET_SCHEMA_CHANGE);
+    }
+    if (action.stamping.skippedItsWork) {
+      doubts.add(Doubt.RACED);
+    }
+    if (mayHaveSkipped(action)) {
+      Collections.addAll(doubts, Doubt.REDEFINED, Doubt.SCHEMA_CHANGE);
+      action.transaction.stamping.doubtful = true;
     }
   }
 
@@ -64,7 +98,7 @@ public final class ExistenceChecks {
   }
 
   /** Whether nothing shows if it skipped work that a replay will do. */
-  public boolean mayHaveSkipped(Action action) {
+  private boolean mayHaveSkipped(Action action) {
     return !commits.isEmpty()
         && !action.footprint.effects.code.definitions.isEmpty()
         && !skippedBesideACommit(action)
@@ -82,7 +116,7 @@ public final class ExistenceChecks {
     // A wait for the first of two commits gives an ID too.
     boolean surelyWorked =
         action.verb == Verb.SCHEMA && names.size() == 1 && beside.size() == 1 && gotTheId(action);
-    return action.schemaChangesBefore < forgotten
+    return action.stamping.schemaChangesBefore < forgotten
         || (!surelyWorked
             && beside.stream()
                 .flatMap(it -> it.commands.stream())

@@ -18,8 +18,8 @@ final class FrozenRows {
     Effects effects = bypass.footprint.effects;
     for (Effects.Access access : effects.accesses) {
       if (effects.isExclusive() && access.mode() == Effects.Mode.INSERT) {
-        loads.put(access.table().name, bypass.transaction.number);
-        loads.put(Touch.EVERY_TABLE, bypass.transaction.number);
+        loads.put(access.table().name, bypass.transaction.stamping.number);
+        loads.put(Touch.EVERY_TABLE, bypass.transaction.stamping.number);
       }
     }
   }
@@ -29,6 +29,8 @@ final class FrozenRows {
     return !loads.isEmpty()
         && (action.transaction.oneSnapshot || !action.footprint.effects.routines().isEmpty())
         && action.footprint.uses.stream()
-            .anyMatch(it -> action.transaction.number < loads.getOrDefault(it.rows().table(), 0L));
+            .anyMatch(
+                it ->
+                    action.transaction.stamping.number < loads.getOrDefault(it.rows().table(), 0L));
   }
 }

@@ -9,8 +9,7 @@ import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.order.model.Action;
-import reprise.postgres.order.model.CapturedSession;
-import reprise.postgres.order.session.CallArguments;
+import reprise.postgres.order.model.CallArguments;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.sql.text.Durations;
@@ -62,21 +61,22 @@ public final class LockTimeouts {
   }
 
   /** Takes a session's next statement. Returns whether it may have caught a timeout. */
-  public boolean follow(Action action) {
-    CapturedSession client = action.transaction.client;
+  public boolean follow(Action action, SessionDoubts session) {
+
     Exchange call = action.call;
     Tokens sql = action.footprint.effects.command();
     for (SettingChange change : action.footprint.effects.settingChanges()) {
       SettingChange.Evaluator arguments = CallArguments.of(call);
       if (change.name(arguments).filter(name::equals).isPresent()) {
         note(
-            client, change.value(arguments).orElse(change instanceof SetCommand ? NONE : SHORTEST));
+            session,
+            change.value(arguments).orElse(change instanceof SetCommand ? NONE : SHORTEST));
       }
     }
     if (action.verb != Verb.SESSION
         && (action.footprint.effects.changesSession() || action.footprint.effects.isOpaque())) {
       long inBlock = sql.is(0, "do") ? setBy(call.statement.text()) : Long.MAX_VALUE;
-      client.shortestTimeouts.merge(setting, Math.min(ofRoutines, inBlock), Math::min);
+      session.shortestTimeouts.merge(setting, Math.min(ofRoutines, inBlock), Math::min);
     }
     if (action.verb == Verb.SCHEMA && sql.hasAny(ROUTINES)) {
       ofDefinitions = Math.min(ofDefinitions, setBy(call.statement.text()));
@@ -86,9 +86,11 @@ public final class LockTimeouts {
     }
     Exchange end = action.footprint.effects.defersCode() ? action.transaction.end : null;
     long millis = Math.max(millis(call), end == null ? 0 : millis(end));
-    return millis >= client.shortestTimeouts.getOrDefault(setting, Long.MAX_VALUE)
+    return millis >= session.shortestTimeouts.getOrDefault(setting, Long.MAX_VALUE)
         || action.footprint.effects.routines().stream().anyMatch(it -> millis >= ofClauses(it))
-        || initial(client.state).map(LockTimeouts::limit).anyMatch(it -> millis >= it);
+        || initial(action.transaction.client.state)
+            .map(LockTimeouts::limit)
+            .anyMatch(it -> millis >= it);
   }
 
   /** Code that only locks or defines is opaque too, but all that it runs has been read. */
@@ -126,8 +128,8 @@ public final class LockTimeouts {
             .map(it -> it.getOrDefault(name, "0")));
   }
 
-  private void note(CapturedSession client, String value) {
-    client.shortestTimeouts.merge(setting, limit(value), Math::min);
+  private void note(SessionDoubts session, String value) {
+    session.shortestTimeouts.merge(setting, limit(value), Math::min);
   }
 
   private static long limit(String value) {

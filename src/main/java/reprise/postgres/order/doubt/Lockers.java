@@ -4,9 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 import reprise.model.Touch;
 import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.Tracker;
 
 /** Which tables have had their rows locked by one session only, which then had none to skip. */
-public final class Lockers {
+public final class Lockers implements Tracker {
   private static final Long SEVERAL = Long.MIN_VALUE;
 
   private final Map<String, Long> byTable = new HashMap<>();
@@ -16,8 +17,8 @@ public final class Lockers {
     this.unseen = unseen;
   }
 
-  /** Takes a statement as it begins. */
-  public void note(Action action) {
+  @Override
+  public void began(Action action, long place) {
     for (Touch lock : action.footprint.releases) {
       long own = action.transaction.client.id;
       Long known = byTable.get(lock.table());

@@ -15,7 +15,7 @@ import reprise.postgres.changes.logical.Edit;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
+import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.sql.text.Verb;
 
 /**
@@ -56,14 +56,15 @@ public final class Mender {
   public boolean mend(PendingStep step, Action action, Set<Doubt> reasons) {
     Footprint footprint = action.footprint;
     boolean generates = !footprint.values.unknown.isEmpty();
-    if ((reasons.isEmpty() && !generates && !action.contained) || !canUndo(action, reasons)) {
+    if ((reasons.isEmpty() && !generates && !action.stamping.contained)
+        || !canUndo(action, reasons)) {
       return false;
     }
     boolean upsets = !reasons.isEmpty() && Doubts.upsets(action, reasons);
     boolean writes =
         action.insertedNothing || (!action.hadNoEffect && !footprint.changes.isEmpty());
     Mends.Open open = mends.open(footprint, reasons);
-    boolean afterRace = action.transaction.races() != 0;
+    boolean afterRace = action.transaction.stamping.races() != 0;
     if (open.isSteady() && !afterRace && footprint.effects.command().isAny(0, Verb.CHANGES)) {
       step.directions.excuses.remove(Difference.ROW_COUNT);
     }
@@ -85,7 +86,7 @@ public final class Mender {
           if (open.isSteady() && !footprint.effects.maySubcommit()) {
             step.directions.flags.add(Directions.Flag.COUNTS_WRITES);
           }
-          if (action.contained
+          if (action.stamping.contained
               ? reasons.isEmpty()
                   && !generates
                   && footprint.effects.maySubcommit()
@@ -104,7 +105,7 @@ public final class Mender {
   }
 
   /** Whether a write can be compared with production's row changes, and replaced by them. */
-  boolean covers(Action action, Set<Doubt> reasons) {
+  public boolean covers(Action action, Set<Doubt> reasons) {
     return canUndo(action, reasons)
         && action.transaction.committed
         && !action.hadNoEffect
@@ -123,7 +124,9 @@ public final class Mender {
   private Optional<Mends.Mend> plan(Action action, Mends.Open open) {
     Footprint footprint = action.footprint;
     CapturedTransaction transaction = action.transaction;
-    if (transaction.doubtful || transaction.defersCode || doubts.isTainted(footprint.changes)) {
+    if (transaction.stamping.doubtful
+        || transaction.defersCode
+        || doubts.isTainted(footprint.changes)) {
       return Optional.empty();
     }
     return footprint
@@ -135,7 +138,7 @@ public final class Mender {
   }
 
   private static void tryOut(PendingStep step, Action action, boolean choosesRows) {
-    action.transaction.block = true;
+    action.transaction.stamping.block = true;
     step.directions.action = Directions.Action.LAST_TRY;
     if (choosesRows) {
       step.directions.flags.add(Directions.Flag.CHOOSES_ROWS);

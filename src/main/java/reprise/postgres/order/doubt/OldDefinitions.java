@@ -5,14 +5,18 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.order.doubt.Definition.Loss;
 import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.ActionState;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.Tracker;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.sql.text.Verb;
@@ -22,7 +26,7 @@ import reprise.postgres.sql.text.Verb;
  * session hears of a change only as it begins a transaction or takes a new lock on a table. So the
  * old version can last for the rest of any transaction that was open beside the change.
  */
-public final class OldDefinitions {
+public final class OldDefinitions implements Tracker {
   /** How long a commit may take, if no gateway dates its end and no snapshot does. */
   private static final long COMMIT_MICROS = 100_000;
 
@@ -66,8 +70,9 @@ public final class OldDefinitions {
                         && Definition.passesRunningStatements(it.command()));
   }
 
-  public void committed(CapturedTransaction transaction) {
-    if (!transaction.mayDrop) {
+  @Override
+  public void closed(CapturedTransaction transaction) {
+    if (!transaction.committed || !transaction.mayDrop) {
       return;
     }
     var change = new Change(transaction, clock);
@@ -80,6 +85,7 @@ public final class OldDefinitions {
         .forEach(it -> it.names().forEach(name -> note(it.loss(), name, change)));
   }
 
+  @Override
   public void observe(Snapshot snapshot) {
     clock = snapshot.clock();
     for (Change change : unseen) {
@@ -89,12 +95,14 @@ public final class OldDefinitions {
     unseen.clear();
   }
 
-  /**
-   * Takes a statement as it ends.
-   *
-   * @param atItsStart whether a replay runs it where it began
-   */
-  public boolean mayHaveMet(Action action, boolean atItsStart) {
+  @Override
+  public void addDoubts(Action action, Set<Doubt> doubts) {
+    if (mayHaveMet(action)) {
+      doubts.add(Doubt.REDEFINED);
+    }
+  }
+
+  private boolean mayHaveMet(Action action) {
     Change last = latest.getOrDefault(Loss.NONE, Map.of()).get(Definition.ANY);
     if (last == null || !action.verb.isProbed()) {
       return false;
@@ -110,6 +118,12 @@ public final class OldDefinitions {
         && wasOpenBeside(first, last)) {
       return true;
     }
+    ActionState state = action.stamping;
+    boolean atItsStart =
+        !(state.waited
+            || state.overtaken
+            || state.behindFailure
+            || action.transaction.runsAtItsCommit);
     // It had the rights as it began, unless its code asks for more.
     boolean keepsRights = atItsStart && !action.failed() && first == action;
     return reaching(Loss.CODE, action).anyMatch(it -> mayNotHaveHeard(first, it))
@@ -118,7 +132,7 @@ public final class OldDefinitions {
                 it ->
                     mayNotHaveHeard(first, it)
                         && !(keepsRights
-                            && action.begunAt < it.seenAt
+                            && action.stamping.begunAt < it.seenAt
                             && action.call.start < it.sent));
   }
 
@@ -176,7 +190,8 @@ public final class OldDefinitions {
   /** How many transactions had ended before it first looked a name up. */
   static long planned(Action action) {
     Exchange call = action.call;
-    return (call.before == null ? action.begunAt : call.before.finished()) - call.endedWhileBinding;
+    return (call.before == null ? action.stamping.begunAt : call.before.finished())
+        - call.endedWhileBinding;
   }
 
   /** When its transaction did. */

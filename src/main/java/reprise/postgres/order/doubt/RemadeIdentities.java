@@ -2,15 +2,18 @@ package reprise.postgres.order.doubt;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.walk.Writes;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.Tracker;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.sql.text.AmendedCommands;
 import reprise.postgres.sql.text.Tokens;
@@ -20,7 +23,7 @@ import reprise.postgres.sql.text.Tokens;
  * replay remakes that around an ALTER, and the routines for {@link AmendedCommands} look it up with
  * queries. Under REPEATABLE READ those see an older catalog than the command itself does.
  */
-public final class RemadeIdentities {
+public final class RemadeIdentities implements Tracker {
   /** For a commit that no snapshot has seen yet. */
   private static final long JUST_NOW = Long.MAX_VALUE;
 
@@ -39,8 +42,9 @@ public final class RemadeIdentities {
             .collect(toSet());
   }
 
-  public void committed(CapturedTransaction transaction) {
-    if (!transaction.mayDrop) {
+  @Override
+  public void closed(CapturedTransaction transaction) {
+    if (!transaction.committed || !transaction.mayDrop) {
       return;
     }
     transaction.actions.stream()
@@ -52,6 +56,7 @@ public final class RemadeIdentities {
     unseen = !altered.isEmpty();
   }
 
+  @Override
   public void observe(Snapshot snapshot) {
     if (unseen) {
       altered.replaceAll((_, seenAt) -> Math.min(seenAt, snapshot.finished()));
@@ -59,8 +64,15 @@ public final class RemadeIdentities {
     }
   }
 
-  /** Takes a statement as it ends. */
-  public boolean mayMiss(Action action) {
+  @Override
+  public void addDoubts(Action action, Set<Doubt> doubts) {
+    if (mayMiss(action)) {
+      Collections.addAll(doubts, Doubt.REDEFINED, Doubt.SCHEMA_CHANGE);
+      action.transaction.stamping.doubtful = true;
+    }
+  }
+
+  private boolean mayMiss(Action action) {
     if (altered.isEmpty() || !action.transaction.oneSnapshot || action.tooLate) {
       return false;
     }

@@ -2,10 +2,12 @@ package reprise.postgres.order.doubt;
 
 import java.util.HashSet;
 import java.util.Set;
+import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.footprint.NewestRowChecks;
 import reprise.postgres.analysis.footprint.SessionResidue;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.Tracker;
 import reprise.postgres.order.model.Watchlist;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
@@ -14,7 +16,7 @@ import reprise.postgres.raw.Snapshot;
  * Finds the statements that may have met a serialization failure, or failed a foreign key, where a
  * replay does not.
  */
-public final class SerializationFailures {
+public final class SerializationFailures implements Tracker {
   private static final Set<String> BROKEN_KEY = Set.of("23503", "23001");
 
   private final Set<CapturedTransaction> serializable = new HashSet<>();
@@ -30,7 +32,8 @@ public final class SerializationFailures {
   /** Those that may have met a commit which no snapshot has seen yet. */
   private final Set<Action> behindUnseenCommits = new HashSet<>();
 
-  /** Takes the next snapshot. All commits so far had ended by its clock. */
+  /** All commits so far had ended by its clock. */
+  @Override
   public void observe(Snapshot snapshot) {
     if (!behindUnseenCommits.isEmpty()) {
       behindUnseenCommits.stream()
@@ -40,6 +43,7 @@ public final class SerializationFailures {
     }
   }
 
+  @Override
   public void opened(CapturedTransaction transaction) {
     for (Action action : transaction.actions) {
       if (action.call.is(Exchange.Flag.SERIALIZABLE)
@@ -53,13 +57,14 @@ public final class SerializationFailures {
     }
   }
 
+  @Override
   public void closed(CapturedTransaction transaction) {
     serializable.remove(transaction);
     accompanied.remove(transaction);
     if (transaction.committed && transaction.xid != 0 && !failedKeyChecks.isEmpty()) {
-      for (Action check : failedKeyChecks.find(Watchlist.allColumns(transaction.held()))) {
+      for (Action check : failedKeyChecks.find(Watchlist.allColumns(transaction.stamping.held()))) {
         // A check also fails for a lock that an updater took, and row changes show no locks.
-        if (transaction.bypassed && mayHaveMetConflict(check)) {
+        if (transaction.bypassed && check.mayHaveMetConflict()) {
           behindCauses.add(check);
         } else if (mayHaveMetCommit(check, transaction)) {
           behindUnseenCommits.add(check);
@@ -77,15 +82,10 @@ public final class SerializationFailures {
 
   private static boolean mayHaveFailedKeyCheck(Action action) {
     boolean failed =
-        mayHaveMetConflict(action)
+        action.mayHaveMetConflict()
             || (action.transaction.oneSnapshot
                 && BROKEN_KEY.contains(action.call.outcome.sqlState()));
     return failed && new SessionResidue(action.footprint).sharesRows();
-  }
-
-  public static boolean mayHaveMetConflict(Action action) {
-    return action.metConflict()
-        || (action.transaction.oneSnapshot && action.footprint.effects.catchesConflicts());
   }
 
   /**
@@ -99,7 +99,14 @@ public final class SerializationFailures {
         && NewestRowChecks.decideForeignKey(check.footprint.effects);
   }
 
-  public boolean mayHaveMetOne(Action action) {
+  @Override
+  public void addDoubts(Action action, Set<Doubt> doubts) {
+    if (mayHaveMetOne(action)) {
+      doubts.add(Doubt.RACED);
+    }
+  }
+
+  private boolean mayHaveMetOne(Action action) {
     return behindCauses.contains(action)
         || behindUnseenCommits.contains(action)
         || (action.footprint.effects.catchesConflicts()

@@ -1,8 +1,10 @@
 package reprise.postgres.order.doubt;
 
 import java.util.Set;
+import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.Tracker;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.sql.text.Tokens;
@@ -15,16 +17,22 @@ import reprise.postgres.sql.text.Verb;
  *
  * <p>Times are counts of ended transactions, as {@link Snapshot#finished} gives them.
  */
-public final class StalePlans {
+public final class StalePlans implements Tracker {
   /** For a commit that no snapshot has seen yet. */
   private static final long JUST_NOW = Long.MAX_VALUE;
 
+  private final ConnectedSessions sessions;
   private long now;
   private long heirLeft;
   private long codeReplaced;
 
-  public void committed(CapturedTransaction transaction) {
-    if (!transaction.mayDrop) {
+  public StalePlans(ConnectedSessions sessions) {
+    this.sessions = sessions;
+  }
+
+  @Override
+  public void closed(CapturedTransaction transaction) {
+    if (!transaction.committed || !transaction.mayDrop) {
       return;
     }
     for (Action action : transaction.actions) {
@@ -36,20 +44,29 @@ public final class StalePlans {
     }
   }
 
+  @Override
   public void observe(Snapshot snapshot) {
     now = snapshot.finished();
     heirLeft = Math.min(heirLeft, now);
     codeReplaced = Math.min(codeReplaced, now);
   }
 
-  public void begin(Action action) {
-    action.begunAt = now;
+  @Override
+  public void began(Action action, long place) {
+    action.stamping.begunAt = now;
   }
 
-  /** Takes a statement as it ends. Replaced code counts for reads only, which taint nothing. */
-  public boolean mayHaveRun(Action action) {
+  @Override
+  public void addDoubts(Action action, Set<Doubt> doubts) {
+    if (mayHaveRun(action)) {
+      doubts.add(Doubt.RACED);
+    }
+  }
+
+  /** Replaced code counts for reads only, which taint nothing. */
+  private boolean mayHaveRun(Action action) {
     Exchange call = action.call;
-    Set<String> known = action.transaction.client.stalePlans;
+    Set<String> known = sessions.of(action).stalePlans;
     long planned = OldDefinitions.planned(action);
     boolean overtaken =
         (action.verb == Verb.QUERY || action.verb == Verb.DATA)

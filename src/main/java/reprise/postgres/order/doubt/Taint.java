@@ -6,11 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.order.model.CapturedTransaction;
 
 /**
  * The part of a table that may differ in a replay: some columns of some rows, or of all. Each cell
- * has the highest {@link CapturedTransaction#number} of those that tainted it.
+ * has the highest {@link TransactionState#number} of those that tainted it.
  */
 final class Taint {
   private static final int MAX_ROWS = 10_000;

@@ -4,8 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import reprise.capture.Uncertainty;
 import reprise.model.Touch;
@@ -15,6 +14,7 @@ import reprise.postgres.analysis.footprint.Footprint.Cells;
 import reprise.postgres.analysis.footprint.Overwrite;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.output.StepOutput;
 
 /**
  * The taints of writes that are in doubt, from where they begin to where their cells are known
@@ -29,13 +29,12 @@ public final class TaintHistory {
   }
 
   private final Taints taints;
-  private final LongSupplier place;
+  private final StepOutput output;
   private final Map<String, Period> periods = new TreeMap<>();
 
-  /** {@code place} gives that of the next step. */
-  TaintHistory(Schema schema, LongSupplier place) {
+  TaintHistory(Schema schema, StepOutput output) {
     taints = new Taints(schema);
-    this.place = place;
+    this.output = output;
   }
 
   boolean reach(List<Cells> uses) {
@@ -44,11 +43,11 @@ public final class TaintHistory {
 
   /** Returns the table's names in digests if it had no taint, and otherwise none. */
   List<String> add(Touch rows, long columns, Doubt cause, CapturedTransaction by) {
-    List<String> names = taints.add(rows, columns, by.number);
+    List<String> names = taints.add(rows, columns, by.stamping.number);
     if (!names.isEmpty()) {
       periods.merge(
           rows.table(),
-          new Period(cause, names, place.getAsLong(), Uncertainty.END),
+          new Period(cause, names, output.next(), Uncertainty.END),
           (old, _) -> old.until(Uncertainty.END));
     }
     return names;
@@ -60,29 +59,29 @@ public final class TaintHistory {
     if (!action.failed()
         && !action.footprint.changes.isEmpty()
         && taints.reach(action.footprint.changes)) {
-      if (transaction.restores.isEmpty()) {
-        transaction.restores = new ArrayList<>();
+      if (transaction.stamping.restores.isEmpty()) {
+        transaction.stamping.restores = new ArrayList<>();
       }
-      transaction.restores.addAll(Overwrite.cellsOf(action.footprint));
+      transaction.stamping.restores.addAll(Overwrite.cellsOf(action.footprint));
     }
   }
 
   /** {@code later} waits for the transactions that are open now. */
-  void closed(CapturedTransaction transaction, Executor later) {
-    List<Cells> known = transaction.restores;
-    long before = transaction.oldestBeside;
+  void closed(CapturedTransaction transaction, Consumer<Expiry> later) {
+    List<Cells> known = transaction.stamping.restores;
+    long before = transaction.stamping.oldestBeside;
     if (!known.isEmpty()
         && transaction.committed
         && !transaction.rollsBackTo
-        && !transaction.doubtful
-        && transaction.races() == 0) {
-      later.execute(() -> known.forEach(cells -> end(cells, before)));
+        && !transaction.stamping.doubtful
+        && transaction.stamping.races() == 0) {
+      later.accept(new Expiry.OfTaints(known, before));
     }
   }
 
-  private void end(Cells cells, long before) {
+  void end(Cells cells, long before) {
     if (taints.remove(cells, before)) {
-      periods.computeIfPresent(cells.rows().table(), (_, it) -> it.until(place.getAsLong()));
+      periods.computeIfPresent(cells.rows().table(), (_, it) -> it.until(output.next()));
     }
   }
 

@@ -13,7 +13,7 @@ import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.SessionResidue;
 import reprise.postgres.order.model.Action;
-import reprise.postgres.order.session.CallArguments;
+import reprise.postgres.order.model.CallArguments;
 import reprise.postgres.sql.text.SetCommand;
 import reprise.postgres.sql.text.SetConfigCall;
 import reprise.postgres.sql.text.SettingChange;
@@ -24,7 +24,7 @@ import reprise.postgres.sql.text.Verb;
  * The settings that a replay may have given other values in one session, and that bear on any
  * statement, as the role and the time zone do. A custom one bears only on those that read it.
  */
-public final class UnsureSettings {
+final class UnsureSettings {
   /** Stands for a name that is computed. */
   private static final String ANY = "";
 
@@ -66,7 +66,7 @@ public final class UnsureSettings {
       return;
     }
     for (Change change : changes(action)) {
-      if (change.sure && !action.transaction.doubtful) {
+      if (change.sure && !action.transaction.stamping.doubtful) {
         end(change, action);
       } else if (inDoubt && !HARMLESS.matcher(change.name).matches() && matters(change, action)) {
         (change.local || !action.transaction.keepsSettings ? ofTransaction : ofSession)

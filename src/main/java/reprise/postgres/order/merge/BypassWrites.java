@@ -18,11 +18,11 @@ import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowObstacle;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.changes.logical.Upkeep;
-import reprise.postgres.order.model.Action;
+import reprise.postgres.order.bypass.RecordedXids;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.RecordedXids;
-import reprise.postgres.order.model.Timeline;
+import reprise.postgres.order.model.TransactionDraft;
+import reprise.postgres.order.stamp.Event;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.sql.text.AccessMode;
@@ -32,9 +32,7 @@ import reprise.postgres.sql.text.Verb;
  * Turns the commits that bypassed the gateways into transactions of one more session, which applies
  * their rows. Each takes all its locks where it committed.
  */
-public final class BypassWrites {
-  /** {@code steps} holds the {@link Edit}s of each. */
-  public record Applied(CapturedTransaction transaction, List<byte[]> steps) {}
+final class BypassWrites {
 
   /** No gateway's session has its ID. */
   final CapturedSession client =
@@ -58,7 +56,7 @@ public final class BypassWrites {
   }
 
   /** Takes an ID that has ended, and is no recorded commit's. Empty if nothing is to be applied. */
-  Optional<Applied> take(long xid, Timeline timeline) {
+  Optional<Event.Apply> take(long xid, Timeline timeline) {
     List<Upkeep> found = upkeep.take(xid, timeline);
     if (!index.has(xid) && found.isEmpty()) {
       return Optional.empty();
@@ -100,9 +98,8 @@ public final class BypassWrites {
     var call = new Exchange(Exchange.Type.STATEMENT, client.id);
     call.start = commit.micros();
     CapturedTransaction transaction =
-        transaction(commit, call, objects.footprint(changes, replaced, call));
-    transaction.redefines = !commands.isEmpty();
-    return Optional.of(new Applied(transaction, steps(changes, commands)));
+        transaction(commit, call, objects.footprint(changes, replaced, call), !commands.isEmpty());
+    return Optional.of(new Event.Apply(transaction, steps(changes, commands)));
   }
 
   /**
@@ -140,16 +137,17 @@ public final class BypassWrites {
   }
 
   private CapturedTransaction transaction(
-      RowIndex.Commit commit, Exchange call, Footprint footprint) {
-    var transaction = new CapturedTransaction(client);
+      RowIndex.Commit commit, Exchange call, Footprint footprint, boolean redefines) {
+    var transaction = new TransactionDraft(client);
     transaction.xid = commit.xid();
     transaction.closing = commit.micros();
     transaction.committed = true;
     transaction.block = true;
     transaction.accessMode = AccessMode.READ_WRITE;
     transaction.bypassed = true;
-    transaction.actions.add(new Action(transaction, call, footprint, Verb.DATA, false));
-    transaction.complete();
-    return transaction;
+    transaction.redefines = redefines;
+    transaction.calls.add(
+        new TransactionDraft.Call(call, footprint, Verb.DATA, false, false, null, 0));
+    return transaction.freeze();
   }
 }

@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import reprise.postgres.changes.logical.Upkeep;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.Timeline;
 
 /**
  * Tells which of the IDs that no gateway recorded did what {@link Upkeep}.

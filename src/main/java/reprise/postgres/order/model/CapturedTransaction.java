@@ -2,188 +2,200 @@ package reprise.postgres.order.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Request;
 import reprise.model.Touch;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.UniqueKeys;
-import reprise.postgres.order.doubt.CauseTaints;
-import reprise.postgres.order.session.Cursors;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.sql.text.AccessMode;
 import reprise.postgres.sql.text.Verb;
-import reprise.postgres.state.describe.Needs.Causes;
 
-/** A whole captured transaction, and how far the order has got with it. */
+/**
+ * A whole captured transaction. Its fields are facts, which need nothing of other sessions and
+ * never change. How far the order has got with it is in {@link #stamping}.
+ */
 public final class CapturedTransaction {
   public final CapturedSession client;
-  public final List<Action> actions = new ArrayList<>();
+  public final List<Action> actions;
 
   /** The client's own COMMIT or ROLLBACK, if it sent one. */
-  public @Nullable Exchange end;
+  public final @Nullable Exchange end;
 
   /** Set if it ends with PREPARE TRANSACTION, and the capture has its second phase. */
-  public TwoPhaseCommits.@Nullable Pair prepares;
+  public final TwoPhaseCommits.@Nullable Pair prepares;
 
   /** Set if it is only that second phase. */
-  public TwoPhaseCommits.@Nullable Pair resolves;
+  public final TwoPhaseCommits.@Nullable Pair resolves;
 
   /** Its CALL or DO, if that committed inside. Those count as bypass commits, and it is not run. */
-  public @Nullable Action committingCall;
+  public final @Nullable Action committingCall;
 
   /** The last of its statements that counts as a request. */
-  public @Nullable Action lastRequest;
+  public final @Nullable Action lastRequest;
 
-  public AccessMode accessMode = AccessMode.DEFAULT;
+  public final AccessMode accessMode;
 
   /** What its commit raised, if the client sent none. */
-  public long commitNotices;
+  public final long commitNotices;
 
   /** The server's own warnings at such a commit. */
-  public List<String> commitWarnings = List.of();
+  public final List<String> commitWarnings;
 
-  public long xid;
-  public long closing;
+  public final long xid;
+  public final long closing;
 
   /** How long its commit took, if the client sent none. */
-  public int commitMillis;
+  public final int commitMillis;
 
   /** The latest that the server's clock can have read when its end was answered. */
-  public long latestEnd;
+  public final long latestEnd;
 
   /** When its gateway heard that its session was lost in its last statement, or 0. */
-  public long lostAt;
+  public final long lostAt;
 
   /** Whether its session left it open and idle, with locks that others may have skipped since. */
-  public boolean mayOutlastItsLastAnswer;
+  public final boolean mayOutlastItsLastAnswer;
 
   /** Whether its SETs outlast it. They do once it is prepared, however it ends. */
-  public boolean keepsSettings;
+  public final boolean keepsSettings;
 
-  public boolean committed;
-  public final Cursors cursors = new Cursors();
-  public boolean commitFailed;
-  public boolean oneSnapshot;
-  public boolean dependsOnUser;
-  public boolean mayDrop;
-  public boolean defersCode;
-  public boolean rollsBackTo;
+  public final boolean committed;
 
-  /** Whether its session has taken one by its end. The session's own flag runs ahead of that. */
-  public boolean mayHoldAdvisoryLocks;
+  public final boolean commitFailed;
+  public final boolean oneSnapshot;
+  public final boolean dependsOnUser;
+  public final boolean mayDrop;
+  public final boolean defersCode;
+  public final boolean rollsBackTo;
+
+  /** Whether its session has taken one by its end. Its {@link SessionTotals} run ahead of that. */
+  public final boolean mayHoldAdvisoryLocks;
 
   /** Whether it bypassed the gateways, and is applied as rows. It has no request. */
-  public boolean bypassed;
+  public final boolean bypassed;
 
   /** Whether such a one has commands beside its rows. */
-  public boolean redefines;
+  public final boolean redefines;
 
   /** Whether it has one snapshot, and may give a unique key to a row. */
-  public boolean takesKeys;
-
-  /** Whether its reads or writes rest on something that a replay lacks. */
-  public boolean doubtful;
-
-  /** The {@link Causes} that it has been so far, or depends on. */
-  public long causes;
-
-  /** Whether replay must open a block for it. A lone statement may do without. */
-  public boolean block;
+  public final boolean takesKeys;
 
   /** Whether it fails outside any savepoint. */
-  public boolean doomed;
+  public final boolean doomed;
 
   /** Whether its end is a request. Otherwise its last statement closes it. */
-  public boolean endCounts;
+  public final boolean endCounts;
 
   /** Whether it is an autocommit write that holds a lock on all it read. */
-  public boolean runsAtItsCommit;
+  public final boolean runsAtItsCommit;
 
   /** Everything that is read or written under its one snapshot, if it has one. */
-  public List<Touch> footprint = List.of();
+  public final List<Touch> footprint;
 
   /** What its deferred checks read, and may wait for. */
-  public List<Touch> deferred = List.of();
-
-  /** As much of that as a replay reads. */
-  public List<Touch> checked = List.of();
+  public final List<Touch> deferred;
 
   /** What it changes, if it commits. */
-  public final List<Footprint.Cells> changes = new ArrayList<>(0);
-
-  /** No step of it has an earlier place. */
-  public long firstPlace;
-
-  /** How many of its statements the order has come to. */
-  public int started;
+  public final List<Footprint.Cells> changes;
 
   /** Whether it may have written under the IDs of subtransactions. */
-  public boolean nests;
+  public final boolean nests;
 
-  /** Its number in the order in which transactions begin, from 1. */
-  public long number;
+  public final List<Touch> heldAtEnd;
 
-  /** All transactions with lower numbers than this had ended when it began. */
-  public long oldestBeside;
+  /** Whether its session changed a setting in an earlier transaction that the capture drops. */
+  public final boolean followsDroppedSetting;
 
-  /** What it has overwritten of tainted cells, with values that are in no doubt. */
-  public List<Footprint.Cells> restores = List.of();
+  public final TransactionState stamping;
 
-  /** Whether the order has come to its end. */
-  public boolean ending;
-
-  boolean begun;
-  public boolean opened;
-  public boolean closed;
-
-  public List<Touch> heldAtEnd = List.of();
-
-  /** The locks of its first {@link #counted} statements. */
-  private @Nullable TouchSet held;
-
-  private int counted;
-
-  public CapturedTransaction(CapturedSession client) {
-    this.client = client;
-  }
-
-  /** Works out all that does not depend on other sessions, once it has all its statements. */
-  public void complete() {
-    var reads = new ArrayList<List<Touch>>();
-    var releases = new ArrayList<List<Touch>>();
-    var checks = new ArrayList<List<Touch>>();
-    endCounts = end != null;
-    // An object's first hash is slow, and would fall to the stamping thread.
-    var _ = hashCode();
-    for (Action action : actions) {
+  CapturedTransaction(TransactionDraft draft) {
+    client = draft.client;
+    end = draft.end;
+    prepares = draft.prepares;
+    resolves = draft.resolves;
+    accessMode = draft.accessMode;
+    commitNotices = draft.commitNotices;
+    commitWarnings = draft.commitWarnings;
+    commitMillis = draft.commitMillis;
+    xid = draft.xid;
+    closing = draft.closing;
+    latestEnd = draft.latestEnd;
+    lostAt = draft.lostAt;
+    keepsSettings = draft.keepsSettings;
+    committed = draft.committed;
+    commitFailed = draft.commitFailed;
+    oneSnapshot = draft.oneSnapshot;
+    mayHoldAdvisoryLocks = draft.mayHoldAdvisoryLocks;
+    followsDroppedSetting = draft.followsDroppedSetting;
+    bypassed = draft.bypassed;
+    redefines = draft.redefines;
+    nests = draft.nests;
+    deferred = draft.deferred;
+    committingCall = draft.committingCall == null ? null : new Action(this, draft.committingCall);
+    actions = new ArrayList<>(draft.calls.size());
+    changes = new ArrayList<>(0);
+    boolean fails = false;
+    Action lastCounted = null;
+    for (TransactionDraft.Call call : draft.calls) {
+      var action = new Action(this, call);
+      // An object's first hash is slow, and would fall to the stamping thread.
       var _ = action.hashCode();
-      endCounts |= committed && !bypassed && action.isCommittedWrite();
-      dependsOnUser |= action.footprint.dependsOnUser();
-      mayDrop |= action.mayDrop();
-      defersCode |= action.footprint.effects.defersCode();
-      rollsBackTo |= action.verb == Verb.ROLLBACK_TO;
-      takesKeys = takesKeys || (oneSnapshot && !UniqueKeys.taken(action.footprint).isEmpty());
-      reads.add(action.footprint.actual.reads);
-      checks.add(action.footprint.actual.deferred);
-      releases.add(action.locks());
+      actions.add(action);
+      fails |= action.failed() && call.savepoint() == null && !action.isForced();
+      lastCounted = action.kind() == Request.Kind.AUXILIARY ? lastCounted : action;
       if (committed && !action.hadNoEffect) {
         changes.addAll(action.footprint.actual.changes);
       }
     }
-    footprint = oneSnapshot ? TouchSet.union(reads) : List.of();
-    checked = deferred.isEmpty() ? deferred : TouchSet.union(checks);
-    heldAtEnd = TouchSet.union(releases);
+    var _ = hashCode();
+    doomed = fails;
+    lastRequest = lastCounted;
+    endCounts = end != null || (committed && !bypassed && any(Action::isCommittedWrite));
+    dependsOnUser = any(it -> it.footprint.dependsOnUser());
+    mayDrop = any(Action::mayDrop);
+    defersCode = any(it -> it.footprint.effects.defersCode());
+    rollsBackTo = any(it -> it.verb == Verb.ROLLBACK_TO);
+    takesKeys = oneSnapshot && any(it -> !UniqueKeys.taken(it.footprint).isEmpty());
+    footprint = oneSnapshot ? union(it -> it.footprint.actual.reads) : List.of();
+    heldAtEnd = union(Action::locks);
     runsAtItsCommit =
         end == null
             && actions.size() == 1
             && committed
             && xid != 0
             && actions.getFirst().locksAllItReads();
+    mayOutlastItsLastAnswer =
+        draft.leftIdle
+            && xid != 0
+            && !doomed
+            && (draft.sessionEnded || any(it -> !it.claims.isEmpty()));
+    stamping =
+        new TransactionState(
+            this,
+            draft.block && !runsAtItsCommit,
+            draft.doubtful,
+            deferred.isEmpty() ? deferred : union(it -> it.footprint.actual.deferred));
   }
 
-  /** Those of its causes that are races. */
-  public long races() {
-    return causes & CauseTaints.RACES;
+  private boolean any(Predicate<Action> test) {
+    for (int i = 0; i < actions.size(); i++) {
+      if (test.test(actions.get(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Touch> union(Function<Action, List<Touch>> touches) {
+    var all = new ArrayList<List<Touch>>(actions.size());
+    for (int i = 0; i < actions.size(); i++) {
+      all.add(touches.apply(actions.get(i)));
+    }
+    return TouchSet.union(all);
   }
 
   /** Others skip such a transaction's rows until a snapshot shows that its rollback has ended. */
@@ -205,32 +217,6 @@ public final class CapturedTransaction {
 
   /** About when its end was answered. */
   public long answered() {
-    return end == null ? closing + 1000L * commitMillis : end.end;
-  }
-
-  public void mayAlsoHold(List<Touch> more) {
-    heldAtEnd = TouchSet.union(List.of(heldAtEnd, more));
-    if (held != null) {
-      held.addAll(more);
-    }
-  }
-
-  /** Whether it has locked any of these so far. */
-  public boolean holds(List<Touch> needs) {
-    return TouchSet.conflict(needs, heldAtEnd) && TouchSet.conflict(needs, held());
-  }
-
-  /** All that it may have locked so far. */
-  public List<Touch> held() {
-    if (started == actions.size()) {
-      return heldAtEnd;
-    }
-    if (held == null) {
-      held = new TouchSet();
-    }
-    while (counted < started) {
-      held.addAll(actions.get(counted++).locks());
-    }
-    return held.toList();
+    return TransactionDraft.answered(end, closing, commitMillis);
   }
 }

@@ -1,4 +1,4 @@
-/** The sessions, transactions, statements and steps that are being put in order. */
+/** The facts of sessions, transactions and statements, and what the stamper has learnt of each. */
 @NullMarked
 package reprise.postgres.order.model;
 

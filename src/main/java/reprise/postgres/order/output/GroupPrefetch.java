@@ -81,7 +81,7 @@ public final class GroupPrefetch {
   private long loadCalls(int count) {
     long read = 0;
     for (int i = 0; i < count; i++) {
-      read += actions[i].begunAt + actions[i].savepoint.length();
+      read += actions[i].latestEnd + actions[i].savepoint.length();
     }
     for (int i = 0; i < count; i++) {
       Action action = actions[i];
@@ -104,6 +104,7 @@ public final class GroupPrefetch {
     long read = 0;
     for (int i = 0; i < count; i++) {
       Footprint footprint = actions[i].footprint;
+      read += actions[i].stamping.begunAt + actions[i].transaction.stamping.number;
       read += footprint.releases.size() + footprint.uses.size() + footprint.changes.size();
       read += footprint.values.unknown.size() + actions[i].transaction.actions.size();
       read +=
@@ -118,7 +119,7 @@ public final class GroupPrefetch {
     }
     for (int i = 0; i < count; i++) {
       List<Footprint.Cells> uses = actions[i].footprint.uses;
-      read += actions[i].transaction.actions.getFirst().begunAt;
+      read += actions[i].transaction.actions.getFirst().latestEnd;
       read += uses.isEmpty() ? 0 : uses.getFirst().rows().low();
     }
     for (int i = 0; i < count; i++) {

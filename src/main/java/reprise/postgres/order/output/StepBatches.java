@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import reprise.model.Request;
-import reprise.postgres.order.model.PendingStep;
 import reprise.postgres.raw.ClockJumps;
 
 /**

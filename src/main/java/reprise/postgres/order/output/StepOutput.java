@@ -1,16 +1,15 @@
 package reprise.postgres.order.output;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
 import reprise.postgres.order.model.CapturedSession;
-import reprise.postgres.order.model.PendingStep;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.state.cut.RequestIds;
 
@@ -19,15 +18,27 @@ import reprise.postgres.state.cut.RequestIds;
  * only the later steps of its own session.
  */
 public final class StepOutput {
+  /** Hears of each place once it is settled. A session's come in their order. */
+  public interface Listener {
+    /** {@code step} is null for an empty place. */
+    void placed(@Nullable PendingStep step, long place);
+  }
+
   /** A place in the order. */
   public final class Place implements Comparable<Place> {
-    private final ArrayDeque<Place> session;
+    private final CapturedSession client;
     private final long number = ++count;
     private @Nullable PendingStep step;
     private boolean decided;
 
-    private Place(ArrayDeque<Place> session) {
-      this.session = session;
+    /** Whether an earlier place of its session is not settled. */
+    private boolean heldBack;
+
+    /** Its session's next place. */
+    private @Nullable Place next;
+
+    private Place(CapturedSession client) {
+      this.client = client;
     }
 
     @Override
@@ -37,47 +48,52 @@ public final class StepOutput {
 
     /** Null leaves the place empty. */
     public void fill(@Nullable PendingStep decision) {
+      assert !decided : "a place is filled once";
+      assert decision == null || decision.client == client : "a step has its own session's place";
       step = decision;
       decided = true;
-      while (!session.isEmpty() && session.getFirst().decided) {
-        session.removeFirst().emit();
+      for (Place due = this; due != null && due.decided && !due.heldBack; due = due.next) {
+        due.settle();
       }
     }
 
-    private void emit() {
+    private void settle() {
       if (step != null) {
         step.settle(number);
-        placed.accept(step, number);
         batches.add(step, number);
       } else {
         emptyPlaces.add(number);
       }
-      if (indexing != null) {
-        indexing.add(step, number);
+      for (int i = 0; i < listeners.size(); i++) {
+        listeners.get(i).placed(step, number);
+      }
+      if (next != null) {
+        next.heldBack = false;
+      } else {
+        lastUnsettled.remove(client);
       }
     }
   }
 
-  private final @Nullable Indexing indexing;
+  private final List<Listener> listeners;
   private final StepBatches batches;
   private final LongArrayList emptyPlaces = new LongArrayList();
-  private final ObjLongConsumer<PendingStep> placed;
+  private final Map<CapturedSession, Place> lastUnsettled = new IdentityHashMap<>();
   private long count;
 
-  /** {@code indexing} is null without row changes. */
   public StepOutput(
-      ClockJumps times,
-      @Nullable Indexing indexing,
-      ObjLongConsumer<PendingStep> placed,
-      Consumer<Supplier<List<Request>>> batches) {
-    this.placed = placed;
-    this.indexing = indexing;
+      ClockJumps times, List<Listener> listeners, Consumer<Supplier<List<Request>>> batches) {
+    this.listeners = listeners;
     this.batches = new StepBatches(times, batches);
   }
 
   public Place reserve(CapturedSession client) {
-    var place = new Place(client.places);
-    client.places.addLast(place);
+    var place = new Place(client);
+    Place previous = lastUnsettled.put(client, place);
+    if (previous != null) {
+      previous.next = place;
+      place.heldBack = true;
+    }
     return place;
   }
 
@@ -97,9 +113,7 @@ public final class StepOutput {
   }
 
   public void flush() {
+    assert lastUnsettled.isEmpty() : "every place is filled";
     batches.flush();
-    if (indexing != null) {
-      indexing.finish();
-    }
   }
 }

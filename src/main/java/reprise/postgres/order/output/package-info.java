@@ -1,4 +1,4 @@
-/** Gathers settled steps into blocks, and indexes them for cuts. */
+/** Gives steps their places, and gathers them into blocks. */
 @NullMarked
 package reprise.postgres.order.output;
 

@@ -1,7 +1,8 @@
 package reprise.postgres.order.session;
 
 import java.util.List;
-import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.CallArguments;
+import reprise.postgres.order.model.TransactionDraft;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.AccessMode;
 import reprise.postgres.sql.text.SettingChange;
@@ -10,17 +11,19 @@ import reprise.postgres.sql.text.Verb;
 
 /** Follows one transaction's access mode, so that a replay can begin it as its client did. */
 final class AccessModes {
-  private final CapturedTransaction transaction;
+  private final OpenSession session;
+  private final TransactionDraft transaction;
   private final AccessMode inherited;
   private AccessMode current;
 
   /** Whether a statement has run under the mode that the transaction begins with. */
   private boolean inUse;
 
-  AccessModes(CapturedTransaction transaction) {
+  AccessModes(OpenSession session, TransactionDraft transaction) {
+    this.session = session;
     this.transaction = transaction;
-    inherited = transaction.client.chainedMode;
-    transaction.client.chainedMode = AccessMode.DEFAULT;
+    inherited = session.chainedMode;
+    session.chainedMode = AccessMode.DEFAULT;
     begin(inherited);
   }
 
@@ -59,7 +62,7 @@ final class AccessModes {
   /** The server forgets what a transaction set if that has failed outside any savepoint. */
   void end(Tokens sql, boolean failed) {
     if (sql.has("and", "chain")) {
-      transaction.client.chainedMode = failed ? inherited : current;
+      session.chainedMode = failed ? inherited : current;
     }
   }
 

@@ -5,12 +5,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
-import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.effects.Effects;
@@ -18,13 +16,11 @@ import reprise.postgres.analysis.footprint.SearchPath;
 import reprise.postgres.analysis.generated.StoredCalls;
 import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.generated.WritingTransaction;
-import reprise.postgres.directions.Directions;
 import reprise.postgres.directions.UnnamedPortals;
-import reprise.postgres.order.model.Action;
-import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
+import reprise.postgres.order.model.Cursors;
 import reprise.postgres.order.model.TouchSet;
+import reprise.postgres.order.model.TransactionDraft;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.result.NoticeDigest;
@@ -36,13 +32,14 @@ import reprise.postgres.sql.text.Verb;
 
 /** Gathers a session's raw records into a whole transaction, and works out what each touched. */
 final class Assembler {
+  private static final Statement NO_STATEMENT = Statement.plain("");
   private static final Statement READ_ONLY = Statement.plain("SET TRANSACTION READ ONLY");
 
   /** A broken link, a shutdown or termination, and the timeouts of sessions and transactions. */
   private static final Pattern ENDS_SESSION = Pattern.compile("08.*|57P0.|25P0[34]");
 
-  private final CapturedSession client;
-  private final CapturedTransaction transaction;
+  private final OpenSession session;
+  private final TransactionDraft transaction;
   private final WritingTransaction writer;
   private final AccessModes modes;
   private final ArrayDeque<String> savepoints = new ArrayDeque<>();
@@ -53,11 +50,11 @@ final class Assembler {
 
   private boolean aborted;
 
-  private Assembler(CapturedTransaction transaction, WritingTransaction writer) {
+  private Assembler(OpenSession session, TransactionDraft transaction, WritingTransaction writer) {
     this.transaction = transaction;
     this.writer = writer;
-    client = transaction.client;
-    modes = new AccessModes(transaction);
+    this.session = session;
+    modes = new AccessModes(session, transaction);
   }
 
   /**
@@ -67,12 +64,12 @@ final class Assembler {
    * @param ended whether the session ended after them
    */
   static @Nullable CapturedTransaction assemble(
-      Schema schema, SurvivingRows survivors, CapturedSession client, boolean ended) {
-    if (client.pending.isEmpty()) {
+      Schema schema, SurvivingRows survivors, OpenSession session, boolean ended) {
+    if (session.pending.isEmpty()) {
       return null;
     }
-    var transaction = new CapturedTransaction(client);
-    List<Exchange> records = client.pending;
+    var transaction = new TransactionDraft(session.client);
+    List<Exchange> records = session.pending;
     Exchange last = records.getLast();
     transaction.committed = last.is(Exchange.Flag.COMMITS);
 
@@ -91,7 +88,7 @@ final class Assembler {
     for (Exchange record : records) {
       transaction.xid = Math.max(transaction.xid, record.xid);
       transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
-      schemas.add(client.routines.follow(schema, record));
+      schemas.add(session.routines.follow(schema, record));
       ofTexts.add(schemas.getLast().effects(record.statement.text()));
       statements.add(ofTexts.getLast().in(record));
     }
@@ -113,18 +110,18 @@ final class Assembler {
     if (last.is(Exchange.Flag.COMMITS_INSIDE)) {
       transaction.xid = 0;
     }
-    client.routines.endTransaction(schema, transaction.committed);
+    session.routines.endTransaction(schema, transaction.committed);
     if (ended && ENDS_SESSION.matcher(last.outcome.sqlState()).matches()) {
-      backdateLoss(transaction, records, statements.getLast().verb());
+      backdateLoss(session, transaction, records, statements.getLast().verb());
     }
     var writer =
         new WritingTransaction(survivors, transaction.xid, transaction.committed, statements);
     // The prelude drops transactions, and any SET with them.
     SearchPath path =
-        EarlyTransactions.hasSession(client.id) ? new SearchPath("") : client.searchPath;
-    writer.attribute(records, path, client.returnedRows);
+        EarlyTransactions.hasSession(session.client.id) ? new SearchPath("") : session.searchPath;
+    writer.attribute(records, path, session.returnedRows);
     transaction.nests = writer.nests();
-    var assembler = new Assembler(transaction, writer);
+    var assembler = new Assembler(session, transaction, writer);
     Set<Exchange> fetchedLater = takeMoreRows(records);
     for (int i = 0; i < records.size(); i++) {
       Exchange record = records.get(i);
@@ -133,23 +130,23 @@ final class Assembler {
       }
     }
     path.endTransaction(transaction.keepsSettings);
-    client.origins.endTransaction();
-    transaction.mayHoldAdvisoryLocks = client.advisoryLocks;
-    client.lastEnd = Math.max(last.end, transaction.closing);
+    session.origins.endTransaction();
+    transaction.mayHoldAdvisoryLocks = session.client.totals.advisoryLocks;
+    transaction.followsDroppedSetting = session.droppedSetting;
+    session.lastEnd = Math.max(last.end, transaction.closing);
     records.clear();
     transaction.deferred = assembler.deferred.toList();
-    transaction.complete();
-    transaction.mayOutlastItsLastAnswer =
-        last.isAmidTransaction()
-            && transaction.xid != 0
-            && !transaction.doomed
-            && !last.outcome.failed()
-            && (ended || transaction.actions.stream().anyMatch(it -> !it.claims.isEmpty()));
-    return transaction.actions.isEmpty()
+    transaction.latestEnd = session.lag.latest(transaction.answered());
+    if (transaction.resolves != null) {
+      transaction.closing = Math.max(transaction.closing, transaction.resolves.preparedAt() + 1);
+    }
+    transaction.leftIdle = last.isAmidTransaction() && !last.outcome.failed();
+    transaction.sessionEnded = ended;
+    return transaction.calls.isEmpty()
             && transaction.end == null
             && transaction.committingCall == null
         ? null
-        : transaction;
+        : transaction.freeze();
   }
 
   private static boolean maySet(Effects statement) {
@@ -163,7 +160,7 @@ final class Assembler {
    * goes where the session last answered.
    */
   private static void backdateLoss(
-      CapturedTransaction transaction, List<Exchange> records, Verb verb) {
+      OpenSession session, TransactionDraft transaction, List<Exchange> records, Verb verb) {
     Exchange last = records.getLast();
     transaction.lostAt = last.end;
     if (verb.commitsUnseen() || last.is(Exchange.Flag.UNREPLAYED)) {
@@ -171,8 +168,8 @@ final class Assembler {
     }
     if (last.before == null && records.size() > 1) {
       last.start = records.get(records.size() - 2).end;
-    } else if (last.before == null && transaction.client.advisoryLocks) {
-      last.start = transaction.client.lastEnd;
+    } else if (last.before == null && session.client.totals.advisoryLocks) {
+      last.start = session.lastEnd;
     }
     last.end = last.start;
     transaction.closing = last.start;
@@ -237,10 +234,10 @@ final class Assembler {
     Exchange subject = call;
     Tokens sql = effects.command();
     if (sql.is(0, "execute")) {
-      effects = schema.effects(client.prepared.expand(call.statement.text()));
+      effects = schema.effects(session.prepared.expand(call.statement.text()));
       subject = withoutArguments(call);
     }
-    client.origins.follow(call, sql, effects);
+    session.origins.follow(call, sql, effects);
     if (!failed && savepoints.isEmpty()) {
       modes.follow(ofText.settingChanges(), call);
     }
@@ -265,27 +262,27 @@ final class Assembler {
       ofCursors.addAll(footprint.needs);
     }
     boolean spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);
-    var action = new Action(transaction, call, footprint, verb, spread);
     if (call.is(Exchange.Flag.COMMITS_INSIDE)) {
-      transaction.committingCall = action;
+      transaction.committingCall =
+          new TransactionDraft.Call(call, footprint, verb, spread, false, null, 0);
       return;
     }
-    action.tooLate = aborted && failed;
-    action.savepoint = Objects.requireNonNullElse(savepoints.peek(), Directions.GUARD);
-    transaction.doomed |= failed && savepoints.isEmpty() && !action.isForced();
+    session.lag.observe(call);
+    transaction.calls.add(
+        new TransactionDraft.Call(
+            call,
+            footprint,
+            verb,
+            spread,
+            aborted && failed,
+            savepoints.peek(),
+            session.lag.latest(call.end)));
     transaction.block |=
-        !action.footprint.releases.isEmpty() && !verb.commitsUnseen() && verb != Verb.SESSION;
+        !footprint.releases.isEmpty() && !verb.commitsUnseen() && verb != Verb.SESSION;
     transaction.block |= failed && verb.isProbed();
     // A cursor needs a block, which a pipeline may have given it with no other record.
     transaction.block |= sql.is(0, "declare");
-    transaction.actions.add(action);
-    if (action.kind() != Request.Kind.AUXILIARY) {
-      transaction.lastRequest = action;
-    }
-    if (effects.takesAdvisoryLocks()) {
-      client.advisoryLocks = true;
-      client.lockCalls.note(action);
-    }
+    session.client.totals.advisoryLocks |= effects.takesAdvisoryLocks();
     aborted = failed;
   }
 
@@ -311,18 +308,18 @@ final class Assembler {
         if (call.before == null) {
           return false;
         }
-        call.statement = PendingStep.NO_STATEMENT;
+        call.statement = NO_STATEMENT;
       }
       default -> {}
     }
     if (sql.is(0, "prepare")) {
-      client.prepared.note(call.statement.text());
+      session.prepared.note(call.statement.text());
     }
     if (PreparedTexts.dropsAll(sql)) {
-      client.prepared.forgetAll();
-    } else if (sql.is(0, "deallocate") && !client.prepared.forget(name)) {
+      session.prepared.forgetAll();
+    } else if (sql.is(0, "deallocate") && !session.prepared.forget(name)) {
       // Its statement came from a Parse message, so only a snapshot that it took is replayed.
-      call.statement = PendingStep.NO_STATEMENT;
+      call.statement = NO_STATEMENT;
       return call.before != null;
     }
     return true;

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.order.model.Action;
-import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 
@@ -33,11 +32,11 @@ public record EarlyTransactions(Schema schema, Snapshot first) {
   }
 
   /** Moves the client's pending records into the window, or drops them and returns false. */
-  boolean keeps(CapturedSession client) {
+  boolean keeps(OpenSession client) {
     List<Exchange> records = client.pending;
     if (records.isEmpty() || !belongs(records)) {
       // Its gateway greets it afresh then, unless it is never between two transactions.
-      client.settingsInDoubt |=
+      client.droppedSetting |=
           records.stream().anyMatch(it -> schema.effects(it.statement.text()).changesSession());
       records.clear();
       return false;

@@ -48,7 +48,7 @@ public final class Intake {
 
     /** Whether its session has taken an advisory lock by now. */
     public boolean mayHoldAdvisoryLocks() {
-      return client.advisoryLocks;
+      return client.totals.advisoryLocks;
     }
 
     private Arrival(
@@ -68,10 +68,11 @@ public final class Intake {
   }
 
   private final Schema schema;
+  private final long captureStart;
   private final SurvivingRows survivors;
   private final EarlyTransactions earlyTransactions;
-  private final List<Long2ObjectMap<CapturedSession>> shares =
-      Stream.<Long2ObjectMap<CapturedSession>>generate(Long2ObjectOpenHashMap::new)
+  private final List<Long2ObjectMap<OpenSession>> shares =
+      Stream.<Long2ObjectMap<OpenSession>>generate(Long2ObjectOpenHashMap::new)
           .limit(SHARES)
           .toList();
 
@@ -79,6 +80,7 @@ public final class Intake {
   public Intake(Schema schema, SurvivingRows survivors, Snapshot first) {
     earlyTransactions = new EarlyTransactions(schema, first);
     this.schema = schema;
+    captureStart = first.clock();
     this.survivors = survivors;
   }
 
@@ -115,50 +117,56 @@ public final class Intake {
             .toList());
   }
 
-  private @Nullable Arrival take(Exchange record, Long2ObjectMap<CapturedSession> clients) {
+  private @Nullable Arrival take(Exchange record, Long2ObjectMap<OpenSession> clients) {
     if (record.type == Exchange.Type.HELLO) {
       byte[] state = Objects.requireNonNull(record.arguments.getFirst());
-      var client = new CapturedSession(record.session, SessionState.CODEC.decode(state));
-      clients.put(client.id, client);
-      client.arrived = !EarlyTransactions.hasSession(client.id);
-      return client.arrived ? new Arrival(client, record, null, false) : null;
+      var session = new OpenSession(record.session, SessionState.CODEC.decode(state), captureStart);
+      clients.put(record.session, session);
+      session.arrived = !EarlyTransactions.hasSession(record.session);
+      return session.arrived ? new Arrival(session.client, record, null, false) : null;
     }
-    CapturedSession client = clients.get(record.session);
-    if (client == null) {
+    OpenSession session = clients.get(record.session);
+    if (session == null) {
       // The session was lost before it had answered at all. What it committed is a bypass commit.
       if (record.type == Exchange.Type.GOODBYE || record.outcome.failed()) {
         return null;
       }
       throw Failure.refused("the state of a session that was open at the start is not recorded");
     }
+    CapturedSession client = session.client;
     if (record.is(Exchange.Flag.LEFT_OPEN)) {
       // It goes ahead of its transaction, since nothing of the session may come after that.
-      return client.arrived ? new Arrival(client, record, null, false) : null;
+      return session.arrived ? new Arrival(client, record, null, false) : null;
     }
-    client.meter.follow(record);
+    client.totals.meter.follow(record);
     if (record.type == Exchange.Type.PREPARED) {
-      boolean due = client.arrived && client.pending.isEmpty();
+      boolean due = session.arrived && session.pending.isEmpty();
       return due ? new Arrival(client, record, null, false) : null;
     }
     if (record.type == Exchange.Type.GOODBYE) {
       clients.remove(client.id);
     } else {
-      client.pending.add(record);
+      session.pending.add(record);
       if (record.isAmidTransaction()) {
         return null;
       }
     }
     if (EarlyTransactions.hasSession(client.id)
-        && !earlyTransactions.keeps(client)
-        && !client.arrived) {
+        && !earlyTransactions.keeps(session)
+        && !session.arrived) {
       return null;
     }
-    boolean joins = !client.arrived;
-    client.arrived = true;
+    boolean joins = !session.arrived;
+    session.arrived = true;
     boolean ended = record.type == Exchange.Type.GOODBYE && !record.isCutOff();
-    CapturedTransaction transaction = Assembler.assemble(schema, survivors, client, ended);
+    CapturedTransaction transaction = Assembler.assemble(schema, survivors, session, ended);
     if (transaction != null) {
-      transaction.actions.forEach(it -> client.meter.noteSettings(it.footprint.effects, it.call));
+      for (Action action : transaction.actions) {
+        client.totals.meter.noteSettings(action.footprint.effects, action.call);
+        if (action.footprint.effects.takesAdvisoryLocks()) {
+          client.totals.lockCalls.note(action);
+        }
+      }
     }
     return new Arrival(client, record, transaction, joins);
   }

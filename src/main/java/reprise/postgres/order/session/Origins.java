@@ -13,13 +13,14 @@ import reprise.model.Statement;
 import reprise.pgwire.Fields;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.directions.UnnamedPortals;
+import reprise.postgres.order.model.Cursors;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.PortalNames;
 import reprise.postgres.sql.text.PreparedTexts;
 import reprise.postgres.sql.text.Tokens;
 
 /** Gives each FETCH, MOVE and EXECUTE of one session its {@link Statement#origin}. */
-public final class Origins {
+final class Origins {
   /** A routine's cursors are other queries each, but a cursor for every row is one query. */
   private static final int MOST_PLACES = 16;
 
@@ -35,7 +36,7 @@ public final class Origins {
   /** The latest statement that ran code, which may have opened a cursor and not returned it. */
   private String lastCode = "";
 
-  public Origins(PreparedTexts prepared) {
+  Origins(PreparedTexts prepared) {
     this.prepared = prepared;
   }
 

@@ -3,7 +3,6 @@ package reprise.postgres.order.stamp;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
@@ -14,12 +13,12 @@ import reprise.postgres.raw.Snapshot;
  * Commits that run deferred checks, and so may wait for locks after they were sent. Each is held
  * back until something shows that it had ended, which puts it after all that it waited for.
  */
-public final class Deferrals {
+final class Deferrals {
   private final List<CapturedTransaction> held = new ArrayList<>();
-  private final Consumer<CapturedTransaction> commit;
+  private final Stamper stamper;
 
-  Deferrals(Consumer<CapturedTransaction> commit) {
-    this.commit = commit;
+  Deferrals(Stamper stamper) {
+    this.stamper = stamper;
   }
 
   void hold(CapturedTransaction transaction) {
@@ -31,7 +30,7 @@ public final class Deferrals {
     release(_ -> true);
   }
 
-  public void releaseOf(CapturedSession client) {
+  void releaseOf(CapturedSession client) {
     if (!held.isEmpty()) {
       release(transaction -> transaction.client == client);
     }
@@ -41,7 +40,7 @@ public final class Deferrals {
   void releaseBefore(Action action) {
     if (!held.isEmpty()) {
       Snapshot after = action.call.after;
-      release(it -> after == null ? it.holds(action.footprint.needs) : after.sees(it.xid));
+      release(it -> after == null ? it.stamping.holds(action.footprint.needs) : after.sees(it.xid));
     }
   }
 
@@ -56,11 +55,12 @@ public final class Deferrals {
           due.stream().filter(it -> !mayWait(it)).findFirst().orElse(due.getFirst());
       due.remove(next);
       held.remove(next);
-      commit.accept(next);
+      stamper.closeNow(next, null);
     }
   }
 
   private boolean mayWait(CapturedTransaction transaction) {
-    return held.stream().anyMatch(it -> it != transaction && it.holds(transaction.deferred));
+    return held.stream()
+        .anyMatch(it -> it != transaction && it.stamping.holds(transaction.deferred));
   }
 }

@@ -9,6 +9,8 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import reprise.model.Touch;
+import reprise.postgres.order.doubt.Doubts;
+import reprise.postgres.order.doubt.Expiry;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.Watchlist;
 
@@ -21,17 +23,22 @@ final class OpenTransactions {
   private final SequencedSet<CapturedTransaction> advanced = new LinkedHashSet<>();
 
   /** It is due once all transactions up to that number have ended. */
-  private record Waiter(long number, Runnable work) {}
+  private record Waiter(long number, Expiry expiry) {}
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final Doubts doubts;
   private long begun;
+
+  OpenTransactions(Doubts doubts) {
+    this.doubts = doubts;
+  }
 
   /** Notes that its next statement begins. */
   void advance(CapturedTransaction transaction) {
-    transaction.started++;
+    transaction.stamping.started++;
     if (all.add(transaction)) {
-      transaction.number = ++begun;
-      transaction.oldestBeside = all.getFirst().number;
+      transaction.stamping.number = ++begun;
+      transaction.stamping.oldestBeside = all.getFirst().stamping.number;
     }
     advanced.add(transaction);
   }
@@ -43,16 +50,16 @@ final class OpenTransactions {
     wake();
   }
 
-  /** Runs the work once all that are open now have ended, so that no older snapshot is left. */
-  void onceEnded(Runnable work) {
-    waiters.add(new Waiter(begun, work));
+  /** Ends a doubt once all that are open now have ended, so that no older snapshot is left. */
+  void onceEnded(Expiry expiry) {
+    waiters.add(new Waiter(begun, expiry));
     wake();
   }
 
   private void wake() {
     while (!waiters.isEmpty()
-        && (all.isEmpty() || waiters.getFirst().number < all.getFirst().number)) {
-      waiters.removeFirst().work.run();
+        && (all.isEmpty() || waiters.getFirst().number < all.getFirst().stamping.number)) {
+      doubts.expire(waiters.removeFirst().expiry);
     }
   }
 
@@ -68,7 +75,7 @@ final class OpenTransactions {
   private Watchlist<CapturedTransaction> locks() {
     while (!advanced.isEmpty()) {
       CapturedTransaction next = advanced.removeFirst();
-      locks.watch(next, allColumns(next.held()));
+      locks.watch(next, allColumns(next.stamping.held()));
     }
     return locks;
   }

@@ -11,7 +11,7 @@ import reprise.postgres.analysis.actual.Deviations;
 import reprise.postgres.analysis.footprint.Claim;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
-import reprise.postgres.order.model.PendingStep;
+import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 
 /**
@@ -19,10 +19,10 @@ import reprise.postgres.order.output.StepOutput;
  * it did in production. A locking query is bound in each, and runs where it ended: under each of
  * those snapshots, and with the newest versions of the rows that it locks.
  */
-public record PlacedSteps(Placement placement) {
+record PlacedSteps(Placement placement) {
   /** Has a query take its snapshot in an earlier step than the one that runs it, and gives that. */
   static PendingStep bindAhead(Action query, PendingStep last) {
-    query.transaction.block = true;
+    query.transaction.stamping.block = true;
     last.directions.action = Directions.Action.LAST_TRY;
     last.directions.flags.remove(Directions.Flag.BINDS_SECOND_QUERIES);
     last.directions.flags.add(Directions.Flag.SEEKS_PLACE);
@@ -33,7 +33,7 @@ public record PlacedSteps(Placement placement) {
   }
 
   /** Whether the statement has more steps than its last. */
-  public boolean hasEarlierSteps() {
+  boolean hasEarlierSteps() {
     return !placement.fitsAtStart() && earlier().stream().anyMatch(it -> tries(it) || binds(it));
   }
 
@@ -79,7 +79,7 @@ public record PlacedSteps(Placement placement) {
     }
     last.touch(touches);
     if (hasEarlierSteps()) {
-      action.transaction.block = true;
+      action.transaction.stamping.block = true;
       last.directions.flags.add(Directions.Flag.SEEKS_PLACE);
     }
     if (placement.claimable != placement.start) {
@@ -106,7 +106,7 @@ public record PlacedSteps(Placement placement) {
   }
 
   private boolean givesUpLocks() {
-    return placement.action.bindsItsSnapshot && placement.action.mayHoldMore;
+    return placement.action.bindsItsSnapshot && placement.action.stamping.mayHoldMore;
   }
 
   private boolean endsAtLastSpot() {
@@ -158,7 +158,7 @@ public record PlacedSteps(Placement placement) {
     Action action = placement.action;
     if (action.claims.size() != 1
         || action.claims.getFirst().rows.isEmpty()
-        || !(placement.locksAhead || action.inDoubt || givesUpLocks())) {
+        || !(placement.locksAhead || action.stamping.inDoubt || givesUpLocks())) {
       return null;
     }
     Claim claim = action.claims.getFirst();

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
@@ -14,7 +15,7 @@ import reprise.postgres.raw.Snapshot;
  * The places in the order that the probes allow a write or a locking query, under READ COMMITTED.
  * Each lies just before another transaction's end, which the statement may not have seen.
  */
-public final class Placement {
+final class Placement {
   /** Counts the places that turn out to be of no use too. */
   private static final int MAX_TRIES = 16;
 
@@ -36,7 +37,7 @@ public final class Placement {
     }
   }
 
-  public final Action action;
+  final Action action;
   final StepOutput.Place start;
   final List<Spot> spots = new ArrayList<>(0);
 
@@ -50,7 +51,7 @@ public final class Placement {
   boolean overtaken;
 
   /** Whether it may have seen what no single place shows. */
-  public boolean mayFitNowhere;
+  boolean mayFitNowhere;
 
   /** Whether it has a spot that only a run there can stand for, and no Bind. */
   boolean needsTries;
@@ -62,7 +63,7 @@ public final class Placement {
   StepOutput.Place claimable;
 
   /** Whether another statement that skips locked rows of its table ran while it did. */
-  public boolean hasRivals;
+  boolean hasRivals;
 
   /** Whether such a statement has a place ahead of its last one, and must find its rows locked. */
   boolean locksAhead;
@@ -71,7 +72,11 @@ public final class Placement {
   final List<Placement> dependants = new ArrayList<>(0);
 
   private int awaited;
-  private @Nullable Runnable whenSettled;
+
+  /** Its last step and the place of that, once it has ended. */
+  private @Nullable PendingStep last;
+
+  private StepOutput.@Nullable Place lastPlace;
   private long lastRace = -1;
 
   Placement(Action action, StepOutput.Place start) {
@@ -131,15 +136,16 @@ public final class Placement {
   }
 
   /** Whether all that it did could have happened where it began. */
-  public boolean fitsAtStart() {
-    return !overtaken && !action.waited && action.claims.isEmpty();
+  boolean fitsAtStart() {
+    return !overtaken && !action.stamping.waited && action.claims.isEmpty();
   }
 
-  /** Runs the work once no rival that is still running can put it in doubt. */
-  void onceSettled(Runnable work) {
-    whenSettled = work;
+  /** Has the step take its place once no rival that is still running can put it in doubt. */
+  void endWith(PendingStep step, StepOutput.Place place, RaceRules rules) {
+    last = step;
+    lastPlace = place;
     awaited++;
-    rivalEnded();
+    rivalEnded(rules);
   }
 
   void dependOn(Placement rival) {
@@ -147,9 +153,10 @@ public final class Placement {
     awaited++;
   }
 
-  void rivalEnded() {
+  void rivalEnded(RaceRules rules) {
     if (--awaited == 0) {
-      Objects.requireNonNull(whenSettled).run();
+      rules.settle(Objects.requireNonNull(last), this);
+      Objects.requireNonNull(lastPlace).fill(last);
     }
   }
 

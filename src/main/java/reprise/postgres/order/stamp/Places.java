@@ -4,8 +4,10 @@ import static reprise.postgres.order.model.Watchlist.allColumns;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,16 +17,18 @@ import reprise.postgres.analysis.footprint.LockedRows;
 import reprise.postgres.order.doubt.Lockers;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
 import reprise.postgres.order.model.TouchSet;
+import reprise.postgres.order.model.Tracker;
 import reprise.postgres.order.model.Watchlist;
+import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.raw.Snapshot;
 
 /** Finds each running write's and locking query's {@link Placement}, as transactions end. */
-final class Places {
+final class Places implements Tracker {
   final Queues queues;
   private final StepOutput output;
+  private final Map<Action, Placement> running = new IdentityHashMap<>();
 
   /** Most end before any commit, and are never put on the watchlists. */
   private final SequencedSet<Placement> unwatched = new LinkedHashSet<>();
@@ -35,30 +39,40 @@ final class Places {
   /** How many transactions the latest snapshot saw end. */
   private long finished;
 
-  Places(StepOutput output, OpenTransactions open, Lockers lockers) {
+  Places(StepOutput output, OpenTransactions open, Lockers lockers, RaceRules rules) {
     this.output = output;
-    queues = new Queues(output, open, lockers);
+    queues = new Queues(output, open, lockers, rules);
   }
 
-  void observe(Snapshot snapshot) {
+  @Override
+  public void observe(Snapshot snapshot) {
     finished = snapshot.finished();
     queues.observe(snapshot);
   }
 
   void begin(Action action, StepOutput.Place start) {
-    if (action.seeksPlace) {
-      action.placement = new Placement(action, start);
-      unwatched.add(action.placement);
+    Placement placement = action.seeksPlace ? new Placement(action, start) : null;
+    if (placement != null) {
+      running.put(action, placement);
+      unwatched.add(placement);
     }
-    queues.begin(action);
+    queues.begin(action, placement);
+  }
+
+  /** Empties all places but the first of a statement that the capture's end cuts off. */
+  void abandon(Action action) {
+    Placement placement = running.remove(action);
+    if (placement != null) {
+      new PlacedSteps(placement).abandon();
+    }
   }
 
   /** Takes a transaction just before the step that ends it in a replay gets its place. */
   void beforeEnd(CapturedTransaction source) {
-    if (source.ending || source.held().isEmpty()) {
+    if (source.stamping.ending || source.stamping.held().isEmpty()) {
       return;
     }
-    source.ending = true;
+    source.stamping.ending = true;
     while (!unwatched.isEmpty()) {
       Placement next = unwatched.removeFirst();
       readers.watch(next, exposed(next.action));
@@ -77,7 +91,7 @@ final class Places {
       Action action = placement.action;
       int spots = placement.spots.size();
       if (changed.contains(placement)) {
-        placement.beforeChange(output, source, finished, source.holds(action.needs));
+        placement.beforeChange(output, source, finished, source.stamping.holds(action.needs));
         noteRechecks(placement, source);
       } else {
         placement.beforeUnlock(output);
@@ -108,9 +122,8 @@ final class Places {
 
   /** Null if nothing has come in its way that would leave its place open. */
   @Nullable Placement end(Action action) {
-    Placement placement = action.placement;
-    queues.end(action);
-    action.placement = null;
+    Placement placement = action.seeksPlace ? running.remove(action) : null;
+    queues.end(action, placement);
     if (placement == null) {
       return null;
     }
@@ -131,14 +144,14 @@ final class Places {
 
   private void noteRechecks(Placement placement, CapturedTransaction source) {
     Action action = placement.action;
-    if (!action.mayHoldMore
+    if (!action.stamping.mayHoldMore
         && action.mayHaveAwaited(source)
         && source.actions.stream()
             .anyMatch(
                 it ->
                     LockedRows.mayInclude(
                         action.footprint, action.needs, it.footprint, it.locks()))) {
-      action.mayHoldMore = true;
+      action.stamping.mayHoldMore = true;
       queues.mayHoldMore(placement);
     }
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Claim;
@@ -18,8 +19,8 @@ import reprise.postgres.directions.Directions;
 import reprise.postgres.order.doubt.Lockers;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
 import reprise.postgres.order.model.TouchSet;
+import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.sql.text.Verb;
@@ -53,6 +54,7 @@ final class Queues {
   private final StepOutput output;
   private final OpenTransactions open;
   private final Lockers lockers;
+  private final RaceRules rules;
   private final Map<String, Queue> byTable = new LinkedHashMap<>();
 
   /** A claim in each table that has had one. */
@@ -69,7 +71,8 @@ final class Queues {
   /** Rolled back in the order, and maybe not yet on the server. */
   private final List<CapturedTransaction> aborting = new ArrayList<>();
 
-  Queues(StepOutput output, OpenTransactions open, Lockers lockers) {
+  Queues(StepOutput output, OpenTransactions open, Lockers lockers, RaceRules rules) {
+    this.rules = rules;
     this.output = output;
     this.open = open;
     this.lockers = lockers;
@@ -93,16 +96,16 @@ final class Queues {
   /** Takes an autocommit write as it begins, if it runs at its commit. */
   void postpone(Action write) {
     postponed.add(write);
-    begin(write);
+    begin(write, null);
   }
 
-  void begin(Action action) {
+  void begin(Action action, @Nullable Placement placement) {
     if (!skipped.isEmpty() && !action.locks().isEmpty()) {
       skipped.values().forEach(any -> meet(any, action));
     }
     for (Claim claim : action.claims) {
       skipped.put(claim.table, claim);
-      Placement taker = Objects.requireNonNull(action.placement);
+      Placement taker = Objects.requireNonNull(placement);
       Queue queue =
           byTable.computeIfAbsent(claim.table, _ -> new Queue(claim, new LinkedHashSet<>()));
       for (Placement rival : queue.takers) {
@@ -112,7 +115,7 @@ final class Queues {
         rival.locksChanged |= !claim.rows.isEmpty() && !rival.spots.isEmpty();
         taker.mayFitNowhere |=
             !claimOf(rival, queue).whole
-                || (rival.action.mayHoldMore && !areAlike(rival.action, action));
+                || (rival.action.stamping.mayHoldMore && !areAlike(rival.action, action));
       }
       queue.takers.add(taker);
       Set<CapturedTransaction> holders = open.holders(claim.obstacles);
@@ -124,7 +127,7 @@ final class Queues {
       }
       taker.mayFitNowhere |=
           postponed.stream().anyMatch(it -> obstructs(it, claim, Set.of()))
-              || aborting.stream().anyMatch(it -> it.holds(claim.obstacles));
+              || aborting.stream().anyMatch(it -> it.stamping.holds(claim.obstacles));
     }
   }
 
@@ -161,7 +164,7 @@ final class Queues {
       if (TouchSet.conflict(queue.any.obstacles, locks)) {
         for (Placement taker : queue.takers) {
           if (taker.action.transaction != source) {
-            taker.mayFitNowhere |= !source.ending;
+            taker.mayFitNowhere |= !source.stamping.ending;
             if ((!commits || taker.action.mayHaveAwaited(source))
                 && TouchSet.conflict(claimOf(taker, queue).rows, locks)) {
               claimLater(queue, taker, source);
@@ -172,16 +175,16 @@ final class Queues {
     }
   }
 
-  void end(Action action) {
-    action.ended = true;
-    if ((action.raced && !action.mayLock().isEmpty()) || action.mayHoldMore) {
+  void end(Action action, @Nullable Placement placement) {
+    action.stamping.ended = true;
+    if ((action.stamping.raced && !action.mayLock().isEmpty()) || action.stamping.mayHoldMore) {
       raced.add(action.transaction);
     }
     if (action.transaction.runsAtItsCommit) {
       postponed.remove(action);
     }
     for (Claim claim : action.claims) {
-      Placement taker = Objects.requireNonNull(action.placement);
+      Placement taker = Objects.requireNonNull(placement);
       taker.mayFitNowhere |= lockers.mayMeetUnseen(action);
       Queue queue = queueOf(claim);
       queue.takers.remove(taker);
@@ -240,20 +243,24 @@ final class Queues {
     if (effects.isOpaque()
         || effects.isExclusive()
         || locker.locks().stream().anyMatch(any::isOfItsLocks)) {
-      locker.queueLocks =
-          TouchSet.union(List.of(locker.queueLocks, List.of(locks(Touch.Mode.AMEND, any))));
+      locker.stamping.queueLocks =
+          TouchSet.union(
+              List.of(locker.stamping.queueLocks, List.of(locks(Touch.Mode.AMEND, any))));
     }
   }
 
   private static boolean isOrdered(Action locker, Claim any) {
-    return locker.queueLocks.stream().anyMatch(it -> it.table().equals(locksLine(any.table)));
+    return locker.stamping.queueLocks.stream()
+        .anyMatch(it -> it.table().equals(locksLine(any.table)));
   }
 
   private void meet(Placement taker, Claim claim, CapturedTransaction holder) {
     Holding holding = holding(holder, claim);
-    Action last = holder.actions.get(holder.started - 1);
+    Action last = holder.actions.get(holder.stamping.started - 1);
     boolean isLocking =
-        !last.ended && last.claimIn(claim.table) == null && obstructs(last, claim, holding.claimed);
+        !last.stamping.ended
+            && last.claimIn(claim.table) == null
+            && obstructs(last, claim, holding.claimed);
     if (isLocking) {
       order(last, claim);
     }
@@ -272,26 +279,27 @@ final class Queues {
             .computeIfAbsent(holder, _ -> new HashMap<>(2))
             .computeIfAbsent(any.table, _ -> new Holding());
     boolean unordered = false;
-    while (holding.examined < holder.started && holder.actions.get(holding.examined).ended) {
+    while (holding.examined < holder.stamping.started
+        && holder.actions.get(holding.examined).stamping.ended) {
       Action action = holder.actions.get(holding.examined++);
       Claim claim = action.claimIn(any.table);
       holding.unsure |= holding.any && undoes(action);
       if (claim != null && claim.whole) {
         holding.claimed.addAll(claim.rows);
         holding.any |= !claim.rows.isEmpty();
-        if (action.mayHoldMore) {
+        if (action.stamping.mayHoldMore) {
           holding.rechecking.add(action);
         }
       } else if (obstructs(action, any, holding.claimed)) {
         holding.any = true;
         holding.unsure |=
             action.failed()
-                || action.raced
-                || action.mayHoldMore
-                || action.inDoubt
-                || (action.waited && action.loose);
+                || action.stamping.raced
+                || action.stamping.mayHoldMore
+                || action.stamping.inDoubt
+                || (action.stamping.waited && action.loose);
         unordered |= claim == null && !isOrdered(action, any);
-      } else if (action.raced) {
+      } else if (action.stamping.raced) {
         holding.unsure |=
             any.mayBeObstructedBy(action.footprint.effects, action.mayLock(), holding.claimed);
       }
@@ -327,12 +335,12 @@ final class Queues {
   }
 
   private static boolean obstructs(CapturedTransaction holder, Claim claim) {
-    return holder.holds(claim.obstacles)
+    return holder.stamping.holds(claim.obstacles)
         && holder.actions.stream().anyMatch(it -> obstructs(it, claim, Set.of()));
   }
 
   private static boolean deletesAllItHolds(CapturedTransaction holder, Claim claim) {
-    if (!holder.committed || !holder.holds(claim.obstacles)) {
+    if (!holder.committed || !holder.stamping.holds(claim.obstacles)) {
       return false;
     }
     var deleted = new HashSet<Touch>();
@@ -345,8 +353,8 @@ final class Queues {
     return holder.actions.stream().noneMatch(it -> obstructs(it, claim, deleted));
   }
 
-  private static void release(Placement taker) {
-    taker.dependants.forEach(Placement::rivalEnded);
+  private void release(Placement taker) {
+    taker.dependants.forEach(it -> it.rivalEnded(rules));
     taker.dependants.clear();
   }
 

@@ -19,9 +19,9 @@ import reprise.postgres.analysis.footprint.Footprint.Cells;
 import reprise.postgres.order.doubt.OldDefinitions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
 import reprise.postgres.order.model.TouchSet;
 import reprise.postgres.order.model.Watchlist;
+import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.raw.Snapshot;
 
@@ -103,8 +103,8 @@ final class RunningStatements {
   List<Action> release(
       CapturedTransaction source, List<Touch> locks, List<Touch> inReplay, boolean commits) {
     if (!lockingTables.isEmpty()) {
-      lockingTables.forEach(it -> it.waited |= it.transaction.client != source.client);
-      lockingTables.removeIf(it -> it.waited);
+      lockingTables.forEach(it -> it.stamping.waited |= it.transaction.client != source.client);
+      lockingTables.removeIf(it -> it.stamping.waited);
     }
     if (locks.isEmpty() || all.isEmpty()) {
       return List.of();
@@ -126,29 +126,29 @@ final class RunningStatements {
     List<Cells> changes = commits ? source.changes : List.of();
     for (Action other : release.reached(mayWait, allColumns(locks))) {
       if (!commits || other.mayHaveAwaited(source)) {
-        other.waited = true;
+        other.stamping.waited = true;
         mayWait.remove(other);
       }
     }
     for (Action other : release.reached(mayRaceUnseen, changes)) {
-      other.overtakenUnseen = true;
+      other.stamping.overtakenUnseen = true;
       mayRaceUnseen.remove(other);
     }
     for (Action other : release.reached(mayRecompute, changes)) {
       if (source.actions.stream().anyMatch(it -> other.footprint.mayRecomputeAfter(it.footprint))) {
-        other.recomputed = true;
+        other.stamping.recomputed = true;
         mayRecompute.remove(other);
       }
     }
     Set<Action> disturbed = release.reached(withTries, allColumns(inReplay));
     Set<Action> inItsRows = release.reached(withTriesForItsRows, changes);
     disturbed.addAll(inItsRows);
-    disturbed.forEach(other -> other.waited = true);
+    disturbed.forEach(other -> other.stamping.waited = true);
     for (Action other : release.reached(mayRace, changes)) {
       Snapshot after = other.call.after;
-      other.overtaken = true;
+      other.stamping.overtaken = true;
       if (after == null || after.sees(source.xid)) {
-        other.raced = true;
+        other.stamping.raced = true;
         disturbed.add(other);
       }
     }
@@ -162,7 +162,7 @@ final class RunningStatements {
             .toList();
     for (Action other : tried) {
       if (other.failed()) {
-        mayWait.find(allColumns(other.locks())).forEach(it -> it.behindFailure = true);
+        mayWait.find(allColumns(other.locks())).forEach(it -> it.stamping.behindFailure = true);
       }
     }
     return tried;
@@ -227,17 +227,20 @@ final class RunningStatements {
 
   private boolean takeTry(Action action, boolean forItsRows) {
     boolean worthTrying =
-        action.mayBeTried() && !action.seeksPlace && action.wasDisturbed() && !action.lostOneRow();
-    boolean taken = worthTrying && action.hasTry(forItsRows);
+        action.mayBeTried()
+            && !action.seeksPlace
+            && action.stamping.wasDisturbed()
+            && !action.lostOneRow();
+    boolean taken = worthTrying && action.stamping.hasTry(forItsRows);
     if (taken) {
-      action.useTry(forItsRows);
+      action.stamping.useTry(forItsRows);
     }
-    if (!worthTrying || !action.hasTry(true)) {
+    if (!worthTrying || !action.stamping.hasTry(true)) {
       withTriesForItsRows.remove(action);
     }
-    if (!worthTrying || !action.hasTry(false)) {
+    if (!worthTrying || !action.stamping.hasTry(false)) {
       withTries.remove(action);
-      if (action.raced) {
+      if (action.stamping.raced) {
         mayRace.remove(action);
       }
     }

@@ -1,6 +1,5 @@
 package reprise.postgres.order.stamp;
 
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +14,8 @@ import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.SessionResidue;
 import reprise.postgres.directions.Directions;
+import reprise.postgres.order.bypass.RecordedXids;
+import reprise.postgres.order.bypass.VisibilityHorizons;
 import reprise.postgres.order.doubt.DeferredCode;
 import reprise.postgres.order.doubt.DoubledKeys;
 import reprise.postgres.order.doubt.Doubts;
@@ -22,18 +23,18 @@ import reprise.postgres.order.doubt.ExistenceChecks;
 import reprise.postgres.order.doubt.LockTimeouts;
 import reprise.postgres.order.doubt.Mender;
 import reprise.postgres.order.doubt.OldDefinitions;
-import reprise.postgres.order.doubt.RaceRules;
 import reprise.postgres.order.doubt.RemadeIdentities;
 import reprise.postgres.order.doubt.SerializationFailures;
+import reprise.postgres.order.doubt.SessionDoubts;
 import reprise.postgres.order.doubt.StalePlans;
 import reprise.postgres.order.doubt.UnreplayedCommands;
-import reprise.postgres.order.merge.BypassWrites;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
-import reprise.postgres.order.model.RecordedXids;
+import reprise.postgres.order.model.Tracker;
+import reprise.postgres.order.model.TransactionDraft;
 import reprise.postgres.order.model.Watchlist;
+import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
@@ -59,21 +60,16 @@ public final class Stamper {
 
   private final StepStamps stamps = new StepStamps();
   private final RunningStatements running = new RunningStatements();
-  private final OpenTransactions open = new OpenTransactions();
+  private final OpenTransactions open;
   private final Places places;
   private final RaceRules raceRules;
-  public final Deferrals deferrals = new Deferrals(it -> closeNow(it, null));
-  private final LateCauses lateCauses = new LateCauses();
+  private final Deferrals deferrals = new Deferrals(this);
+  private final LateCauses lateCauses;
   private final DeferredCode deferredCode = new DeferredCode();
   private final DoubledKeys doubledKeys = new DoubledKeys();
-  private final StalePlans stalePlans = new StalePlans();
-  private final OldDefinitions oldDefinitions = new OldDefinitions();
   private final ExistenceChecks existenceChecks = new ExistenceChecks();
-  private final RemadeIdentities remadeIdentities;
-  private final SerializationFailures serializationFailures = new SerializationFailures();
-
+  private final List<Tracker> trackers;
   public final TwoPhaseSteps phases = new TwoPhaseSteps();
-  private long schemaChanges;
 
   /** {@code mender} is null without row changes. */
   public Stamper(
@@ -90,33 +86,67 @@ public final class Stamper {
     this.deadlockTimeouts = deadlockTimeouts;
     this.recordedXids = recordedXids;
     this.horizons = horizons;
-    remadeIdentities = new RemadeIdentities(catalog);
-    places = new Places(output, open, doubts.lockers);
+    open = new OpenTransactions(doubts);
     raceRules = new RaceRules(doubts, mender);
+    places = new Places(output, open, doubts.lockers, raceRules);
+    lateCauses = new LateCauses(doubts);
+    trackers =
+        List.of(
+            doubts,
+            doubts.lockers,
+            places,
+            lateCauses,
+            doubledKeys,
+            deferredCode,
+            existenceChecks,
+            new StalePlans(doubts.sessions),
+            new OldDefinitions(),
+            new RemadeIdentities(catalog),
+            new SerializationFailures(),
+            recordedXids,
+            horizons);
   }
 
   /** Takes the next snapshot in the order, after all commits that it sees. */
-  public void observe(Snapshot snapshot) {
+  void observe(Snapshot snapshot) {
     deferrals.releaseAll();
-    places.observe(snapshot);
-    lateCauses.observe(snapshot);
-    stalePlans.observe(snapshot);
-    oldDefinitions.observe(snapshot);
-    remadeIdentities.observe(snapshot);
-    serializationFailures.observe(snapshot);
-    recordedXids.observe(snapshot);
-    horizons.observe(snapshot);
+    for (Tracker tracker : trackers) {
+      tracker.observe(snapshot);
+    }
   }
 
-  public void begin(Action action) {
+  void connect(PendingStep step) {
+    doubts.sessions.connect(step.client);
+    output.add(step);
+  }
+
+  void prepare(CapturedSession client, Exchange record) {
+    deferrals.releaseOf(client);
+    var step =
+        new PendingStep(client, null, record.start, new Directions(Directions.Action.PREPARE));
+    step.statement = record.statement;
+    step.directions.describeAs(record);
+    output.add(step);
+  }
+
+  /** A session's end frees its advisory locks. */
+  void disconnect(PendingStep step) {
+    CapturedSession client = step.client;
+    deferrals.releaseOf(client);
+    List<Touch> locks =
+        client.totals.advisoryLocks ? List.of(Footprint.advisoryLocks()) : List.of();
+    output.add(step.touch(locks));
+    release(new TransactionDraft(client).freeze(), locks, locks, false);
+    doubts.advisoryLocks.left(client, open::onceEnded);
+    doubts.sessions.disconnect(client);
+  }
+
+  void begin(Action action) {
     deferrals.releaseOf(action.transaction.client);
     CapturedTransaction transaction = action.transaction;
-    List<Touch> heldBefore = action.failed() ? transaction.held() : List.of();
-    advance(transaction);
-    horizons.begin(action, output.next());
-    doubts.lockers.note(action);
-    action.schemaChangesBefore = schemaChanges;
-    stalePlans.begin(action);
+    List<Touch> heldBefore = action.failed() ? transaction.stamping.held() : List.of();
+    advance(action);
+    noteBegun(action);
     StepOutput.Place start = output.reserve(transaction.client);
     running.add(action, start);
     places.begin(action, start);
@@ -128,7 +158,7 @@ public final class Stamper {
     }
     // A failure may stop before a locked row in production, and meet that row first in a replay,
     // where rows lie in another order.
-    action.waited = action.failed() && !action.needsOneRow() && isLockedByOthers(action);
+    action.stamping.waited = action.failed() && !action.needsOneRow() && isLockedByOthers(action);
     if (freesLocks(action)) {
       List<Touch> freed = freed(action);
       release(transaction, freed, action.failed() ? heldBefore : freed, false);
@@ -136,44 +166,47 @@ public final class Stamper {
   }
 
   /** Takes a failure at its gateway's time for it, which may be too early. */
-  public void mayHaveEnded(Action failure) {
+  void mayHaveEnded(Action failure) {
     running.mayHaveEnded(failure);
-    failure.endedUnderLock = isLockedByOthers(failure);
-    if (!failure.hasTry(true) || !failure.hasTry(false)) {
+    failure.stamping.endedUnderLock = isLockedByOthers(failure);
+    if (!failure.stamping.hasTry(true) || !failure.stamping.hasTry(false)) {
       output.add(attempt(failure, Directions.Action.TRY));
     }
   }
 
-  public void end(Action action) {
+  void end(Action action) {
+    assert !action.stamping.ended : "a statement ends once";
     deferrals.releaseBefore(action);
     boolean waitedAfterBind = running.waitedAfterBind(action);
     StepOutput.Place start = running.remove(action);
     Footprint footprint = action.footprint;
     Placement placement = places.end(action);
     doubledKeys.follow(action);
-    boolean early = action.endedUnderLock && isLockedByOthers(action);
-    action.skippedItsWork = existenceChecks.skippedBesideACommit(action);
-    action.transaction.block |= action.skippedItsWork;
+    boolean early = action.stamping.endedUnderLock && isLockedByOthers(action);
+    action.stamping.skippedItsWork = existenceChecks.skippedBesideACommit(action);
+    action.transaction.stamping.block |= action.stamping.skippedItsWork;
     if (action.isForced()) {
       start.fill(forced(action));
     } else if (placement != null) {
       place(placement);
-    } else if (early || (action.mayBeTried() && action.wasDisturbed())) {
+    } else if (early || (action.mayBeTried() && action.stamping.wasDisturbed())) {
       endTries(action, start, early);
     } else if (waitedAfterBind) {
       PendingStep last = run(action, false, null);
       start.fill(PlacedSteps.bindAhead(action, last));
       output.add(last);
     } else if (!action.tooLate
-        && (action.waited || action.makesWayForFailure() || footprint.effects.isExclusive())) {
-      action.transaction.block |= action.takesSnapshot();
-      PendingStep step = run(action, action.overtaken, null);
+        && (action.stamping.waited
+            || action.stamping.makesWayForFailure()
+            || footprint.effects.isExclusive())) {
+      action.transaction.stamping.block |= action.takesSnapshot();
+      PendingStep step = run(action, action.stamping.overtaken, null);
       start.fill(action.takesSnapshot() ? opening(action, idle(action)) : null);
       StepOutput.Place place = output.reserve(action.transaction.client);
-      onceJudged(action, step, () -> place.fill(step));
+      onceJudged(action, step, place, step);
     } else {
-      PendingStep step = opening(action, run(action, action.raced, null));
-      onceJudged(action, step, () -> start.fill(step));
+      PendingStep step = opening(action, run(action, action.stamping.raced, null));
+      onceJudged(action, step, start, step);
     }
   }
 
@@ -183,73 +216,58 @@ public final class Stamper {
     StepOutput.Place place = steps.lastPlace(output);
     PendingStep last = run(action, placement.raced || steps.runsPastItsSnapshot(), placement);
     steps.fillEarlier(placement.fitsAtStart() ? opening(action, last) : last);
-    placement.onceSettled(
-        () -> {
-          raceRules.settle(last, placement);
-          place.fill(last);
-        });
+    placement.endWith(last, place, raceRules);
   }
 
-  /** Runs {@code release} once no later commit can put the step in doubt. */
-  private void onceJudged(Action action, PendingStep step, Runnable release) {
+  /** Fills a place of a statement once no later commit can put its last step in doubt. */
+  private void onceJudged(
+      Action action, PendingStep last, StepOutput.Place place, PendingStep filling) {
     boolean maintains = action.verb == Verb.MAINTENANCE;
-    if (maintains && action.schemaChangesBefore != schemaChanges) {
-      doubtMaintenance(action, step);
-      release.run();
+    if (maintains && existenceChecks.schemaChangedSince(action)) {
+      lateCauses.doubt(last, Doubt.MET_SCHEMA_CHANGE);
+      place.fill(filling);
     } else if (maintains) {
-      Runnable doubt = () -> doubtMaintenance(action, step);
-      lateCauses.watch(step.client, action.latestEnd, PendingStep.SCHEMA_CELLS, doubt, release);
+      lateCauses.watch(
+          new LateCauses.Early(last, Doubt.MET_SCHEMA_CHANGE, action.latestEnd, place, filling),
+          PendingStep.SCHEMA_CELLS);
     } else if (action.isRepeatedFailure()
-        && !action.surelyEnded
-        && step.check == Request.Check.EXACT) {
-      Runnable doubt = () -> doubts.judge(step, EnumSet.of(Doubt.RACED), action.call.statement);
-      lateCauses.watch(step.client, action.latestEnd, action.footprint.uses, doubt, release);
+        && !action.stamping.surelyEnded
+        && last.check == Request.Check.EXACT) {
+      lateCauses.watch(
+          new LateCauses.Early(last, Doubt.RACED, action.latestEnd, place, filling),
+          action.footprint.uses);
     } else {
-      release.run();
-    }
-  }
-
-  /**
-   * It looks its tables up at its start, and skips those that are gone when their turn comes. It
-   * changes no row, so nothing else is in doubt, as long as an error leaves its transaction whole.
-   */
-  private void doubtMaintenance(Action action, PendingStep step) {
-    doubts.judge(step, EnumSet.of(Doubt.MET_SCHEMA_CHANGE), action.call.statement);
-    if (action.transaction.block) {
-      step.directions.flags.add(Directions.Flag.UNDONE);
+      place.fill(filling);
     }
   }
 
   /** Takes a write for {@link #runAndCommit} where it began. */
-  public void postpone(Action write) {
+  void postpone(Action write) {
     places.queues.postpone(write);
   }
 
   /** An autocommit write that holds a lock on all it read can run where it committed. */
-  public void runAndCommit(Action action) {
+  void runAndCommit(Action action) {
     deferrals.releaseBefore(action);
-    advance(action.transaction);
-    horizons.begin(action, output.next());
-    doubts.lockers.note(action);
-    action.schemaChangesBefore = schemaChanges;
+    advance(action);
+    noteBegun(action);
     places.end(action);
     places.beforeEnd(action.transaction);
     output.add(
         run(action, false, null)
             .touch(action.footprint.actual.reads)
-            .touch(action.transaction.held()));
+            .touch(action.transaction.stamping.held()));
     close(action.transaction);
   }
 
-  public void apply(BypassWrites.Applied bypass) {
-    CapturedTransaction transaction = bypass.transaction();
+  void apply(CapturedTransaction transaction, List<byte[]> steps) {
     Action write = transaction.actions.getFirst();
     deferrals.releaseBefore(write);
-    advance(transaction);
+    advance(write);
     recordedXids.noteApplied(transaction.xid);
     doubts.followBypass(write);
     places.beforeEnd(transaction);
-    for (byte[] edits : bypass.steps()) {
+    for (byte[] edits : steps) {
       var directions = new Directions(Directions.Action.APPLY);
       directions.edits = edits;
       output.add(
@@ -260,15 +278,16 @@ public final class Stamper {
     close(transaction);
   }
 
-  public void close(CapturedTransaction transaction) {
+  void close(CapturedTransaction transaction) {
     deferrals.releaseOf(transaction.client);
     CapturedTransaction prepared = phases.resolvedBy(transaction);
     if (transaction.prepares != null) {
-      transaction.firstPlace = transaction.started == 0 ? output.next() : transaction.firstPlace;
+      transaction.stamping.firstPlace =
+          transaction.stamping.started == 0 ? output.next() : transaction.stamping.firstPlace;
       output.add(phases.prepare(ending(transaction), transaction, transaction.prepares));
     } else if (prepared != null) {
       PendingStep second = phases.resolve(transaction);
-      if (prepared.doubtful) {
+      if (prepared.stamping.doubtful) {
         doubts.judge(second, EnumSet.of(Doubt.LOST_OBJECT), second.statement);
       }
       close(prepared, second);
@@ -278,15 +297,10 @@ public final class Stamper {
   }
 
   private void close(CapturedTransaction transaction, @Nullable PendingStep secondPhase) {
-    doubledKeys.closed(transaction);
-    serializationFailures.closed(transaction);
-    if (transaction.committed) {
-      schemaChanges += transaction.mayDrop ? 1 : 0;
-      lateCauses.committed(transaction);
-      stalePlans.committed(transaction);
-      oldDefinitions.committed(transaction);
-      remadeIdentities.committed(transaction);
-      existenceChecks.committed(transaction, schemaChanges);
+    assert transaction.stamping.started == transaction.actions.size()
+        : "a transaction ends after its statements";
+    for (Tracker tracker : trackers) {
+      tracker.closed(transaction);
     }
     if (transaction.committed
         && transaction.xid != 0
@@ -298,7 +312,7 @@ public final class Stamper {
     }
   }
 
-  private void closeNow(CapturedTransaction transaction, @Nullable PendingStep secondPhase) {
+  void closeNow(CapturedTransaction transaction, @Nullable PendingStep secondPhase) {
     open.remove(transaction);
     places.beforeEnd(transaction);
     places.queues.closed(transaction);
@@ -306,46 +320,36 @@ public final class Stamper {
       horizons.await(transaction.client, output.next(), transaction.latestEnd);
       doubts.causeTaints.closing(transaction);
     }
-    List<Touch> held = transaction.held();
+    List<Touch> held = transaction.stamping.held();
     if (secondPhase != null) {
       output.add(secondPhase.touch(held));
-    } else if (transaction.block || transaction.endCounts) {
-      PendingStep step = ending(transaction).touch(held).touch(transaction.checked);
+    } else if (transaction.stamping.block || transaction.endCounts) {
+      PendingStep step = ending(transaction).touch(held).touch(transaction.stamping.checked);
       StepOutput.Place place = output.reserve(transaction.client);
       if (transaction.failedDeferredCheck() && step.check == Request.Check.EXACT) {
         lateCauses.watch(
-            step.client,
-            transaction.latestEnd,
-            Watchlist.allColumns(transaction.deferred),
-            () -> doubts.judge(step, EnumSet.of(Doubt.DEFERRED), step.statement),
-            () -> place.fill(step));
+            new LateCauses.Early(step, Doubt.DEFERRED, transaction.latestEnd, place, step),
+            Watchlist.allColumns(transaction.deferred));
       } else {
         place.fill(step);
       }
     }
     release(transaction, held, transaction.doomed ? List.of() : held, transaction.committed);
-    deferredCode.closed(transaction);
-    recordedXids.account(transaction);
-    doubts.closed(transaction, open::onceEnded);
-  }
-
-  /** Lets statements that are running know of locks freed by a session's end. */
-  public void freedAtExit(CapturedSession client, List<Touch> locks) {
-    release(new CapturedTransaction(client), locks, locks, false);
-    doubts.advisoryLocks.left(client, open::onceEnded);
+    for (Tracker tracker : trackers) {
+      tracker.released(transaction);
+    }
+    doubts.settle(transaction, open::onceEnded);
   }
 
   /** Drops the statements that had not ended when the capture did, and rolls back what is open. */
-  public void finish(long time) {
+  void finish(long time) {
     deferrals.releaseAll();
     lateCauses.releaseBefore(Long.MAX_VALUE);
     places.queues.finish();
     running.forEach(
         (action, start) -> {
-          if (action.placement != null) {
-            new PlacedSteps(action.placement).abandon();
-          }
-          action.transaction.block = true;
+          places.abandon(action);
+          action.transaction.stamping.block = true;
           boolean unanswered = action.verb.isProbed() && action.call.is(Exchange.Flag.ABANDONED);
           boolean fails = action.failed() && !action.tooLate && !unanswered;
           start.fill(fails ? forced(action) : opening(action, idle(action)));
@@ -363,19 +367,28 @@ public final class Stamper {
         new PendingStep(
             transaction.client, transaction, time, new Directions(Directions.Action.ROLL_BACK));
     step.statement = Statement.ROLLBACK;
-    step.closes = transaction.opened && !transaction.closed;
+    step.closes = transaction.stamping.opened && !transaction.stamping.closed;
     step.kind = step.closes ? Request.Kind.ROLLBACK : Request.Kind.AUXILIARY;
-    output.add(step.touch(transaction.held()));
+    output.add(step.touch(transaction.stamping.held()));
   }
 
-  private void advance(CapturedTransaction transaction) {
-    if (transaction.started == 0) {
-      transaction.firstPlace = output.next();
-      doubledKeys.opened(transaction);
-      deferredCode.opened(transaction);
-      serializationFailures.opened(transaction);
+  private void advance(Action action) {
+    CapturedTransaction transaction = action.transaction;
+    assert transaction.actions.get(transaction.stamping.started) == action
+        : "a transaction's statements begin in their order";
+    if (transaction.stamping.started == 0) {
+      transaction.stamping.firstPlace = output.next();
+      for (Tracker tracker : trackers) {
+        tracker.opened(transaction);
+      }
     }
     open.advance(transaction);
+  }
+
+  private void noteBegun(Action action) {
+    for (Tracker tracker : trackers) {
+      tracker.began(action, output.next());
+    }
   }
 
   private boolean isLockedByOthers(Action action) {
@@ -394,7 +407,7 @@ public final class Stamper {
 
   private static List<Touch> freed(Action action) {
     boolean all = action.failed() || action.verb == Verb.ROLLBACK_TO;
-    return all ? action.transaction.held() : action.locks();
+    return all ? action.transaction.stamping.held() : action.locks();
   }
 
   private void release(
@@ -406,30 +419,31 @@ public final class Stamper {
   }
 
   private void endTries(Action action, StepOutput.Place start, boolean early) {
-    action.transaction.block = true;
+    action.transaction.stamping.block = true;
     PendingStep first = action.lostOneRow() ? idle(action) : attempt(action, Directions.Action.TRY);
     if (action.failed()) {
       first.directions.rollBackTo = action.savepoint;
     }
     PendingStep last = counted(action, attempt(action, Directions.Action.LAST_TRY));
     Set<Doubt> reasons = doubtsAbout(action);
-    if (early || action.metDoubledKey || !action.lostOneRow()) {
+    if (early || action.stamping.metDoubledKey || !action.lostOneRow()) {
       reasons.add(Doubt.RACED);
     }
     doubts.judge(last, reasons, action.call.statement);
     doubts.relateToRaces(last, action, Directions.Race.NONE);
     doubts.followBeyondRows(action, reasons);
-    if (!mend(last, action, reasons) && !action.leavesRowsAlone()) {
+    if (!mend(last, action, reasons) && !action.stamping.leavesRowsAlone()) {
       StepStamps.mayKeepAnything(action);
       doubts.spread(action, reasons);
     }
     opening(action, first);
-    onceJudged(action, last, () -> start.fill(first));
+    onceJudged(action, last, start, first);
     output.add(last);
   }
 
   private PendingStep attempt(Action action, Directions.Action how) {
-    return StepStamps.mayMeetAnything(action.step(how), action).touch(action.footprint.releases);
+    return StepStamps.mayMeetAnything(PendingStep.of(action, how), action)
+        .touch(action.footprint.releases);
   }
 
   private PendingStep idle(Action action) {
@@ -441,11 +455,11 @@ public final class Stamper {
   }
 
   private PendingStep forced(Action action) {
-    CapturedSession client = action.transaction.client;
-    client.currentValues.follow(action.footprint, false);
-    client.locksInDoubt |=
+    SessionDoubts session = doubts.sessions.of(action);
+    session.currentValues.follow(action.footprint, false);
+    session.locksInDoubt |=
         !action.tooLate && new SessionResidue(action.footprint).mayChangeLocksHalfway();
-    PendingStep step = counted(action, action.step(Directions.Action.FAIL));
+    PendingStep step = counted(action, PendingStep.of(action, Directions.Action.FAIL));
     step.check = Request.Check.INTERRUPTED;
     return opening(action, step);
   }
@@ -462,8 +476,8 @@ public final class Stamper {
     }
     boolean undone =
         !reasons.isEmpty()
-            && ((action.leavesRowsAlone() && action.transaction.block)
-                || (action.contained && action.bindsItsSnapshot));
+            && ((action.stamping.leavesRowsAlone() && action.transaction.stamping.block)
+                || (action.stamping.contained && action.bindsItsSnapshot));
     // No probe may follow a LOCK, so the time of its grant is unknown. The graph keeps the order.
     boolean omitted = action.verb == Verb.LOCK && !action.failed();
     Directions.Action how =
@@ -471,8 +485,8 @@ public final class Stamper {
             ? Directions.Action.NOTHING
             : undone ? Directions.Action.LAST_TRY : Directions.Action.RUN;
     PendingStep step =
-        counted(action, action.step(action.isSkipped() ? Directions.Action.SKIP : how));
-    if (action.skippedItsWork) {
+        counted(action, PendingStep.of(action, action.isSkipped() ? Directions.Action.SKIP : how));
+    if (action.stamping.skippedItsWork) {
       step.directions.flags.add(Directions.Flag.NEVER_STAYS);
     }
     if (step.kind != Request.Kind.AUXILIARY) {
@@ -485,14 +499,17 @@ public final class Stamper {
     if (runsDeferredCode && deferredCode.isInDoubt(action.transaction)) {
       step.directions.excuses.addAll(Difference.OF_MESSAGES);
     }
-    if (action.recomputed && reasons.isEmpty()) {
+    if (action.stamping.recomputed && reasons.isEmpty()) {
       step.directions.excuses.addAll(Difference.OF_MESSAGES);
       doubts.count(Doubt.RECOMPUTED, action.call.statement);
     }
     doubts.relateToRaces(step, action, race);
     doubts.followBeyondRows(action, reasons);
-    action.transaction.cursors.follow(
-        action, !reasons.isEmpty() || step.directions.race != Directions.Race.NONE);
+    doubts
+        .sessions
+        .of(action)
+        .cursors
+        .follow(action, !reasons.isEmpty() || step.directions.race != Directions.Race.NONE);
     boolean putRight = mend(step, action, reasons) || undone;
     if (!putRight) {
       doubts.spread(action, reasons);
@@ -504,12 +521,12 @@ public final class Stamper {
         && action.mayBeTried()
         && !action.failed()) {
       step.directions.flags.add(
-          action.transaction.block ? Directions.Flag.UNDONE : Directions.Flag.LONE_READ);
+          action.transaction.stamping.block ? Directions.Flag.UNDONE : Directions.Flag.LONE_READ);
     }
     if (step.directions.action == Directions.Action.RUN
         && step.check == Request.Check.UNDECIDABLE
-        && action.transaction.block
-        && (action.onlyUsesItsSession() || action.mayBeLeftOut())) {
+        && action.transaction.stamping.block
+        && (action.onlyUsesItsSession() || action.stamping.mayBeLeftOut())) {
       step.directions.flags.add(Directions.Flag.UNDONE);
     }
     if (footprint.mayMeetBadRow() && !action.mayBeTried()) {
@@ -518,12 +535,13 @@ public final class Stamper {
     if (!reasons.isEmpty() && footprint.mayMeetBadRow() && !Doubts.upsets(action, reasons)) {
       step.directions.flags.add(Directions.Flag.ALONE_IN_DOUBT);
     }
-    boolean races = race != Directions.Race.NONE || (action.contained && placement == null);
+    boolean races =
+        race != Directions.Race.NONE || (action.stamping.contained && placement == null);
     stamps.run(
         step,
         action,
         races || StepStamps.mayDeviate(step, action, reasons),
-        putRight || action.contained);
+        putRight || action.stamping.contained);
     return step;
   }
 
@@ -533,31 +551,13 @@ public final class Stamper {
 
   private Set<Doubt> doubtsAbout(Action action) {
     Set<Doubt> reasons = doubts.of(action);
-    // Looking up a name that is a value takes no lock, so its object may be gone by the end.
-    if (reasons.contains(Doubt.SERVER_STATE) && action.schemaChangesBefore != schemaChanges) {
-      reasons.add(Doubt.MET_SCHEMA_CHANGE);
+    for (Tracker tracker : trackers) {
+      tracker.addDoubts(action, reasons);
     }
-    if (action.recomputed && action.footprint.recomputesEffects()) {
+    if (action.stamping.recomputed && action.footprint.recomputesEffects()) {
       reasons.add(Doubt.RECOMPUTED);
     }
-    if (action.skippedItsWork
-        || stalePlans.mayHaveRun(action)
-        || serializationFailures.mayHaveMetOne(action)) {
-      reasons.add(Doubt.RACED);
-    }
-    if (oldDefinitions.mayHaveMet(
-        action,
-        !(action.waited
-            || action.overtaken
-            || action.behindFailure
-            || action.transaction.runsAtItsCommit))) {
-      reasons.add(Doubt.REDEFINED);
-    }
-    if (remadeIdentities.mayMiss(action) || existenceChecks.mayHaveSkipped(action)) {
-      Collections.addAll(reasons, Doubt.REDEFINED, Doubt.SCHEMA_CHANGE);
-      action.transaction.doubtful = true;
-    }
-    if (deadlockTimeouts.follow(action)
+    if (deadlockTimeouts.follow(action, doubts.sessions.of(action))
         && action.footprint.effects.catchesDeadlocks()
         && (isLockedByOthers(action) || doubts.lockers.mayMeetUnseen(action))) {
       reasons.add(Doubt.SKIPS_LOCKED);
@@ -597,7 +597,7 @@ public final class Stamper {
             && (outcome.sqlState().matches("(?!42P0[35]|42710)(2[0-3]|42|44|P0).*")
                 || NoticeDigest.isByCode(outcome));
     Directions.Action how =
-        !transaction.block
+        !transaction.stamping.block
             ? Directions.Action.NOTHING
             : transaction.committed
                 ? Directions.Action.COMMIT
@@ -624,7 +624,7 @@ public final class Stamper {
     } else if (transaction.failedDeferredCheck()
         && (deferredCodeRaced(transaction) || transaction.wroteManyRows())) {
       doubts.judge(step, EnumSet.of(Doubt.DEFERRED), step.statement);
-    } else if (commit && transaction.doubtful) {
+    } else if (commit && transaction.stamping.doubtful) {
       doubts.judge(step, EnumSet.of(Doubt.INHERITED), step.statement);
     } else if (transaction.committed && deferredCodeRaced(transaction)) {
       doubts.noteRaceAtCommit(transaction, step, Directions.Race.UNSEEN);
@@ -634,9 +634,9 @@ public final class Stamper {
         && open.isLockedByOthers(transaction, transaction.deferred)) {
       // Nothing shows for sure that its checks did not need those locks.
       doubts.noteRaceAtCommit(transaction, step, Directions.Race.SHOWN);
-    } else if (transaction.races() != 0) {
+    } else if (transaction.stamping.races() != 0) {
       step.directions.race = Directions.Race.AFTER;
-      step.directions.races = transaction.races();
+      step.directions.races = transaction.stamping.races();
     }
     return step;
   }

@@ -12,7 +12,7 @@ import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
+import reprise.postgres.order.output.PendingStep;
 
 /**
  * Gives steps their touches. A statement that will do what it did in production has just what it
@@ -34,8 +34,8 @@ final class StepStamps {
     if (action.tooLate) {
       return;
     }
-    if (!action.queueLocks.isEmpty()) {
-      step.touch(action.queueLocks);
+    if (!action.stamping.queueLocks.isEmpty()) {
+      step.touch(action.stamping.queueLocks);
     }
     Footprint footprint = action.footprint;
     boolean freesLocks = action.loose || footprint.effects.mayLockTables();
@@ -51,8 +51,8 @@ final class StepStamps {
         mayKeepAnything(action);
       }
     }
-    if (action.transaction.races() != 0) {
-      followRaces(step, footprint, action.transaction.races());
+    if (action.transaction.stamping.races() != 0) {
+      followRaces(step, footprint, action.transaction.stamping.races());
     }
   }
 
@@ -69,9 +69,9 @@ final class StepStamps {
       more.addAll(action.mayLock());
     }
     if (!more.isEmpty()) {
-      transaction.mayAlsoHold(more);
+      transaction.stamping.mayAlsoHold(more);
     }
-    transaction.checked = transaction.deferred;
+    transaction.stamping.checked = transaction.deferred;
   }
 
   /** Takes the step once its mending is in it, which may show that only values are in doubt. */

@@ -13,7 +13,7 @@ import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.CapturedTransaction;
-import reprise.postgres.order.model.PendingStep;
+import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.raw.TwoPhaseCommits;
 
 /**
@@ -38,7 +38,7 @@ public final class TwoPhaseSteps {
     // The capture has one request for both steps of an orphan.
     ending.kind = pair.isOrphan() ? Request.Kind.AUXILIARY : Request.Kind.WRITE;
     ending.closes = !pair.adjacent();
-    return phase(ending, PREPARE, slot).touch(transaction.checked);
+    return phase(ending, PREPARE, slot).touch(transaction.stamping.checked);
   }
 
   /** Null if it was prepared ahead of the capture, and is no part of it. */
@@ -51,9 +51,8 @@ public final class TwoPhaseSteps {
     TwoPhaseCommits.Pair pair = Objects.requireNonNull(second.resolves);
     Held held = Objects.requireNonNull(prepared.remove(pair));
     free.addLast(held.slot);
-    second.firstPlace = held.transaction.firstPlace;
-    second.xid = pair.xid();
-    second.committed = pair.commits();
+    second.stamping.firstPlace = held.transaction.stamping.firstPlace;
+    second.stamping.resolved = true;
     var step =
         new PendingStep(
             second.client,

@@ -1,0 +1,113 @@
+package reprise.postgres.order.bypass;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.order.model.Tracker;
+import reprise.postgres.raw.Snapshot;
+
+/**
+ * Finds the first step that can have seen a transaction's commit. A step's <em>horizon</em> is the
+ * {@code xmax} of any snapshot from after it had ended: it saw no commit of that ID or a higher
+ * one. Its place alone would not do, since a statement may sit where it began.
+ */
+public final class VisibilityHorizons implements Tracker {
+  private static final int MAX_BUCKETS = 1 << 20;
+
+  /** A session's steps that no snapshot is known to follow, and by when they had ended. */
+  private record Pending(long firstPlace, long latestEnd) {}
+
+  /** For each bucket of horizons, the ID of the first request with such a one or a later one. */
+  public record Firsts(long base, long idsInABucket, long[] requests) {
+    /** The first request that can depend on this transaction ID or a higher one. */
+    public long after(long xid) {
+      return requests[Math.clamp((xid + 1 - base) / idsInABucket, 0, requests.length - 1)];
+    }
+  }
+
+  private final long base;
+  private final long idsInABucket;
+
+  /** The first place of a step with each horizon. */
+  private final long[] firstPlaces;
+
+  private final Map<CapturedSession, Pending> pending = new HashMap<>();
+  private Snapshot latest;
+  private long sweptAt;
+
+  public VisibilityHorizons(Snapshot first, Snapshot last) {
+    latest = first;
+    base = first.lowestUnseen();
+    idsInABucket = (last.xmax() - base) / MAX_BUCKETS + 1;
+    firstPlaces = new long[(int) ((last.xmax() - base) / idsInABucket) + 1];
+    Arrays.fill(firstPlaces, Long.MAX_VALUE);
+  }
+
+  @Override
+  public void observe(Snapshot snapshot) {
+    latest = snapshot;
+    long taken = snapshot.clock() - PROBE_MICROS;
+    if (taken - sweptAt > PROBE_MICROS) {
+      sweptAt = taken;
+      pending.entrySet().stream()
+          .filter(it -> it.getValue().latestEnd < taken)
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::settle);
+    }
+  }
+
+  @Override
+  public void began(Action action, long place) {
+    CapturedSession client = action.transaction.client;
+    if (action.call.before != null) {
+      settle(client);
+    }
+    if (action.footprint.values.areFromLastRows()) {
+      note(place, Long.MAX_VALUE);
+    } else if (action.call.after != null) {
+      note(place, action.call.after.xmax());
+    } else {
+      await(client, place, action.latestEnd);
+    }
+  }
+
+  /** Takes a step that no probe follows. {@code latestEnd} is by the server's clock. */
+  public void await(CapturedSession client, long place, long latestEnd) {
+    pending.merge(
+        client,
+        new Pending(place, latestEnd),
+        (old, next) -> new Pending(old.firstPlace, Math.max(old.latestEnd, next.latestEnd)));
+  }
+
+  /** What it has found so far. {@code idOfPlace} must keep the places' order. */
+  public Firsts firsts(LongUnaryOperator idOfPlace) {
+    long place =
+        pending.values().stream().mapToLong(Pending::firstPlace).min().orElse(Long.MAX_VALUE);
+    var ids = new long[firstPlaces.length];
+    for (int i = ids.length - 1; i >= 0; i--) {
+      place = Math.min(place, firstPlaces[i]);
+      ids[i] = idOfPlace.applyAsLong(place);
+    }
+    return new Firsts(base, idsInABucket, ids);
+  }
+
+  private void settle(CapturedSession client) {
+    Pending steps = pending.remove(client);
+    if (steps != null) {
+      note(steps.firstPlace, latest.xmax());
+    }
+  }
+
+  private void note(long place, long horizon) {
+    int bucket = bucket(horizon);
+    firstPlaces[bucket] = Math.min(firstPlaces[bucket], place);
+  }
+
+  private int bucket(long horizon) {
+    return Math.clamp((horizon - base) / idsInABucket, 0, firstPlaces.length - 1);
+  }
+}

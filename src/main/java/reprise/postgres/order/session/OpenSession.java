@@ -1,0 +1,52 @@
+package reprise.postgres.order.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import reprise.postgres.analysis.actual.ReturnedRows;
+import reprise.postgres.analysis.catalog.SessionRoutines;
+import reprise.postgres.analysis.footprint.SearchPath;
+import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.SessionState;
+import reprise.postgres.sql.text.AccessMode;
+import reprise.postgres.sql.text.PreparedTexts;
+
+/** What assembly remembers of a session from one transaction to the next. */
+final class OpenSession {
+  private static final String PATH = "search_path";
+
+  final CapturedSession client;
+  final PreparedTexts prepared;
+  final Origins origins;
+  final SearchPath searchPath;
+  final ClockLag lag;
+  final ReturnedRows returnedRows = new ReturnedRows();
+  final SessionRoutines routines = new SessionRoutines();
+
+  /** The records of the transaction that has not ended yet. */
+  final List<Exchange> pending = new ArrayList<>();
+
+  /** False while it has had only transactions that {@link EarlyTransactions} drops. */
+  boolean arrived;
+
+  /** Whether one of those has changed a setting. */
+  boolean droppedSetting;
+
+  /** That of its latest whole transaction. */
+  long lastEnd;
+
+  /** What AND CHAIN has handed on to its next transaction. */
+  AccessMode chainedMode = AccessMode.DEFAULT;
+
+  OpenSession(long id, SessionState state, long captureStart) {
+    client = new CapturedSession(id, state);
+    lag = new ClockLag(captureStart);
+    prepared = new PreparedTexts(state.prepared());
+    origins = new Origins(prepared);
+    searchPath =
+        new SearchPath(
+            state.hidden()
+                ? ""
+                : state.settings().getOrDefault(PATH, state.startup().getOrDefault(PATH, "")));
+  }
+}

@@ -1,0 +1,69 @@
+package reprise.postgres.order.stream;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import reprise.postgres.raw.Exchange;
+
+class LongTransactionReaderTest {
+  private static final int BLOCK = 20;
+  private static final int RECORDS = 2000;
+
+  @Test
+  void theHorizonKeepsUpAndNoTransactionComesAfterIt() {
+    IntStream.range(0, 200).forEach(seed -> check(new Random(seed)));
+  }
+
+  private static void check(Random random) {
+    Map<Exchange, Long> began = new HashMap<>();
+    List<Exchange> stream = stream(random, began);
+    List<List<Exchange>> blocks = stream.stream().gather(Gatherers.windowFixed(BLOCK)).toList();
+    var lookahead =
+        new LongTransactionReader(
+            blocks.stream().map(CompletableFuture::completedFuture).iterator());
+    var given = new ArrayList<Exchange>();
+    long horizon = 0;
+    for (List<Exchange> block : blocks) {
+      LongTransactionReader.Stretch stretch = lookahead.rearrange(block);
+      for (Exchange record : stretch.records()) {
+        if (record.type == Exchange.Type.STATEMENT) {
+          assertThat(began.get(record)).isGreaterThanOrEqualTo(horizon);
+          given.add(record);
+        }
+      }
+      horizon = Math.max(horizon, stretch.horizon());
+      assertThat(horizon).isGreaterThanOrEqualTo(block.getLast().start - 4 * BLOCK);
+    }
+    assertThat(given.stream().collect(groupingBy(record -> record.session)))
+        .isEqualTo(stream.stream().collect(groupingBy(record -> record.session)));
+  }
+
+  /** Sessions with higher numbers act more rarely, and some never end their last transaction. */
+  private static List<Exchange> stream(Random random, Map<Exchange, Long> began) {
+    var stream = new ArrayList<Exchange>();
+    var open = new HashMap<Long, Long>();
+    for (long time = 1; time <= RECORDS; time++) {
+      var record =
+          new Exchange(Exchange.Type.STATEMENT, Long.numberOfTrailingZeros(random.nextLong()));
+      record.start = time;
+      open.putIfAbsent(record.session, time);
+      began.put(record, open.get(record.session));
+      record.horizon = open.values().stream().min(Long::compare).orElseThrow();
+      if (random.nextInt(3) > 0) {
+        record.set(Exchange.Flag.COMMITS, true);
+        open.remove(record.session);
+      }
+      stream.add(record);
+    }
+    return stream;
+  }
+}
