@@ -1,7 +1,6 @@
 package reprise.postgres.order.doubt;
 
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Objects;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
@@ -9,7 +8,7 @@ import reprise.postgres.order.model.CapturedTransaction;
 
 /** The {@link SessionDoubts} of each session that is connected at this point of the order. */
 public final class ConnectedSessions {
-  private final Map<CapturedSession, SessionDoubts> all = new IdentityHashMap<>();
+  private final IdentityHashMap<CapturedSession, SessionDoubts> all = new IdentityHashMap<>();
 
   public void connect(CapturedSession client) {
     SessionDoubts earlier = all.put(client, new SessionDoubts(client.state));

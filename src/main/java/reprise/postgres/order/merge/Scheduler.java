@@ -2,7 +2,6 @@ package reprise.postgres.order.merge;
 
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
@@ -25,7 +24,7 @@ final class Scheduler {
 
   private final Timeline timeline;
   private final Snapshot first;
-  private final Map<CapturedSession, Timeline.Line> lines = new IdentityHashMap<>();
+  private final IdentityHashMap<CapturedSession, Timeline.Line> lines = new IdentityHashMap<>();
 
   Scheduler(Timeline timeline, Snapshot first) {
     this.timeline = timeline;

@@ -3,7 +3,6 @@ package reprise.postgres.order.output;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -78,7 +77,7 @@ public final class StepOutput {
   private final List<Listener> listeners;
   private final StepBatches batches;
   private final LongArrayList emptyPlaces = new LongArrayList();
-  private final Map<CapturedSession, Place> lastUnsettled = new IdentityHashMap<>();
+  private final IdentityHashMap<CapturedSession, Place> lastUnsettled = new IdentityHashMap<>();
   private long count;
 
   public StepOutput(

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ import reprise.postgres.raw.Snapshot;
 final class Places implements Tracker {
   final Queues queues;
   private final StepOutput output;
-  private final Map<Action, Placement> running = new IdentityHashMap<>();
+  private final IdentityHashMap<Action, Placement> running = new IdentityHashMap<>();
 
   /** Most end before any commit, and are never put on the watchlists. */
   private final SequencedSet<Placement> unwatched = new LinkedHashSet<>();

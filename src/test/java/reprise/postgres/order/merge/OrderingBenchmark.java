@@ -26,8 +26,8 @@ import reprise.model.Request;
 import reprise.postgres.capture.lifecycle.OrderingInput;
 import reprise.postgres.capture.lifecycle.Production;
 import reprise.postgres.connection.OffLoop;
-import reprise.runtime.Progress;
 import reprise.postgres.connection.WorkQueue;
+import reprise.runtime.Progress;
 import reprise.vault.TappedVault;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
@@ -118,11 +118,13 @@ public final class OrderingBenchmark {
     noteSerialThreads();
     if (HEAP_EVERY > 0 && ++batches % HEAP_EVERY == 0) {
       System.gc();
-      heaps.append(" " + (ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20));
+      heaps.append(
+          " " + (ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20));
     }
     backlog.add(
         earlier ->
-            CompletableFuture.allOf(earlier, CompletableFuture.runAsync(() -> encode(batch.get()))));
+            CompletableFuture.allOf(
+                earlier, CompletableFuture.runAsync(() -> encode(batch.get()))));
   }
 
   private void encode(List<Request> batch) {
