@@ -135,7 +135,8 @@ public final class OrderingInput {
   public Duration window(OffLoop loop) {
     Vault vault = vault(loop);
     long first = Beginning.read(loop, vault, FOLDER).moment().snapshot().clock();
-    long last = End.read(loop, vault, FOLDER).moment().snapshot().clock();
+    long last =
+        EndState.CODEC.decode(loop.require(vault, FOLDER, End.KEY)).moment().snapshot().clock();
     return Duration.of(last - first, ChronoUnit.MICROS);
   }
 
