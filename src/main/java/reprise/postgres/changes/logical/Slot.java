@@ -91,6 +91,7 @@ public final class Slot {
   /** When it last read and heard from the server. */
   private volatile long readAt = System.nanoTime() - FOR_A_REPLY.toNanos();
 
+  private final SettledPosition settled = new SettledPosition();
   private @Nullable SlotGuard guard;
   private String whyLost = GONE;
   private long triedFrom = -1;
@@ -370,6 +371,9 @@ public final class Slot {
       throw new Forfeit("the slot's guard has ended");
     }
     requireSafety(server);
+    long logged = stream.bookmarked;
+    long position = settled.advance(logged, server.database().column(SettledPosition.COMMITTING));
+    own.env().execute(() -> stream.release(position));
     spared = server.spare().isPresent();
     readAt = System.nanoTime();
   }

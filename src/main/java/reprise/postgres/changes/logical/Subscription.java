@@ -52,6 +52,10 @@ final class Subscription implements Wire.Handler {
   /** Every commit before this LSN has come. */
   private long reached;
 
+  /** Every commit before this LSN is on the recorders, under a bookmark. */
+  volatile long bookmarked;
+
+  private long released;
   private long goal = Long.MAX_VALUE;
 
   /** The slot is a copy of {@code spare}, unless that is empty. */
@@ -185,7 +189,7 @@ final class Subscription implements Wire.Handler {
       } else {
         parts.cutAt(reached);
       }
-      parts.bookmark().ifPresent(it -> whenStored(it, this::release));
+      parts.bookmark().ifPresent(it -> whenStored(it, stored -> bookmarked = stored.position()));
       confirm();
       suspectFinder.report();
       env.schedule(TICK, this::tick);
@@ -204,27 +208,28 @@ final class Subscription implements Wire.Handler {
         env);
   }
 
-  /** Lets the slot, and so its spare, move up to a stored bookmark. */
-  private void release(Bookmark stored) {
-    if (!complete && !ended.isDone()) {
-      report(stored.position());
+  /** Lets the slot, and so its spare, move up to a bookmark that is a {@link SettledPosition}. */
+  void release(long position) {
+    if (position > released && !complete && !ended.isDone()) {
+      released = position;
+      report(position, position);
       confirm();
     }
   }
 
   /**
    * A server that shuts down waits until all is flushed, or else written if the last report names
-   * nothing as flushed. So it does not wait for the recorders.
+   * nothing as flushed. So it does not wait for the recorders. Such a report confirms no commit.
    */
   private void confirm() {
-    report(0);
+    report(reached, 0);
   }
 
-  private void report(long flushed) {
+  private void report(long written, long flushed) {
     byte[] status =
         new ByteWriter()
             .int8('r')
-            .int64(reached)
+            .int64(written)
             .int64(flushed)
             .int64(flushed)
             .int64(0)

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -248,6 +249,50 @@ class SlotIT {
     configure("SET " + setting);
     assertThat(slot.sealed.join().lost()).contains(why);
     assertThat(slot(Duration.ofSeconds(5)).begun.join()).contains(why);
+  }
+
+  /** A reload may make the reader a standby just before any of its reports. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theReaderReportsNoCommitThatStillWaitsForAStandby(boolean inAnotherDatabase) {
+    Slot slot = begin();
+    configure("SET synchronous_standby_names = 'absent'");
+    String waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    try (var payer = new Database(inAnotherDatabase ? url.withDatabase("template1") : url)) {
+      payer.execute("SET synchronous_commit = on");
+      awaitUntil(
+          "commits wait for the standby",
+          () -> payer.text("SHOW synchronous_standby_names").equals("absent"));
+      var paid = new CompletableFuture<Done>();
+      var over = new AtomicBoolean();
+      // Commits begin to wait only once the checkpointer has the setting too.
+      Thread.startVirtualThread(
+          () -> {
+            while (!over.get()) {
+              payer.execute("SELECT pg_logical_emit_message(true, 'payment', '')");
+            }
+            paid.complete(Done.DONE);
+          });
+      awaitUntil("a commit waits", () -> !admin.rows(waiting).isEmpty());
+      long end = admin.number("SELECT pg_current_wal_flush_lsn() - '0/0'");
+      over.set(true);
+      // Each round lets the reader store a later bookmark, and look at the server.
+      for (int round = 0; round < 3; round++) {
+        long next =
+            admin.number(
+                "SELECT pg_logical_emit_message(true, 'round', set_config('synchronous_commit', 'local', true)) - '0/0'");
+        awaitUntil(
+            "the reader has stored it",
+            () -> Bookmark.latest(loop, vault, folder).position() >= next);
+      }
+      assertThat(admin.number("SELECT max(confirmed_flush_lsn) - '0/0' FROM pg_replication_slots"))
+          .isLessThan(end);
+      admin.execute("SELECT pg_cancel_backend(pid) FROM (" + waiting + ") AS waiter");
+      paid.join();
+    }
+    awaitBookmark();
+    configure("RESET synchronous_standby_names");
+    seal(slot);
   }
 
   @Test
