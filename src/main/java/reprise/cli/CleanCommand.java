@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import reprise.host.deploy.UsedServers;
 import reprise.model.Failure;
 import reprise.postgres.replay.database.OldRestores;
 import reprise.replay.coordinator.TestGateways;
@@ -12,8 +13,8 @@ import reprise.run.Reservation;
 @Command(
     name = "clean",
     description =
-        "Drop the databases that were restored on the test and control servers, apart from the"
-            + " current test database and adopted clones.")
+        "Drop the databases that were restored on the test and control servers, former ones too,"
+            + " apart from the current test database and adopted clones.")
 final class CleanCommand extends ClusterCommand {
   @Override
   CompletableFuture<Reply> run(Context context) {
@@ -32,7 +33,7 @@ final class CleanCommand extends ClusterCommand {
                                     context
                                         .env()
                                         .offload(
-                                            () -> OldRestores.clean(context.cluster(), captures)))))
+                                            () -> OldRestores.clean(context.cluster(), captures, new UsedServers(clusterFolder().forWriting().load()))))))
         .thenApply(
             swept ->
                 new Reply(

@@ -17,6 +17,7 @@ import reprise.host.deploy.Deployment;
 import reprise.host.deploy.Layout;
 import reprise.host.deploy.NodeProcesses;
 import reprise.host.deploy.PostgresUrl;
+import reprise.host.deploy.UsedServers;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
@@ -127,12 +128,16 @@ final class UpCommand extends BaseCommand {
       if (changesServer) {
         TestServerChange.requireNoReplay(folder.load());
       }
+      if (changesServer) {
+        new UsedServers(folder.load()).note();
+      }
       layout.applyTo(folder);
       newTests.forEach(folder::setOtherTestServer);
       if (newControl != null) {
         folder.setControlServer(newControl);
       }
       Deployment deployment = folder.load();
+      new UsedServers(deployment).note();
       List<Node> leftAlone = leftAlone(deployment);
       TestServerChange.stopOutdatedGateways(deployment, changesServer);
       if (grows) {

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
+import reprise.host.deploy.UsedServers;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.PreparedTransactions;
@@ -36,10 +37,10 @@ public final class OldRestores {
    * Drops all of the cluster's but the test database and these captures' clones. A cluster of
    * stores has none.
    */
-  public static Swept clean(Cluster cluster, List<Manifest> captures) {
+  public static Swept clean(Cluster cluster, List<Manifest> captures, UsedServers used) {
     var old = new OldRestores();
     var restored = new Restored(cluster);
-    // The control's URL may lead to the test server.
+    // The control's URL, or a former one, may lead to the test server.
     var current = new ArrayList<String>();
     if (cluster.postgresUrls().containsKey(Node.Side.TEST)) {
       old.clean(
@@ -62,10 +63,32 @@ public final class OldRestores {
                             .filter(it -> !current.contains(it))
                             .toList()));
     List.copyOf(old.answering)
-        .forEach(url -> old.clean(url, server -> Restored.onSeats(server, cluster)));
+        .forEach(url -> old.clean(url, server -> restored.onSeats(server)));
     var templates = new Templates(cluster);
     List.copyOf(old.answering)
         .forEach(url -> old.clean(url, server -> templates.dispensable(server, captures)));
+    var emptied = new ArrayList<String>();
+    for (String former : used.former()) {
+      ServerUrl url = ServerUrl.parse(former);
+      try (var server = new Database(url)) {
+        if (!old.answering.contains(ServerUrl.of(cluster, Node.Side.TEST))) {
+          throw Failure.failed("it may be the test server, which does not answer");
+        }
+        List<String> restores = new ArrayList<>(restored.ofCluster(server));
+        restores.removeAll(current);
+        int left = old.swept.left.size();
+        old.drop(server, restores);
+        old.drop(server, templates.dispensable(server, captures));
+        if (old.swept.left.size() == left && templates.dispensable(server, List.of()).isEmpty()) {
+          emptied.add(former);
+        }
+      } catch (Failure failure) {
+        old.swept.left.add(
+            "any copies on the former server %s (%s). If that is gone, delete its line in %s"
+                .formatted(url, Failure.describe(failure), used.file()));
+      }
+    }
+    used.forget(emptied);
     return old.swept;
   }
 

@@ -6,7 +6,10 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.NewDatabase;
@@ -27,12 +30,17 @@ public final class Restored {
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_SSS").withZone(ZoneOffset.UTC);
 
+  /** A regular expression for the part of a mark that numbers a test database. */
+  private static final String ANY_DATABASE = "([0-9]+_)?";
+
+  private final Cluster cluster;
   private final String mark;
 
   /** Keeps the cluster's test databases apart, since they may share a server. */
   private final String number;
 
   public Restored(Cluster cluster) {
+    this.cluster = cluster;
     number =
         (cluster.testDatabase() == 1 ? "" : cluster.testDatabase() + "_")
             + (cluster.seat() == 0 ? "" : "s" + cluster.seat() + "_");
@@ -51,11 +59,36 @@ public final class Restored {
   }
 
   /** Those that any of the cluster's slices have left on seats. */
-  static List<String> onSeats(Database server, Cluster cluster) {
+  List<String> onSeats(Database server) {
+    return numbered(server, ANY_DATABASE + "s[0-9]+_");
+  }
+
+  /** Those of all the cluster's test databases and seats. */
+  List<String> ofCluster(Database server) {
+    return numbered(server, ANY_DATABASE + "(s[0-9]+_)?");
+  }
+
+  /**
+   * What an earlier sliced run has left, unless this is a seat itself. A run uses either seats or
+   * none. Only the scratch seats of other test databases, which come after the usual ones, may be
+   * in use.
+   */
+  private List<String> deserted(Database server) {
+    String seats =
+        IntStream.rangeClosed(1, Cluster.MOST_SEATS)
+            .flatMap(seat -> IntStream.of(seat, seat + Cluster.MOST_SEATS + 1))
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining("|"));
+    return cluster.seat() > 0
+        ? List.of()
+        : numbered(server, "(%ss(%s)_|%ss[0-9]+_)".formatted(ANY_DATABASE, seats, number));
+  }
+
+  private List<String> numbered(Database server, String pattern) {
     return server.column(
         "SELECT datname FROM pg_database WHERE datname ~ '^reprise_.*_[0-9]{8}_[0-9]{6}_[0-9]{3}$'"
             + " AND shobj_description(oid, 'pg_database') ~ ?",
-        "^Restored by Reprise cluster ([0-9]+_)?s[0-9]+_" + cluster.id() + " ");
+        "^Restored by Reprise cluster " + pattern + cluster.id() + " ");
   }
 
   /** The newest comes first. */
@@ -68,9 +101,12 @@ public final class Restored {
     return all(server).stream().skip(newest(server).isPresent() ? 1 : 0).toList();
   }
 
-  /** The older ones that a replay restored for itself. */
+  /** The older ones that a replay restored for itself, and those of slices. */
   public List<String> spent(Database server) {
-    return older(server).stream().filter(commented(server, mark, SPENT)::contains).toList();
+    return Stream.concat(
+            older(server).stream().filter(commented(server, mark, SPENT)::contains),
+            deserted(server).stream())
+        .toList();
   }
 
   private List<String> commented(Database server, String start, String ending) {
