@@ -1,5 +1,5 @@
 # A routine takes a type of information_schema. Its clone is adopted, and then upgraded. CONTROL=1 upgrades it first. Right: `consistent`.
-# Cause: adopt's outline names a routine by its arguments' OIDs, and an upgrade gives those types others.
+# An upgrade gives those types other OIDs.
 . "$CASES_LIB"; . "${CASES_LIB%/*}/_clones.sh"
 archiving_servers
 setup -c "CREATE FUNCTION quoted(information_schema.sql_identifier) RETURNS text LANGUAGE sql AS 'SELECT quote_ident(\$1)'"

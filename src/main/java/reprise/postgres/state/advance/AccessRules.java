@@ -50,13 +50,9 @@ public final class AccessRules {
 
   private AccessRules() {}
 
-  /** In the form that adopted clones keep. */
-  static Set<String> of(Database database) {
-    return of(database, "proargtypes");
-  }
-
-  /** Each begins with its object's name. */
-  private static Set<String> of(Database database, String arguments) {
+  /** Each begins with its object's name. Clones that earlier releases adopted name no types. */
+  static Set<String> of(Database database, boolean namesTypes) {
+    String arguments = namesTypes ? TYPE_NAMES : "proargtypes";
     return database.rows(ACCESS.replace("{arguments}", arguments)).stream()
         .map(row -> row.getFirst() + " " + ReprintedDefinitions.essence(row.getLast()))
         .collect(Collectors.toCollection(TreeSet::new));
@@ -65,7 +61,7 @@ public final class AccessRules {
   /** A hash for each name, since a rule may have a password. */
   public static Map<String, String> hashesOf(Database database) {
     var hashes = new TreeMap<String, String>();
-    of(database, TYPE_NAMES)
+    of(database, true)
         .forEach(it -> hashes.merge(it.split("[ (]", 2)[0], it, String::concat));
     hashes.replaceAll((_, all) -> Templates.hash(all));
     return hashes;

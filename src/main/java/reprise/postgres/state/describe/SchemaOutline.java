@@ -14,18 +14,25 @@ import reprise.postgres.connection.Database;
  * @param objects by their names in words, what even pg_upgrade keeps of them
  * @param versions what else shows a change to them, as long as there has been no pg_upgrade
  * @param others as {@link #othersOf} gives them. Captures before format 9 have null.
+ * @param namesTypes true, or null where an earlier release gave all types by their OIDs
  */
 public record SchemaOutline(
     Map<String, String> objects,
     Map<String, String> versions,
-    @Nullable Map<String, String> others) {
+    @Nullable Map<String, String> others,
+    @Nullable Boolean namesTypes) {
+  /** initdb gives out the OIDs in this range, as for information_schema, anew in each version. */
+  private static final String LASTING_TYPE =
+      "CASE WHEN atttypid::int8 BETWEEN 10000 AND 16383 THEN (SELECT typname::text FROM pg_type"
+          + " WHERE oid = atttypid) ELSE atttypid::text END";
+
   public static SchemaOutline of(Database database) {
-    return of(database, "", othersOf(database));
+    return of(database, othersOf(database), true);
   }
 
   /** A copy's, in the form of this one. */
   public SchemaOutline ofCopy(Database copy) {
-    return others == null ? of(copy, ", atthasdef", null) : of(copy);
+    return of(copy, others == null ? null : othersOf(copy), namesTypes);
   }
 
   /** By their names in words, a hash of all that is neither a routine nor a part of a relation. */
@@ -34,15 +41,15 @@ public record SchemaOutline(
   }
 
   private static SchemaOutline of(
-      Database database, String moreOfColumns, @Nullable Map<String, String> others) {
+      Database database, @Nullable Map<String, String> others, @Nullable Boolean namesTypes) {
     Map<String, String> objects =
         database.pairs(
-            Database.script(SchemaOutline.class, "outline.sql").replace("{more}", moreOfColumns));
+            Database.script(SchemaOutline.class, "outline.sql").replace("{type}", namesTypes == null ? "atttypid" : LASTING_TYPE).replace("{more}", others == null ? ", atthasdef" : ""));
     var versions = new TreeMap<>(CatalogVersions.of(database).objects());
     versions.keySet().retainAll(objects.keySet());
     // The first aspect also changes with a TRUNCATE.
     versions.replaceAll((_, aspects) -> aspects.substring(aspects.indexOf(' ') + 1));
-    return new SchemaOutline(objects, versions, others);
+    return new SchemaOutline(objects, versions, others, namesTypes);
   }
 
   /** The objects that differ, or that only one has. */

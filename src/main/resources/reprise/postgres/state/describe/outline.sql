@@ -10,7 +10,7 @@ WITH spaces AS (
 SELECT format('the %s %s', CASE relkind WHEN 'S' THEN 'sequence' ELSE 'table' END, name),
   to_hex(hashtextextended(concat_ws(' ', oid, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
     CASE relkind WHEN 'm' THEN relfilenode END,
-    ARRAY(SELECT (attname, atttypid, atttypmod, attnotnull{more}) FROM pg_attribute
+    ARRAY(SELECT (attname, {type}, atttypmod, attnotnull{more}) FROM pg_attribute
       WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'p') ORDER BY attnum),
     ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid ORDER BY 1),
     ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1),
