@@ -1,11 +1,12 @@
 @import java.util.List
 @import java.util.Objects
 @import reprise.report.*
-@param Comparison comparison
+@param JudgedComparison judged
+!{Comparison comparison = judged.comparison();}
 @template.page(title = "Reprise: " + comparison.b().run() + " against " + comparison.a().run(), body = @`
-<header class="${Words.lower(comparison.verdict(0))}">
-  <h1>${switch (comparison.verdict(0)) { case REGRESSIONS -> "slower"; case CONSISTENT -> "no slower"; default -> "inconclusive"; }}</h1>
-  <p>Run <b>${comparison.b().title()}</b> (B) against run <b>${comparison.a().title()}</b> (A): ${comparison.headline()}</p>
+<header class="${Words.lower(judged.verdict())}">
+  <h1>${judged.heading()}</h1>
+  <p>Run <b>${comparison.b().title()}</b> (B) against run <b>${comparison.a().title()}</b> (A): ${comparison.headline()} ${judged.allowance()}</p>
 </header>
 @if(!comparison.changes().isEmpty())
   <table class="figures">

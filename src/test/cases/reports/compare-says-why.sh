@@ -30,15 +30,17 @@ change -c 'DROP INDEX north.by_tag, north.by_depot'; expect consistent --label a
 pg "$NEW/pg_ctl" -s -D "$W/test" -m fast stop; rm -r "$W/test"
 
 has() { jq -e "$1" "$W/compare.json" >/dev/null || fail "it lacks $1 in: $(jq -c .slower "$W/compare.json")"; }
-r compare before after --json >"$W/compare.json"
+r compare before after --json >"$W/printed.json"
+page=$(jq -r .report "$W/printed.json"); cp "${page%.html}.json" "$W/compare.json"
+jq -e '.slower | any(.plan_changed)' "$W/printed.json" >/dev/null && ! grep -q sesame "$W/printed.json" || fail "the printed JSON has a value, or no changed plan"
 read='.slower[] | select(.statement | test("tag ="))' write='.slower[] | select(.statement | test("UPDATE"))'
 has "$read"' | .request > 0 and (.parameters[0] | test("sesame")) and .plan_changed'
 has "$read"' | (.plan_a | test("Bitmap Index Scan using by_tag")) and (.plan_b | test("Seq Scan") and test("sesame") and test("id <> "))'
 has "$read"' | .server.b.counters.buffers > 10 * .server.a.counters.buffers and .server.a.counters.server_micros > 0'
 has "$write"' | .plan_changed and (.plan_a | test("by_depot") and test("generic")) and .server.b.counters.wal_bytes > 0'
 
-page=$(jq -r .report "$W/compare.json")
 r compare before after | tee "$W/compare.txt"
+! grep -q sesame "$W/compare.txt" || fail "a pipe gets a value"
 grep -qE '^  \* .*Bitmap.*\| Seq Scan' "$W/compare.txt" && ! grep -q $'\e' "$W/compare.txt" || fail "the text does not have the plans side by side"
 browse() { HOME=$W chromium --headless --no-sandbox --disable-gpu --disable-background-networking --host-resolver-rules='MAP * ~NOTFOUND' --dump-dom "file://$1" >"$W/dom" 2>"$W/browser.log"; }
 browse "$page"

@@ -33,7 +33,12 @@ final class CleanCommand extends ClusterCommand {
                                     context
                                         .env()
                                         .offload(
-                                            () -> OldRestores.clean(context.cluster(), captures, new UsedServers(clusterFolder().forWriting().load()))))))
+                                            () ->
+                                                OldRestores.clean(
+                                                    context.cluster(),
+                                                    captures,
+                                                    new UsedServers(
+                                                        clusterFolder().forWriting().load()))))))
         .thenApply(
             swept ->
                 new Reply(

@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -11,11 +13,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.model.Failure;
 import reprise.model.Json;
+import reprise.report.JudgedComparison;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
 import reprise.run.AcceptFile;
 import reprise.run.DriverQueries;
 import reprise.run.Runs;
+import reprise.run.StatementName;
 import reprise.runtime.Futures;
 import reprise.store.backend.request.Context;
 import reprise.vault.Vaults;
@@ -57,6 +61,27 @@ final class ReportCommands {
               run ->
                   Futures.all(
                       Stream.of(run.split(",", -1)).map(it -> named(context, it)).toList()));
+    }
+
+    /**
+     * Answers for a command that gates a build. Its files have the values, and its output has them
+     * only on a terminal, since any other often ends in a build log.
+     *
+     * @param make takes whether to show values
+     */
+    <T> CompletableFuture<Reply> gate(
+        Function<Boolean, CompletableFuture<T>> make,
+        Function<T, CompletableFuture<Path>> write,
+        ToIntFunction<T> exitCode,
+        Function<T, String> text) {
+      CompletableFuture<T> whole = make.apply(!noValues);
+      CompletableFuture<T> shown = noValues || Output.isTerminal() ? whole : make.apply(false);
+      return whole
+          .thenCompose(write)
+          .thenCombine(
+              shown,
+              (html, it) ->
+                  reply(exitCode.applyAsInt(it), new Reports.Written<>(it, html, text.apply(it))));
     }
 
     static Reply reply(int exitCode, Reports.Written<?> written) {
@@ -123,22 +148,23 @@ final class ReportCommands {
     @Override
     CompletableFuture<Reply> run(Context context) {
       return named(context, run)
-          .thenCompose(name -> write(context, name))
-          .thenApply(
-              written ->
-                  reply(acceptFile == null ? 0 : written.content().verdict().exitCode, written));
+          .thenCompose(
+              name ->
+                  acceptFile == null
+                      ? reports(context)
+                          .write(name, !noValues, context.progress())
+                          .thenApply(written -> reply(0, written))
+                      : judgeAgain(context, name, acceptFile));
     }
 
-    private CompletableFuture<Reports.Written<reprise.report.Report>> write(
-        Context context, String name) {
+    private CompletableFuture<Reply> judgeAgain(Context context, String name, Path file) {
       Reports reports = reports(context);
-      return acceptFile == null
-          ? reports.write(name, !noValues, context.progress())
-          : reports.write(
-              name,
-              Set.copyOf(DriverQueries.and(AcceptFile.read(acceptFile))),
-              !noValues,
-              context.progress());
+      Set<StatementName> accepted = Set.copyOf(DriverQueries.and(AcceptFile.read(file)));
+      return gate(
+          values -> reports.accepting(name, accepted, values, context.progress()),
+          report -> reports.write(report).thenApply(Reports.Written::html),
+          report -> report.verdict().exitCode,
+          report -> TerminalText.of(report, true).stripTrailing());
     }
   }
 
@@ -174,18 +200,21 @@ final class ReportCommands {
 
     @Override
     CompletableFuture<Reply> run(Context context) {
-      if (!(noise >= 0) || (threshold != null && !(threshold >= 0))) {
+      if (!(noise >= 0) || (threshold != null && !(threshold >= 0 && Double.isFinite(threshold)))) {
         throw Failure.badInput("--threshold and --noise take a percentage of 0 or more");
       }
+      Reports reports = reports(context);
       return Futures.all(List.of(allNamed(context, runA), allNamed(context, runB)))
           .thenCompose(
               sides ->
-                  reports(context).compare(sides.getFirst(), sides.getLast(), noise, !noValues))
-          .thenApply(
-              written ->
-                  reply(
-                      threshold == null ? 0 : written.content().verdict(threshold).exitCode,
-                      written));
+                  gate(
+                      values ->
+                          reports
+                              .compare(sides.getFirst(), sides.getLast(), noise, values)
+                              .thenApply(it -> new JudgedComparison(it, threshold)),
+                      reports::write,
+                      JudgedComparison::exitCode,
+                      JudgedComparison::text));
     }
   }
 }

@@ -74,6 +74,7 @@ record EndedRun(
         tally.errors(),
         undecidable.statements(),
         undecidable.untested,
+        decoder.onStore() ? List.of() : List.of(Report.LOGINS),
         undecidable.file(),
         closing.caveats().stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))

@@ -26,6 +26,7 @@ import reprise.run.Slice;
  * @param values false if parameters, literals, rows and error messages are left out
  * @param undecidableStatements in the order of their first requests
  * @param untested what a change may reach, and the run could not test
+ * @param notTested what no run on this back end can test, whatever has changed
  * @param undecidableList the path of the file that lists those for {@code --accept}, if any
  * @param missing what the capture lacks, if it was salvaged
  * @param path the critical path of the whole capture
@@ -65,12 +66,18 @@ public record Report(
     List<ErrorChange> errors,
     List<UndecidableStatement> undecidableStatements,
     List<Untested> untested,
+    List<String> notTested,
     @Nullable String undecidableList,
     List<Caveat> caveats,
     List<Gap> missing,
     Speed speed,
     PathMakeup path) {
   static final int VERSION = 1;
+
+  /** A replay's sessions log in from a test gateway, with the test URL's password. */
+  static final String LOGINS =
+      "the clients' own logins, with their passwords, certificates and rules in pg_hba.conf. Log in"
+          + " once as each client, from its own machine.";
 
   /** The mismatches of one statement shape. */
   public record Group(String statement, long count, long firstRequest, List<Mismatch> examples) {

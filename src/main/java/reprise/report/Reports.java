@@ -76,11 +76,15 @@ public final class Reports {
    * saved.
    */
   public CompletableFuture<Written<Report>> write(String run, boolean values, Progress progress) {
-    return write(ended(run), runs.accepted(run), values, progress);
+    return report(ended(run), runs.accepted(run), values, progress).thenCompose(this::write);
   }
 
-  /** The same, as if the run had accepted these statements. What is stored of it stays as it is. */
-  public CompletableFuture<Written<Report>> write(
+  public CompletableFuture<Written<Report>> write(Report report) {
+    return env.offload(() -> save(report));
+  }
+
+  /** A run's report as if it had accepted these statements. What is stored of it stays as it is. */
+  public CompletableFuture<Report> accepting(
       String run, Set<StatementName> accepted, boolean values, Progress progress) {
     CompletableFuture<EndedRun> judged =
         ended(run)
@@ -95,26 +99,25 @@ public final class Reports {
                                         ended.result(),
                                         ended.info().allowUndecidable(),
                                         covered))));
-    return write(judged, completedFuture(accepted), values, progress);
+    return report(judged, completedFuture(accepted), values, progress);
   }
 
-  private CompletableFuture<Written<Report>> write(
+  private CompletableFuture<Report> report(
       CompletableFuture<EndedRun> run,
       CompletableFuture<Set<StatementName>> accepted,
       boolean values,
       Progress progress) {
     return run.thenCompose(
-            ended ->
-                capture(ended.info())
-                    .thenCompose(
-                        capture ->
-                            decoder(values, ended.info(), capture)
-                                .thenCompose(
-                                    decoder ->
-                                        accepted.thenCompose(
-                                            names ->
-                                                report(ended, names, capture, decoder, progress)))))
-        .thenCompose(report -> env.offload(() -> save(report)));
+        ended ->
+            capture(ended.info())
+                .thenCompose(
+                    capture ->
+                        decoder(values, ended.info(), capture)
+                            .thenCompose(
+                                decoder ->
+                                    accepted.thenCompose(
+                                        names ->
+                                            report(ended, names, capture, decoder, progress)))));
   }
 
   private CompletableFuture<Decoder> decoder(boolean values, RunInfo info, Manifest capture) {
@@ -230,11 +233,11 @@ public final class Reports {
   }
 
   /**
-   * Writes the comparison of B against A beside B's report.
+   * Compares B against A.
    *
    * @param noisePercent the largest change of a whole run's latency that is put down to the machine
    */
-  public CompletableFuture<Written<Comparison>> compare(
+  public CompletableFuture<Comparison> compare(
       List<String> runsA, List<String> runsB, double noisePercent, boolean values) {
     var decoder = new Decoder(values);
     return Futures.all(List.of(ended(runsA), ended(runsB)))
@@ -254,8 +257,12 @@ public final class Reports {
                                       noisePercent,
                                       decoder)))
                   .thenCompose(it -> withCapture(it, both.get(1).getFirst().info(), decoder));
-            })
-        .thenCompose(comparison -> env.offload(() -> save(comparison)));
+            });
+  }
+
+  /** Writes it beside B's report, and gives the page's path. */
+  public CompletableFuture<Path> write(JudgedComparison judged) {
+    return env.offload(() -> save(judged));
   }
 
   /** A comparison needs no capture, and so goes without what that adds if it is gone. */
@@ -416,12 +423,13 @@ public final class Reports {
     return new Written<>(report, html, TerminalText.of(report, true).stripTrailing());
   }
 
-  private Written<Comparison> save(Comparison comparison) {
+  private Path save(JudgedComparison judged) {
+    Comparison comparison = judged.comparison();
     String name = "against-" + comparison.a().run();
     Path html = folder.resolve(comparison.b().run()).resolve(name + ".html");
-    PrivateFiles.write(html.resolveSibling(name + ".json"), json(comparison));
-    PrivateFiles.write(html, HtmlPage.render("comparison.jte", comparison));
-    return new Written<>(comparison, html, TerminalText.of(comparison).stripTrailing());
+    PrivateFiles.write(html.resolveSibling(name + ".json"), json(judged));
+    PrivateFiles.write(html, HtmlPage.render("comparison.jte", judged));
+    return html;
   }
 
   private static String json(Object value) {

@@ -64,6 +64,7 @@ public final class TerminalText {
     if (report.speed().limit().isWarning()) {
       line(out, "%s", report.speed().limit().sentence);
     }
+    report.notTested().forEach(it -> line(out, "Not tested: %s", it));
     line(out, "%s: %s", report.verdict(), report.headline());
     for (Reason reason : report.reasons(values)) {
       line(out, "  - %s", Words.visible(reason.what()));

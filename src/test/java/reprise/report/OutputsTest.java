@@ -337,7 +337,8 @@ class OutputsTest {
     var decoder = new Decoder(true);
     Comparison same = EndedRun.compare(List.of(timed(100)), List.of(timed(100)), 100, decoder);
     assertThat(same.verdict(0)).isEqualTo(RunResult.Verdict.CONSISTENT);
-    assertThat(HtmlPage.render("comparison.jte", same)).contains("no slower");
+    assertThat(HtmlPage.render("comparison.jte", new JudgedComparison(same, null)))
+        .contains("no slower");
     assertThat(EndedRun.compare(List.of(timed(100)), List.of(timed(140)), 100, decoder).verdict(10))
         .isEqualTo(RunResult.Verdict.INCONCLUSIVE);
     assertThat(EndedRun.compare(List.of(timed(100)), List.of(timed(180)), 100, decoder).verdict(10))
@@ -355,7 +356,10 @@ class OutputsTest {
             List.of(timed(20, 400, 8000)), List.of(timed(21, 410, 8100)), 100, new Decoder(true));
     assertThat(List.of(noisy.verdict(10), noisy.verdict(100_000)))
         .containsOnly(RunResult.Verdict.INCONCLUSIVE);
-    assertThat(List.of(TerminalText.of(noisy), HtmlPage.render("comparison.jte", noisy)))
+    assertThat(
+            List.of(
+                TerminalText.of(noisy),
+                HtmlPage.render("comparison.jte", new JudgedComparison(noisy, null))))
         .allSatisfy(
             output -> assertThat(output).contains("too noisy to judge", "20% in 3 statements"));
     assertThat(Json.MAPPER.writeValueAsString(noisy))

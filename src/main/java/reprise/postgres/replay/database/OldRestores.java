@@ -62,8 +62,7 @@ public final class OldRestores {
                         restored.all(server).stream()
                             .filter(it -> !current.contains(it))
                             .toList()));
-    List.copyOf(old.answering)
-        .forEach(url -> old.clean(url, server -> restored.onSeats(server)));
+    List.copyOf(old.answering).forEach(url -> old.clean(url, server -> restored.onSeats(server)));
     var templates = new Templates(cluster);
     List.copyOf(old.answering)
         .forEach(url -> old.clean(url, server -> templates.dispensable(server, captures)));

@@ -61,8 +61,7 @@ public final class AccessRules {
   /** A hash for each name, since a rule may have a password. */
   public static Map<String, String> hashesOf(Database database) {
     var hashes = new TreeMap<String, String>();
-    of(database, true)
-        .forEach(it -> hashes.merge(it.split("[ (]", 2)[0], it, String::concat));
+    of(database, true).forEach(it -> hashes.merge(it.split("[ (]", 2)[0], it, String::concat));
     hashes.replaceAll((_, all) -> Templates.hash(all));
     return hashes;
   }

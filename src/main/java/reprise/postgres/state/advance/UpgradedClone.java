@@ -16,7 +16,8 @@ record UpgradedClone(SchemaOutline outline, Catalog catalog, @Nullable Set<Strin
   /** The commands that keep them in the clone. */
   static String keeping(Database clone) {
     var now =
-        new UpgradedClone(SchemaOutline.of(clone), Catalog.read(clone), AccessRules.of(clone, true));
+        new UpgradedClone(
+            SchemaOutline.of(clone), Catalog.read(clone), AccessRules.of(clone, true));
     return """
     CREATE TABLE IF NOT EXISTS reprise.base_outline (definitions text);
     TRUNCATE reprise.base_outline; INSERT INTO reprise.base_outline VALUES (%s);
@@ -32,6 +33,7 @@ record UpgradedClone(SchemaOutline outline, Catalog catalog, @Nullable Set<Strin
     var kept = Json.MAPPER.readValue(clone.text("TABLE reprise.base_outline"), UpgradedClone.class);
     return !kept.outline.differences(kept.outline.ofCopy(clone), true).isEmpty()
         || ReprintedDefinitions.difference(kept.catalog, clone).isPresent()
-        || (kept.access != null && !kept.access.equals(AccessRules.of(clone, kept.outline.namesTypes() != null)));
+        || (kept.access != null
+            && !kept.access.equals(AccessRules.of(clone, kept.outline.namesTypes() != null)));
   }
 }

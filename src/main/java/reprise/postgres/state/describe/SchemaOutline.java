@@ -44,7 +44,9 @@ public record SchemaOutline(
       Database database, @Nullable Map<String, String> others, @Nullable Boolean namesTypes) {
     Map<String, String> objects =
         database.pairs(
-            Database.script(SchemaOutline.class, "outline.sql").replace("{type}", namesTypes == null ? "atttypid" : LASTING_TYPE).replace("{more}", others == null ? ", atthasdef" : ""));
+            Database.script(SchemaOutline.class, "outline.sql")
+                .replace("{type}", namesTypes == null ? "atttypid" : LASTING_TYPE)
+                .replace("{more}", others == null ? ", atthasdef" : ""));
     var versions = new TreeMap<>(CatalogVersions.of(database).objects());
     versions.keySet().retainAll(objects.keySet());
     // The first aspect also changes with a TRUNCATE.

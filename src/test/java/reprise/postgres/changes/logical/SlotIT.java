@@ -280,7 +280,8 @@ class SlotIT {
       for (int round = 0; round < 3; round++) {
         long next =
             admin.number(
-                "SELECT pg_logical_emit_message(true, 'round', set_config('synchronous_commit', 'local', true)) - '0/0'");
+                "SELECT pg_logical_emit_message(true, 'round', set_config('synchronous_commit',"
+                    + " 'local', true)) - '0/0'");
         awaitUntil(
             "the reader has stored it",
             () -> Bookmark.latest(loop, vault, folder).position() >= next);
