@@ -106,7 +106,7 @@ public final class OwnWrite {
 
   /** Whether a replay can tell the value from the marks in a list of given ones. */
   public static boolean canBeListed(String value) {
-    return !value.equals(UNUSED) && value.indexOf('\u001F') < 0;
+    return !value.equals(UNUSED) && !value.startsWith(UNUSED + "+") && value.indexOf('\u001F') < 0;
   }
 
   /**

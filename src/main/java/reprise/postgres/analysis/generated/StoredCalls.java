@@ -37,6 +37,7 @@ public final class StoredCalls {
   static final String NO_RELATION = "-";
   private static final String CALLS = "calls";
   private static final String CLOCK = "clock";
+  private static final int PAGE = 128;
 
   /** Lets the clock of the database's code run again. */
   public static final ExecutionValues.Given RUNNING_CLOCK =
@@ -116,6 +117,25 @@ public final class StoredCalls {
   /** Whether a step with these values needs {@link FreshCalls#withStandIns}. */
   public static boolean areAmong(List<ExecutionValues.Given> given) {
     return has(given, CALLS);
+  }
+
+  /** The same values, with those of the calls in pages as {@code reprise.stored} reads them. */
+  public static List<ExecutionValues.Given> inPages(List<ExecutionValues.Given> given) {
+    if (!areAmong(given)) {
+      return given;
+    }
+    var paged = new ArrayList<ExecutionValues.Given>();
+    for (ExecutionValues.Given it : given) {
+      if (!areAmong(List.of(it))) {
+        paged.add(it);
+        continue;
+      }
+      for (int from = 0; from < it.values().size(); from += PAGE) {
+        List<String> page = it.values().subList(from, Math.min(it.values().size(), from + PAGE));
+        paged.add(new ExecutionValues.Given(NO_RELATION, CALLS + from / PAGE, page));
+      }
+    }
+    return paged;
   }
 
   /** Whether a step with these values must be followed by {@link #RUNNING_CLOCK}. */

@@ -6,12 +6,17 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   WITH RECURSIVE filled (relation, col) AS (
     SELECT attrelid, attname FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
     UNION SELECT inhparent, col FROM filled JOIN pg_inherits ON inhrelid = relation
+  ), pages (page) AS (
+    SELECT 0 UNION ALL SELECT page + 1 FROM pages WHERE current_setting(reprise.slot('-', 'calls' || page::text), true) <> ''
   )
   SELECT jsonb_object_agg(slot, current_setting(slot, true)) FROM (
     SELECT reprise.slot(relation, col) FROM filled
     UNION SELECT reprise.slot(seqrelid, '') FROM pg_sequence
-    UNION SELECT reprise.slot('-', unnest('{calls, clock, object}'::text[]))
-    UNION SELECT 'reprise.now') AS slots (slot)
+    UNION SELECT reprise.slot('-', unnest('{clock, object}'::text[]))
+    UNION SELECT reprise.slot('-', 'calls' || page::text) FROM pages
+    UNION SELECT 'reprise.now') AS heads (head),
+    LATERAL (SELECT head UNION ALL SELECT head || '_' || depth::text
+      FROM generate_series(1, substring(current_setting(head, true), E'\x1e[+]([0-9]+)\\Z')::int) AS depth) AS slots (slot)
   WHERE current_setting(slot, true) <> ''
 $$;
 

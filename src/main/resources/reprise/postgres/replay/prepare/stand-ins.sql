@@ -57,14 +57,45 @@ LANGUAGE sql IMMUTABLE AS $$
     pg_catalog.textcat('_', pg_catalog.to_hex(pg_catalog.hashtextextended(col COLLATE pg_catalog."C", 0))))
 $$;
 
+-- Whether a list of given values is too long to copy for each of them, or is only the mark of where it goes on.
+CREATE OR REPLACE FUNCTION reprise.needs_page(given text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+  SELECT pg_catalog.octet_length(given) OPERATOR(pg_catalog.>) 1000 OR pg_catalog.starts_with(given, E'\x1e+')
+$$;
+
+-- The first few values of such a list. It is halved until it is short, so a value is copied log n times. The second halves
+-- wait on a stack of further settings, and each first half ends in chr(30), + and the depth at which the list goes on.
+CREATE OR REPLACE FUNCTION reprise.page(slot text, given text) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  items text[] := string_to_array(given, chr(31));
+  depth int;
+  half int;
+BEGIN
+  IF given ^@ E'\x1e+' THEN
+    items := string_to_array(current_setting(slot || '_' || substr(given, 3)), chr(31));
+  END IF;
+  depth := CASE WHEN items[cardinality(items)] ^@ E'\x1e+' THEN substr(items[cardinality(items)], 3)::int ELSE 0 END;
+  WHILE cardinality(items) > 20 LOOP
+    depth := depth + 1;
+    half := cardinality(items) / 2;
+    given := {setter}(slot || '_' || depth::text, array_to_string(items[half + 1:], chr(31)), true);
+    items := items[:half] || (E'\x1e+' || depth::text);
+  END LOOP;
+  RETURN array_to_string(items, chr(31));
+END $$;
+
 -- Takes the next of the values that were given, which are separated by chr(31). One that had no effect is chr(30).
 CREATE OR REPLACE FUNCTION reprise.take(relation regclass, col text) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
   slot text := reprise.slot(relation, col);
   given text := nullif(pg_catalog.current_setting(slot, true), '');
-  head text := pg_catalog.split_part(given, pg_catalog.chr(31), 1);
+  head text;
 BEGIN
+  IF reprise.needs_page(given) THEN
+    given := reprise.page(slot, given);
+  END IF;
+  head := pg_catalog.split_part(given, pg_catalog.chr(31), 1);
   given := {setter}(slot, coalesce(pg_catalog.substr(given, pg_catalog.length(head) + 2), ''), true);
   RETURN nullif(head, pg_catalog.chr(30));
 END $$;
@@ -80,11 +111,13 @@ BEGIN
   RETURN given;
 END $$;
 
--- Stands for the n-th of a statement's own calls that make up a value. See StoredCalls.java.
+-- Stands for the n-th of a statement's own calls that make up a value. A setting holds 128 of those. See StoredCalls.java.
 CREATE OR REPLACE FUNCTION reprise.stored(n int, fresh anyelement) RETURNS anyelement
 LANGUAGE plpgsql AS $$
 DECLARE
-  given text := pg_catalog.split_part(pg_catalog.current_setting(reprise.slot('-', 'calls')), pg_catalog.chr(31), n);
+  given text := pg_catalog.split_part(
+    pg_catalog.current_setting(reprise.slot('-', pg_catalog.textcat('calls', pg_catalog.int4div(pg_catalog.int4mi(n, 1), 128)::pg_catalog.text))),
+    pg_catalog.chr(31), pg_catalog.int4pl(pg_catalog.int4mod(pg_catalog.int4mi(n, 1), 128), 1));
 BEGIN
   IF given = pg_catalog.chr(30) THEN
     RETURN fresh;
@@ -126,8 +159,12 @@ LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
   slot pg_catalog.text := reprise.slot(seq, '');
   given pg_catalog.text := pg_catalog.current_setting(slot, true);
-  cut int := pg_catalog.strpos(given, pg_catalog.chr(31));
+  cut int;
 BEGIN
+  IF reprise.needs_page(given) THEN
+    given := reprise.page(slot, given);
+  END IF;
+  cut := pg_catalog.strpos(given, pg_catalog.chr(31));
   IF cut OPERATOR(pg_catalog.>) 0 AND pg_catalog.currval(seq) OPERATOR(pg_catalog.=) fresh THEN
     slot := pg_catalog.set_config(slot, pg_catalog.right(given, OPERATOR(pg_catalog.-) cut), true);
     RETURN pg_catalog.setval(seq, pg_catalog.split_part(given, pg_catalog.chr(31), 1)::bigint);
@@ -144,6 +181,7 @@ DECLARE
   value numeric;
   last numeric;
   step bigint;
+  listed int;
 BEGIN
   IF coalesce(current_setting('reprise.run', true), '') = '' OR given = '=' THEN
     RETURN fresh;
@@ -162,7 +200,13 @@ BEGIN
     PERFORM setval('reprise.extra_draw', seq::oid::bigint) FROM reprise.positions WHERE name = seq::text;
   END IF;
   IF value IS NOT NULL THEN
-    slot := set_config(slot, concat_ws(':', value + step, last), true);
+    -- The next values are listed, since reprise.redraw takes those faster.
+    listed := least(greatest(div(last - value, step) - 1, 0), 50);
+    given := concat_ws(':', value + (listed + 1) * step, last);
+    IF listed > 0 THEN
+      given := (SELECT string_agg((value + n * step)::text || chr(31), '' ORDER BY n) FROM generate_series(1, listed) AS n) || given;
+    END IF;
+    slot := set_config(slot, given, true);
     RETURN setval(seq, value::bigint);
   ELSIF current_setting('transaction_read_only')::boolean THEN
     -- The sequence is temporary, and the spare one may not be drawn from.
