@@ -12,6 +12,7 @@ Recording the names would keep both plans, but needs a field in every request.
 
 The first fix also prepared a statement again after any failed run of it, and so read its constants under a later `DateStyle`. An independent model-run test of the fix found that.
 
-**Cost.** Such a request's replayed latency includes a Parse, and its statement reaches a generic plan later. The gateway has one more map entry for each prepared text.
+**Cost.** Such a request's replayed latency included a Parse, and its statement never reached a generic plan. That was most of the cost of a pipelined insert, so the
+gateway now [numbers a text's statements](costly-steps.md#one-text-under-many-names), and a replay keeps one for each.
 
 **Tests.** `replay/tenants-share-a-replayed-statement`, `replay/failure-prepares-a-statement-again`.

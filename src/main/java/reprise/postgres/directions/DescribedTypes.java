@@ -20,4 +20,7 @@ public final class DescribedTypes {
 
   /** As {@link Exchange#versionColumns}. */
   public List<Integer> versionColumns = List.of();
+
+  /** As {@link Exchange#twin}. */
+  public int twin;
 }

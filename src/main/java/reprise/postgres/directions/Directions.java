@@ -241,7 +241,8 @@ public final class Directions {
           .with(
               RecordCodecs.listOf(RecordCodecs.NATURAL),
               d -> d.described.versionColumns,
-              (d, v) -> d.described.versionColumns = v);
+              (d, v) -> d.described.versionColumns = v)
+          .with(RecordCodecs.NATURAL, d -> d.described.twin, (d, v) -> d.described.twin = v);
 
   public Action action;
   public final DescribedTypes described = new DescribedTypes();
@@ -318,6 +319,7 @@ public final class Directions {
     described.modifiers = record.modifiers;
     described.parameters = record.describedParameters;
     described.keptParameters = record.keptParameters;
+    described.twin = record.twin;
   }
 
   /** If so, it has no messages, warnings or modifiers. */

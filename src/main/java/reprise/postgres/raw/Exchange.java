@@ -67,7 +67,8 @@ public final class Exchange {
               e -> e.versionColumns,
               (e, v) -> e.versionColumns = v)
           .with(RecordCodecs.NATURAL, e -> e.leadMillis, (e, v) -> e.leadMillis = v)
-          .with(RecordCodecs.NATURAL, e -> e.commitMillis, (e, v) -> e.commitMillis = v);
+          .with(RecordCodecs.NATURAL, e -> e.commitMillis, (e, v) -> e.commitMillis = v)
+          .with(RecordCodecs.NATURAL, e -> e.twin, (e, v) -> e.twin = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -107,7 +108,7 @@ public final class Exchange {
     /** Its transaction was rolled back with it. */
     ROLLS_BACK,
 
-    /** It is the first execution under that name, or its text has since run under another. */
+    /** It is the first execution under that name. Before format 13, also one after a twin's. */
     NEWLY_PREPARED,
     /** Its strings and arguments were left out, and it is never replayed. */
     BLANKED,
@@ -216,6 +217,9 @@ public final class Exchange {
 
   /** The same in every record of a named statement, which keeps them through schema changes. */
   public List<Integer> keptParameters = List.of();
+
+  /** Tells apart the named statements of one text that a session has at the same time. */
+  public int twin;
 
   /** The {@link PortalNames} in its result. */
   public List<String> portals = List.of();

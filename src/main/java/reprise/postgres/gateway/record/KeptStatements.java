@@ -1,6 +1,7 @@
 package reprise.postgres.gateway.record;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,8 @@ final class KeptStatements {
   /** Those that came while the pool was full. */
   private final List<String> excess = new ArrayList<>(0);
 
-  /** By its text, the named one that a replay has prepared last. */
-  private final Map<String, ParsedStatement> lastRun = new HashMap<>(0);
+  /** By text, the {@link ParsedStatement#twin} of each named one. */
+  private final Map<String, BitSet> twins = new HashMap<>(0);
 
   private boolean incomplete;
 
@@ -38,6 +39,11 @@ final class KeptStatements {
     ParsedStatement replaced = byName.put(name, statement);
     if (replaced != null) {
       release(replaced);
+    }
+    if (statement.named) {
+      BitSet taken = twins.computeIfAbsent(statement.sql.text(), _ -> new BitSet(1));
+      statement.twin = taken.nextClearBit(0);
+      taken.set(statement.twin);
     }
     if (statement.named || statement.sql.text().length() > UNPOOLED_CHARS) {
       statement.keepIn(pool);
@@ -65,22 +71,14 @@ final class KeptStatements {
 
   private void release(ParsedStatement statement) {
     if (statement.named) {
-      lastRun.remove(statement.sql.text(), statement);
+      twins.computeIfPresent(
+          statement.sql.text(),
+          (_, taken) -> {
+            taken.clear(statement.twin);
+            return taken.isEmpty() ? null : taken;
+          });
     }
     statement.release();
-  }
-
-  /** Notes a run of a named one. Returns whether it was also the last of its text to run. */
-  boolean runsAgain(ParsedStatement statement, boolean succeeded) {
-    String text = statement.sql.text();
-    ParsedStatement last = lastRun.get(text);
-    // A replay may leave a failed one out, and so keep the other's.
-    if (last != statement && statement.isKept() && (succeeded || last == null)) {
-      lastRun.put(text, statement);
-    } else if (last != statement) {
-      lastRun.remove(text);
-    }
-    return last == statement;
   }
 
   void removeNamed() {

@@ -750,10 +750,6 @@ public final class ProbedExecution {
         exchange,
         recorder.secrets.censor(shape, arguments, outcome),
         recorder.secrets.follow(shape, arguments, outcome));
-    // A replay keeps one statement for each text, and a client may have one for each search path.
-    if (prepared.named && !recorder.memory.runsAgain(prepared, !outcome.failed())) {
-      exchange.set(Exchange.Flag.NEWLY_PREPARED, true);
-    }
     if (prepared.named && !recorder.reported.timeReading().equals(prepared.timeReading)) {
       prepared.timeReading = null;
       exchange.set(Exchange.Flag.PARSED_UNDER_OTHER_TIMES, true);

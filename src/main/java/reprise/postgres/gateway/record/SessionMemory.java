@@ -225,11 +225,6 @@ public final class SessionMemory {
         });
   }
 
-  /** See {@link KeptStatements#runsAgain}. */
-  boolean runsAgain(ParsedStatement statement, boolean succeeded) {
-    return confirmed.runsAgain(statement, succeeded);
-  }
-
   public List<ParsedStatement> namedStatements() {
     return confirmed.named();
   }

@@ -147,6 +147,7 @@ public final class Transcript {
     exchange.columnNames = result.names();
     exchange.modifiers = result.modifiers();
     exchange.warnings = prepared.warnings;
+    exchange.twin = prepared.twin;
     exchange.keptParameters = prepared.keptParameters();
     exchange.set(Exchange.Flag.PREPARED_EARLIER, prepared.earlier);
     if (!outcome.failed() && !prepared.parametersRecorded) {

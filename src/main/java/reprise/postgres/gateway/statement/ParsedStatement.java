@@ -28,6 +28,9 @@ public final class ParsedStatement {
   /** Whether a capture has an execution of it. */
   public boolean recorded;
 
+  /** As {@link Exchange#twin}. */
+  public int twin;
+
   /** The result's columns, once the server has described them. */
   public @Nullable ResultDescription result;
 
@@ -70,10 +73,6 @@ public final class ParsedStatement {
     this.sql = sql;
     this.parameterTypes = parameterTypes;
     this.named = named;
-  }
-
-  public boolean isKept() {
-    return pool != null;
   }
 
   /** From now until its {@link #release}, its text and new descriptions are the pool's. */

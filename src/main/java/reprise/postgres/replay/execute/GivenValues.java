@@ -46,7 +46,12 @@ final class GivenValues {
   static void send(
       ReplayConnection link, Directions directions, String setter, Pipe.Listener listener) {
     link.givenClock = directions.inputs.now == 0 ? link.givenClock : directions.inputs.now;
-    send(link, directions.inputs.now, StoredCalls.inPages(directions.inputs.given), setter, listener);
+    send(
+        link,
+        directions.inputs.now,
+        StoredCalls.inPages(directions.inputs.given),
+        setter,
+        listener);
   }
 
   /** Follows the statement, and takes back what must not outlast it. */

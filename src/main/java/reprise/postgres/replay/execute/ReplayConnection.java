@@ -48,6 +48,9 @@ public final class ReplayConnection implements Wire.Handler {
     }
   }
 
+  /** {@code twin} is as in {@link reprise.postgres.raw.Exchange#twin}. */
+  private record Key(Sql sql, List<Integer> types, int twin) {}
+
   /** The server fails a statement whose columns change, so it is asked for them only once. */
   private record Named(String name, StatementDescription description) {
     Named(String name) {
@@ -83,7 +86,7 @@ public final class ReplayConnection implements Wire.Handler {
   private final Env env;
   private final Wire wire;
   private final Pipe pipe;
-  private final LinkedHashMap<Parsed, Named> prepared = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Key, Named> prepared = new LinkedHashMap<>(16, 0.75f, true);
   private final CompletableFuture<Done> closed = new CompletableFuture<>();
   private final ArrayDeque<RoundTrip> unanswered = new ArrayDeque<>();
   private String lastWords = "it closed the connection";
@@ -122,7 +125,8 @@ public final class ReplayConnection implements Wire.Handler {
   void send(Sql sql, List<String> arguments, Pipe.Listener listener) {
     var values = new ArrayList<byte @Nullable []>();
     arguments.forEach(argument -> values.add(argument.getBytes(UTF_8)));
-    String name = parse(sql, List.of(), keepsOwnStatements && !arguments.isEmpty(), listener).name;
+    boolean keep = keepsOwnStatements && !arguments.isEmpty();
+    String name = parse(new Key(sql, List.of(), 0), keep, listener).name;
     pipe.send(new Frontend.Bind("", name, List.of(), values, List.of()), listener);
     pipe.send(EXECUTE, listener);
   }
@@ -170,14 +174,12 @@ public final class ReplayConnection implements Wire.Handler {
       Answer answer) {
     Statement statement = call.statement();
     boolean keep = directions.is(Directions.Flag.PREPARED);
-    Named stale =
-        directions.is(Directions.Flag.NEWLY_PREPARED)
-            ? prepared.remove(new Parsed(sql, types))
-            : null;
+    var key = new Key(sql, types, directions.described.twin);
+    Named stale = directions.is(Directions.Flag.NEWLY_PREPARED) ? prepared.remove(key) : null;
     if (stale != null) {
       pipe.send(new Frontend.Close(false, stale.name), answer);
     }
-    Named named = parse(sql, types, keep, answer);
+    Named named = parse(key, keep, answer);
     answer.description = named.description;
     if (keep && declared != null && !named.description.inferred) {
       pipe.send(sql.parse("", declared), answer::noteError);
@@ -409,12 +411,11 @@ public final class ReplayConnection implements Wire.Handler {
                 + "), and its snapshot and locks with it");
   }
 
-  private Named parse(Sql sql, List<Integer> types, boolean keep, Pipe.Listener listener) {
+  private Named parse(Key key, boolean keep, Pipe.Listener listener) {
     if (!keep) {
-      pipe.send(sql.parse("", types), listener);
+      pipe.send(key.sql.parse("", key.types), listener);
       return new Named("");
     }
-    var key = new Parsed(sql, types);
     Named known = prepared.get(key);
     if (known != null) {
       return known;
@@ -426,7 +427,7 @@ public final class ReplayConnection implements Wire.Handler {
     prepared.put(key, named);
     preparing++;
     pipe.send(
-        sql.parse(named.name, types),
+        key.sql.parse(named.name, key.types),
         new Pipe.Listener() {
           @Override
           public void reply(Frame frame) {
