@@ -224,6 +224,12 @@ public final class Captures {
     return get(name).thenApply(Captures::requireComplete);
   }
 
+  /** Refused, naming each gap, unless the capture is complete or still records. */
+  public CompletableFuture<Manifest> requireUsable(String name) {
+    return get(name)
+        .thenApply(it -> it.state() == Manifest.State.RECORDING ? it : requireComplete(it));
+  }
+
   /** Sorted by name. */
   public CompletableFuture<List<Manifest>> list() {
     return catalog

@@ -16,6 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.capture.Captures;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.node.Roles;
 import reprise.postgres.replay.coordinate.TestServer;
@@ -116,7 +117,10 @@ final class ReplayCommands {
     Set<String> names = new HashSet<>();
   }
 
-  @Command(name = "restore", description = "Put a capture's base into the test database.")
+  @Command(
+      name = "restore",
+      description =
+          "Put a capture's base into the test database. On PostgreSQL, it may still be recording.")
   static final class Restore extends ClusterCommand {
     @Parameters(paramLabel = "NAME", description = "The capture's name.")
     String name;
@@ -134,10 +138,7 @@ final class ReplayCommands {
           .reserving(
               "restore",
               List.of(Reservation.TEST_DATABASE, Reservation.capture(name)),
-              held ->
-                  new Captures(env, vault)
-                      .requireComplete(name)
-                      .thenCompose(it -> replays(context, vault, trust).restore(it, held)))
+              held -> restore(context, vault, held))
           .thenApply(
               _ -> {
                 double seconds = Duration.ofNanos(env.nanoTime() - start).toMillis() / 1000.0;
@@ -146,6 +147,14 @@ final class ReplayCommands {
                     new Restored(name, seconds),
                     "Restored the base of " + name + " in " + seconds + " s.");
               });
+    }
+
+    private CompletableFuture<Done> restore(Context context, Vault vault, Reservation held) {
+      var captures = new Captures(context.env(), vault);
+      return (context.cluster().usesPostgres()
+              ? captures.requireUsable(name)
+              : captures.requireComplete(name))
+          .thenCompose(it -> replays(context, vault, trust).restore(it, held));
     }
   }
 

@@ -1,6 +1,7 @@
 package reprise.postgres.replay.change;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,9 +16,11 @@ import reprise.model.Failure;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
 import reprise.postgres.replay.database.AsRestored;
+import reprise.postgres.replay.database.EarlyRestore;
 import reprise.postgres.sql.text.NamedRoles;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.DatabaseProperties;
+import reprise.postgres.state.describe.HeldRoles;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.Role;
 
@@ -55,11 +58,10 @@ public final class Users {
   public void requireRoles() {
     var missing = new TreeSet<>(names);
     missing.addAll(properties.roles());
-    if (captured.stream().anyMatch(role -> role.attributes().contains("NOSUPERUSER"))) {
-      // Without it, a restore has neither owners nor grants.
+    if (needGrants()) {
       missing.add(properties.user());
     }
-    require(missing);
+    require(server, missing);
     String grants =
         names.stream()
             .filter(name -> !server.mayActAs(name))
@@ -76,7 +78,13 @@ public final class Users {
     }
   }
 
-  private void require(Set<String> roles) {
+  /** Without the user of production's URL, a restore has neither owners nor grants. */
+  private boolean needGrants() {
+    return captured.stream().anyMatch(role -> role.attributes().contains("NOSUPERUSER"));
+  }
+
+  /** Refused if the server lacks any of them. */
+  public static void require(Database server, Collection<String> roles) {
     var missing = new TreeSet<>(roles);
     server.column("SELECT rolname FROM pg_roles").forEach(missing::remove);
     if (!missing.isEmpty()) {
@@ -110,11 +118,26 @@ public final class Users {
     return used;
   }
 
-  /** Before a restore. One that is dropped or revoked afterwards is a change to be tested. */
-  public void requireMemberships() {
-    require(usedRoles());
+  /** Makes up for the checks that a restore could not make while the capture recorded. */
+  public void requireAsAt(EarlyRestore restore) {
+    if (needGrants() && !restore.roles().has(properties.user())) {
+      throw Failure.refused(
+          "%s has no owners and grants, since the role %s was missing at its restore: restore again"
+              .formatted(server.url(), properties.user()));
+    }
+    requireMemberships(restore.roles());
+  }
+
+  /**
+   * Before a restore. One that is dropped or revoked afterwards is a change to be tested.
+   *
+   * @param restoredWith what the server had at the restore, if that has been made already
+   */
+  public void requireMemberships(HeldRoles restoredWith) {
+    require(server, usedRoles().stream().filter(it -> !restoredWith.has(it)).toList());
     String grants =
         lostMemberships().stream()
+            .filter(lost -> !restoredWith.isMember(lost.get(2), lost.get(3)))
             .map(lost -> "GRANT %s TO %s;".formatted(lost.get(1), lost.get(0)))
             .collect(Collectors.joining(" "));
     if (!grants.isEmpty()) {
@@ -124,13 +147,13 @@ public final class Users {
     }
   }
 
-  /** In words, the rights on parameters that they had on production, and lack here. */
-  public List<String> missingRights() {
+  /** In words, the rights on parameters that they had on production, and have never had here. */
+  public List<String> missingRights(HeldRoles restoredWith) {
     var roles = new TreeSet<>(names);
     captured.forEach(user -> roles.addAll(user.memberOf()));
     return Optional.ofNullable(properties.roleList()).stream()
         .flatMap(it -> it.parameterRightsMissingOn(server).stream())
-        .filter(it -> it.isForAnyOf(roles))
+        .filter(it -> it.isForAnyOf(roles) && !restoredWith.has(it))
         .map(it -> it.inWords() + " without `reprise roles`")
         .toList();
   }
@@ -286,7 +309,10 @@ public final class Users {
         .formatted(who, limit, peak);
   }
 
-  /** Each a user and a role. A role that the server lacks has no rights in the database. */
+  /**
+   * Each a user and a role, quoted and then plain. A role that the server lacks has no rights in
+   * the database.
+   */
   private List<List<String>> lostMemberships() {
     return captured.stream()
         .flatMap(
@@ -294,8 +320,8 @@ public final class Users {
                 server
                     .rows(
                         """
-                        SELECT quote_ident(u.rolname), quote_ident(r.rolname) FROM pg_roles u, pg_roles r
-                        WHERE u.rolname = ? AND r.rolname = ANY (?)
+                        SELECT quote_ident(u.rolname), quote_ident(r.rolname), u.rolname, r.rolname
+                        FROM pg_roles u, pg_roles r WHERE u.rolname = ? AND r.rolname = ANY (?)
                           AND NOT pg_has_role(u.oid, r.oid, 'MEMBER') ORDER BY 2
                         """,
                         user.name(),

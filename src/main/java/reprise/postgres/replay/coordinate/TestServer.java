@@ -16,8 +16,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
@@ -43,6 +41,7 @@ import reprise.postgres.replay.compare.RowFunctions;
 import reprise.postgres.replay.database.AsRestored;
 import reprise.postgres.replay.database.Contents;
 import reprise.postgres.replay.database.ControlServer;
+import reprise.postgres.replay.database.EarlyRestore;
 import reprise.postgres.replay.database.OldRestores;
 import reprise.postgres.replay.database.ProductionNames;
 import reprise.postgres.replay.database.ProductionServer;
@@ -65,15 +64,13 @@ import reprise.postgres.replay.verdict.CapturedRepeatability;
 import reprise.postgres.replay.verdict.Notifications;
 import reprise.postgres.replay.verdict.RunFinisher;
 import reprise.postgres.state.advance.BaseState;
-import reprise.postgres.state.advance.Bases;
-import reprise.postgres.state.advance.Templates;
-import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.base.Remotes;
 import reprise.postgres.state.base.Restore;
 import reprise.postgres.state.base.RestoredCode;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.CaptureBoundary;
+import reprise.postgres.state.describe.HeldRoles;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.Segment;
@@ -97,7 +94,6 @@ import reprise.vault.Vault;
 
 /** The test server, as the coordinator sees it. Each restore makes a new database there. */
 public final class TestServer implements TestDatabase {
-  private static final Logger LOG = LoggerFactory.getLogger(TestServer.class);
 
   private static final Duration ANSWER = Duration.ofSeconds(5);
   private static final String SERVERS = "server/";
@@ -112,7 +108,7 @@ public final class TestServer implements TestDatabase {
   private final boolean isControl;
   private final Vault vault;
   private final Restored restored;
-  private final Templates templates;
+
   private final List<Node> gateways;
   private volatile boolean fitsOneGate;
   private final Map<String, Notifications> notificationsByRun = new ConcurrentHashMap<>();
@@ -138,7 +134,7 @@ public final class TestServer implements TestDatabase {
     this.vault = vault;
     loop = new OffLoop(env);
     restored = new Restored(cluster);
-    templates = new Templates(cluster);
+
     gateways = cluster.nodes(Node.Role.GATEWAY, Node.Side.TEST);
     test = ServerUrl.of(cluster, Node.Side.TEST);
     firstTest = ServerUrl.of(cluster.onTestDatabase(1), Node.Side.TEST);
@@ -167,37 +163,28 @@ public final class TestServer implements TestDatabase {
     trusted = code;
   }
 
-  /** It asks again at its end, since only then does its database replace the test database. */
+  /** It also takes a capture that still records. */
   @Override
   public CompletableFuture<Done> restoreIf(
       Supplier<CompletableFuture<Done>> stillWanted, Manifest capture, Progress progress) {
+    Runnable requireWanted = () -> loop.call(stillWanted);
     return onServer(
         server -> {
-          loop.call(stillWanted);
-          Users users = accept(server, stored(capture));
-          users.requireMemberships();
-          CaptureStart start = stored(capture).start;
-          OldRestores.makeRoom(server, restored.spent(server));
-          String name = restored.newName(server, capture.name());
-          Archive base = start.base();
-          int parts = capture.opening().baseParts();
-          var archive =
-              new Archive(
-                  parts - 1,
-                  part -> {
-                    env.execute(() -> progress.update("restoring", part, parts, "into " + name));
-                    return base.parts().apply(part);
-                  });
-          List<String> leftOut =
-              new Bases(server, templates, start, archive)
-                  .make(name, trusted, old -> OldRestores.makeRoom(server, old));
-          try (var database = new Database(url.withDatabase(name))) {
-            AsRestored.keep(
-                database, Stream.concat(leftOut.stream(), users.missingRights().stream()).toList());
+          requireWanted.run();
+          if (capture.state() == Manifest.State.RECORDING) {
+            var start = new CaptureStart(loop, vault, capture);
+            acceptWhileRecording(server, start);
+            new Restorer(server, cluster, start, trusted, requireWanted, progress).whileRecording();
+            return Done.DONE;
           }
-          loop.call(stillWanted);
-          restored.markComplete(server, name, capture.name());
-          LOG.warn("restored {} into the new database {}", capture.name(), url.withDatabase(name));
+          StoredCapture stored = stored(capture);
+          Users users = accept(server, stored);
+          users.requireMemberships(HeldRoles.NONE);
+          var restorer =
+              new Restorer(server, cluster, stored.start, trusted, requireWanted, progress);
+          if (isControl || !restorer.tookEarlyRestore(users)) {
+            restorer.afterStop(users);
+          }
           return Done.DONE;
         });
   }
@@ -287,6 +274,8 @@ public final class TestServer implements TestDatabase {
     Needs needs = stored.whole.needs();
     var roles = new Users(database, beginning, needs);
     AsRestored.requireKept(database);
+    Optional<EarlyRestore> early = EarlyRestore.in(database);
+    early.ifPresent(roles::requireAsAt);
     database.execute("SET default_transaction_read_only = off");
     var asked = loop.call(() -> new Runs(env, vault).info(run));
     // Before any refusal, which would leave it for good.
@@ -379,7 +368,12 @@ public final class TestServer implements TestDatabase {
             : Needs.Causes.ALL,
         layout.added(),
         replaced.untested(),
-        unlike(capture, beginning, layout, asRestored),
+        unlike(
+            capture,
+            beginning,
+            layout,
+            asRestored,
+            early.map(it -> roles.missingRights(it.roles())).orElse(List.of())),
         Overrides.of(defaults, roles, needs, asRestored, changes),
         Untested.of(asRestored, production, test, changes, roles, needs.connections()),
         ChangedRules.of(asRestored),
@@ -468,10 +462,15 @@ public final class TestServer implements TestDatabase {
   }
 
   private List<String> unlike(
-      Manifest capture, Beginning beginning, TableMapping layout, AsRestored asRestored) {
+      Manifest capture,
+      Beginning beginning,
+      TableMapping layout,
+      AsRestored asRestored,
+      List<String> missingRights) {
     var unlike =
         new ArrayList<String>(beginning.hasRows() ? beginning.shell().omissions() : List.of());
     unlike.addAll(asRestored.leftOut());
+    unlike.addAll(missingRights);
 
     layout.reorderedHeirs().forEach(table -> unlike.add("the order of the columns of " + table));
     return unlike.isEmpty() || loop.call(baselines(capture)::anyClean) ? List.of() : unlike;
@@ -594,6 +593,18 @@ public final class TestServer implements TestDatabase {
     var users = new Users(server, capture.start.beginning(), capture.whole.needs());
     users.requireRoles();
     return users;
+  }
+
+  /** The rest of {@link #accept} comes before each replay. */
+  private void acceptWhileRecording(Database server, CaptureStart capture) {
+    acceptBase(server, capture);
+    if (!capture.beginning().hasRows()) {
+      throw Failure.refused(
+          "%s has no copy of the rows, and a clone can be adopted only after 'reprise capture stop %1$s'"
+              .formatted(capture.name()));
+    }
+    new UndoubtedLanguages(capture.format(), trusted).requireTrustIn(Stream.of(capture.moment()));
+    Users.require(server, capture.beginning().shell().roles());
   }
 
   private void acceptBase(Database server, CaptureStart capture) {

@@ -18,11 +18,13 @@ import reprise.postgres.state.stored.StoredCapture;
 record UndoubtedLanguages(CaptureFormat format, Set<String> trusted) {
   /** Comes before a restore, which may run the routines too. */
   void requireTrustIn(StoredCapture capture) {
-    if (format.undoubtedLanguages().isEmpty()) {
-      return;
+    if (!format.undoubtedLanguages().isEmpty()) {
+      requireTrustIn(
+          Stream.concat(Stream.of(capture.start.moment()), capture.end.findMoment().stream()));
     }
-    Stream<CaptureBoundary> ends =
-        Stream.concat(Stream.of(capture.start.moment()), capture.end.findMoment().stream());
+  }
+
+  void requireTrustIn(Stream<CaptureBoundary> ends) {
     require(ends.flatMap(it -> it.catalog().routines().stream()).map(Catalog.Routine::language));
   }
 

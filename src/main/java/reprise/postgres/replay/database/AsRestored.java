@@ -77,10 +77,19 @@ public final class AsRestored {
 
   /** {@code leftOut} is what the restore could not copy, in words. */
   public static void keep(Database database, List<String> leftOut) {
+    begin(database);
+    write(database, leftOut);
+    database.execute("COMMIT");
+  }
+
+  static void begin(Database database) {
     database.muteEventTriggers();
+    database.execute("BEGIN READ WRITE");
+  }
+
+  static void write(Database database, List<String> leftOut) {
     database.execute(
         """
-        BEGIN READ WRITE;
         CREATE TABLE reprise.restored_logins AS %s;
         CREATE TABLE reprise.restored_definitions (kind text, id text, name text, definition text);
         CREATE TABLE reprise.restored_settings AS SELECT setrole, split_part(setting, '=', 1) AS name
@@ -95,7 +104,6 @@ public final class AsRestored {
     RestoredSequences.keep(database);
     Authentication.keep(database);
     UntestedChange.keep(database);
-    database.execute("COMMIT");
   }
 
   /** The names of the settings that each role had a default for. */

@@ -2,6 +2,7 @@ package reprise.postgres.replay.database;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import reprise.model.Failure;
 import reprise.postgres.analysis.catalog.Catalog;
@@ -154,6 +155,13 @@ public final class RestoredSequences {
               position.get(1), position.get(0))
           .forEach(this::note);
     }
+  }
+
+  /** Whether any stands elsewhere than the restore, or the last run, left it. */
+  boolean haveMoved() {
+    Map<String, String> kept = database.pairs("TABLE reprise.positions");
+    return database.rows(NEXT).stream()
+        .anyMatch(it -> !database.text(it.get(1)).equals(kept.get(it.get(0))));
   }
 
   /** What the checks have found in this run, in words. */

@@ -64,7 +64,7 @@ public final class UntestedChange {
   }
 
   /** A replay fills the last table once nothing more can refuse it. Early releases lack that. */
-  private static boolean isNeverReplayed(Database database) {
+  static boolean isNeverReplayed(Database database) {
     return has(database, "restored_version")
         && (!has(database, "foreign_writes")
             || (has(database, "begun") && database.rows("TABLE reprise.begun LIMIT 1").isEmpty()));
@@ -75,11 +75,14 @@ public final class UntestedChange {
   }
 
   /** An earlier release kept only the start of it. */
-  private static boolean hasOtherVersion(Database database) {
+  static boolean hasOtherVersion(Database database) {
     return !versionOf(database).startsWith(database.text("TABLE reprise.restored_version"));
   }
 
   private static boolean hasOtherRows(Database database, BaseState base, CaptureStart capture) {
+    if (EarlyRestore.in(database).filter(it -> it.isUnwritten(database)).isPresent()) {
+      return false;
+    }
     Catalog own = Catalog.read(database);
     var layout = new TableMapping(capture.digestedCatalog(own), own);
     return Dump.hiddenRows(database, "the test URL").isEmpty()

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
@@ -57,6 +58,7 @@ public final class Bases {
   private final CaptureStart capture;
   private final Beginning beginning;
   private final Archive archive;
+  private @Nullable String repeatableUnder;
 
   public Bases(Database server, Templates templates, CaptureStart capture, Archive archive) {
     this.server = server;
@@ -82,6 +84,16 @@ public final class Bases {
                 .leftOut());
     leftOut.addAll(orDrop(target, target::finish));
     return leftOut;
+  }
+
+  /** What a restore's result depends on by now. */
+  public String terms(Set<String> trusted) {
+    return templates.restoredMark(capture, server.text(TERMS) + Build.ID + new TreeSet<>(trusted));
+  }
+
+  /** The {@link #terms} of the restore that was made. Empty if another might get further. */
+  public Optional<String> repeatableUnder() {
+    return Optional.ofNullable(repeatableUnder);
   }
 
   /** As {@link #make}, but it renames the adopted clone, which is then no template any more. */
@@ -129,8 +141,8 @@ public final class Bases {
 
   private BaseState copyOrRestore(
       NewDatabase target, Set<String> trusted, Consumer<List<String>> drop) {
-    String mark =
-        templates.restoredMark(capture, server.text(TERMS) + Build.ID + new TreeSet<>(trusted));
+    String mark = terms(trusted);
+    repeatableUnder = mark;
     Lock lock = RESTORING.computeIfAbsent(server.url().address(), _ -> new ReentrantLock());
     var unfit = new HashSet<String>();
     while (true) {
@@ -186,6 +198,7 @@ public final class Bases {
               return found;
             });
     if (!restore.isRepeatable()) {
+      repeatableUnder = null;
       LOG.warn("no template is kept for the next restore, which may get further");
       return state;
     }
