@@ -59,11 +59,20 @@ class LayersTest {
         "setup");
   }
 
-  /** The packages within {@code analysis} use each other. */
   @Test
   void thePartsOfPostgresAreLayered() {
     assertLayers("reprise.postgres.sql", "text", "parse");
     assertLayers("reprise.postgres.changes", "logical wal");
+    assertLayers(
+        "reprise.postgres.analysis",
+        "catalog",
+        "keys",
+        "tables",
+        "effects window",
+        "walk",
+        "nondeterminism generated",
+        "actual",
+        "footprint");
     assertLayers("reprise.postgres.state", "scan", "describe", "base", "stored", "cut", "advance");
     assertLayers(
         "reprise.postgres.gateway", "wire", "statement", "redact", "probe", "record", "proxy");

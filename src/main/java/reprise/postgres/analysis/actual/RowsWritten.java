@@ -7,18 +7,19 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Catalog.Column;
-import reprise.postgres.analysis.catalog.SameNamedTables;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.generated.WritingTransaction;
 import reprise.postgres.analysis.keys.KeyLayout;
-import reprise.postgres.analysis.keys.Selection;
 import reprise.postgres.analysis.keys.ValueNumbers;
+import reprise.postgres.analysis.tables.SameNamedTables;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.TracedTable;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.raw.Exchange;
 
 /** The old and new rows of one execution's writes, as far as its row changes tell. */
-final class RowsWritten {
+public final class RowsWritten {
   private static final int MAX_ROWS = 1000;
 
   private final Effects effects;
@@ -26,7 +27,7 @@ final class RowsWritten {
   private final WritingTransaction writer;
   private final @Nullable List<RowChange> changes;
 
-  RowsWritten(Effects effects, Exchange call, WritingTransaction writer) {
+  public RowsWritten(Effects effects, Exchange call, WritingTransaction writer) {
     this.effects = effects;
     this.call = call;
     this.writer = writer;
@@ -38,16 +39,16 @@ final class RowsWritten {
     return change.kind() != (old ? RowChange.Kind.INSERT : RowChange.Kind.DELETE);
   }
 
-  boolean hasAny() {
+  public boolean hasAny() {
     return changes != null && !changes.isEmpty();
   }
 
-  boolean areKnown() {
+  public boolean areKnown() {
     return changes != null;
   }
 
   /** Null if they are not known, or too many. */
-  @Nullable List<RowChange> in(Table table) {
+  public @Nullable List<RowChange> in(Table table) {
     TracedTable traced = table.traced;
     if (changes == null || traced == null) {
       return null;
@@ -62,7 +63,7 @@ final class RowsWritten {
   }
 
   /** Null unless all its changes to such tables are known, and are in one schema. */
-  @Nullable String onlySchema(Table table, SameNamedTables tables) {
+  public @Nullable String onlySchema(Table table, SameNamedTables tables) {
     List<RowChange> own = in(table);
     return own != null && own.stream().map(RowChange::table).distinct().count() == 1
         ? tables.schemaOf(own.getFirst().table())
@@ -70,7 +71,7 @@ final class RowsWritten {
   }
 
   /** The columns that a change may have given other values. */
-  long columns(Table table, RowChange change) {
+  public long columns(Table table, RowChange change) {
     long assigned = 0;
     if (change.kind() == RowChange.Kind.UPDATE) {
       for (Effects.Access access : effects.accesses) {
@@ -100,7 +101,7 @@ final class RowsWritten {
    * A read of where a change's old or new row lies on a line. Null if it has no such row, or if a
    * null keeps that off the line.
    */
-  @Nullable Touch place(
+  public @Nullable Touch place(
       Table table, RowChange change, boolean old, String line, KeyLayout layout, boolean nulls) {
     if (!has(change, old)) {
       return null;

@@ -10,16 +10,18 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
 import reprise.model.Touch;
-import reprise.postgres.analysis.actual.TracedTable.ValueLine;
 import reprise.postgres.analysis.catalog.Catalog.Column;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.KeyLayout;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.KeyValues.Family;
-import reprise.postgres.analysis.keys.Selection;
-import reprise.postgres.analysis.keys.Selection.Choice;
 import reprise.postgres.analysis.keys.ValueNumbers;
+import reprise.postgres.analysis.tables.LookupIndex;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Selection.Choice;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.TracedTable;
+import reprise.postgres.analysis.tables.TracedTable.ValueLine;
 import reprise.postgres.raw.Exchange;
 
 /**
@@ -36,13 +38,13 @@ public final class Search {
   private final RowsWritten written;
   private @Nullable IdentityHashMap<Choice, long[]> known;
 
-  Search(Exchange call, RowsWritten written) {
+  public Search(Exchange call, RowsWritten written) {
     this.call = call;
     this.written = written;
   }
 
   /** The columns whose change in a row that it does not lock can matter to an access. */
-  static long decisive(Effects effects, Effects.Access access) {
+  public static long decisive(Effects effects, Effects.Access access) {
     return Table.EXISTENCE
         | switch (access.mode()) {
           case READ -> effects.ignoresRowOrder() ? access.uses() : Table.ALL;
@@ -52,7 +54,7 @@ public final class Search {
   }
 
   /** Of the rows whose primary keys begin with such values. */
-  @Nullable List<Touch> byKey(Table table, Map<Column, Choice> columns) {
+  public @Nullable List<Touch> byKey(Table table, Map<Column, Choice> columns) {
     List<long[]> keys = combine(table.key(), columns);
     List<Touch> rows = reads(table.name, table.layout(), keys);
     return !rows.isEmpty() && rows.getFirst().isWholeTable() ? null : rows;
@@ -76,7 +78,7 @@ public final class Search {
   }
 
   /** Of the value objects that each change to those columns of such rows amends. */
-  @Nullable List<Touch> byValue(Table table, Map<Column, Choice> columns, long decisive) {
+  public @Nullable List<Touch> byValue(Table table, Map<Column, Choice> columns, long decisive) {
     for (ValueLine line : table.valueLines()) {
       List<Column> own = line.layout().columns();
       if ((decisive & ~line.mask()) == 0 && columns.keySet().containsAll(own)) {
@@ -90,7 +92,7 @@ public final class Search {
   }
 
   /** Of each row that ever has such values. */
-  @Nullable List<Touch> candidates(Table table, Selection selection) {
+  public @Nullable List<Touch> candidates(Table table, Selection selection) {
     var all = new ArrayList<Touch>();
     for (Map<Column, Choice> key : selection.candidates()) {
       List<Touch> rows = byKey(table, key);

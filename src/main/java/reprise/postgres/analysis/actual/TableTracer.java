@@ -8,18 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Catalog.Column;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.catalog.Triggers;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.footprint.Footprint;
-import reprise.postgres.analysis.footprint.Mends;
-import reprise.postgres.analysis.keys.Selection;
+import reprise.postgres.analysis.tables.LookupIndex;
+import reprise.postgres.analysis.tables.OldValues;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.TracedRows;
+import reprise.postgres.analysis.tables.TracedTable;
+import reprise.postgres.analysis.walk.Schema;
+import reprise.postgres.analysis.walk.Triggers;
 import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.raw.Snapshot;
@@ -29,66 +27,29 @@ import reprise.postgres.raw.Snapshot;
  * look-ups that its common statements can use. Rows are read only once a statement needs them.
  */
 public final class TableTracer {
-  /** A table of the base is read if it is this small, or a few times the size of the changes. */
-  private static final long SMALL_TABLE_BYTES = 256 << 20;
-
-  private static final long TINY_TABLE_BYTES = 16 << 20;
-  private static final int TABLE_BYTES_FOR_EACH_CHANGED = 8;
-
-  /** The rows at a capture's start. */
-  public interface Base {
-    /** Whether it has a table's rows, and they are no larger than that. */
-    boolean has(String table, long mostBytes);
-
-    /** Gives those columns of each such row, in one array. False if it lacks a column. */
-    boolean read(String table, List<String> columns, Consumer<@Nullable String[]> rows);
-  }
 
   private final RowLog log;
-  private final Base base;
-  private final Once changes;
+  private final TracedRows rows;
   private final Map<Table, TracedTable> tables = new LinkedHashMap<>();
 
   /** The columns whose old values may be asked for. */
   private final Map<Table, Set<Column>> followed = new HashMap<>();
 
-  private TableTracer(RowLog log, Snapshot first, Base base) {
+  private TableTracer(RowLog log, Snapshot first, TracedRows.Base base) {
     this.log = log;
-    this.base = base;
-    changes = new Once(() -> takeChanges(first));
+    rows = new TracedRows(log, first, base, tables.values());
   }
 
-  /** Must come before the first {@link Footprint} under the schema. */
-  public static void apply(Schema schema, RowLog log, Snapshot first, Base base) {
+  /** Must come before the first footprint under the schema. */
+  public static void apply(Schema schema, RowLog log, Snapshot first, TracedRows.Base base) {
     var tracing = new TableTracer(log, first, base);
     schema.tables.values().stream().distinct().forEach(it -> tracing.add(schema, it));
     tracing.serve(schema.common);
     tracing.followed.forEach(tracing::followOldValues);
   }
 
-  /** Has all tables take the row changes. False if some could not be read. */
-  boolean readChanges() {
-    return changes.succeeded();
-  }
-
-  /** As {@link Base#read}, with the qualified name of each row's table. */
-  boolean readBase(Table table, List<String> columns, BiConsumer<String, @Nullable String[]> rows) {
-    return hasBase(table)
-        && table.roots().stream()
-            .map(Catalog.Relation::qualified)
-            .allMatch(root -> base.read(root, columns, row -> rows.accept(root, row)));
-  }
-
-  /** Namesakes share one allowance, apart from those that are tiny. */
-  boolean hasBase(Table table) {
-    List<Catalog.Relation> roots = table.roots();
-    long allowance = SMALL_TABLE_BYTES + TABLE_BYTES_FOR_EACH_CHANGED * log.mostBytes();
-    long share = Math.max(TINY_TABLE_BYTES, allowance / roots.size());
-    return roots.stream().allMatch(it -> base.has(it.qualified(), share));
-  }
-
   private void add(Schema schema, Table table) {
-    if (table.storesItsRows() && Mends.isDecoded(table, log.keys)) {
+    if (table.storesItsRows() && table.isDecoded(log.keys)) {
       Set<String> key = Set.copyOf(primaryKey(table));
       boolean keyed =
           keysOf(table).stream()
@@ -143,7 +104,7 @@ public final class TableTracer {
       keys.forEach(this::prepare);
       TracedTable traced = lookup.table().traced;
       if (traced != null) {
-        traced.indexes.computeIfAbsent(lookup, _ -> new LookupIndex(this, lookup));
+        traced.indexes.computeIfAbsent(lookup, _ -> new LookupIndex(rows, lookup));
       }
     } else if (choice instanceof Selection.Changed(var table, var column, boolean old) && old) {
       follow(table, List.of(column));
@@ -165,17 +126,8 @@ public final class TableTracer {
     if (!key.isEmpty()
         && !columns.isEmpty()
         && keysOf(table).stream().allMatch(it -> it.columns().containsAll(key))) {
-      traced.oldValues = new OldValues(this, table, key, List.copyOf(columns));
+      traced.oldValues = new OldValues(rows, table, key, List.copyOf(columns));
     }
-  }
-
-  private boolean takeChanges(Snapshot first) {
-    var sinks = new HashMap<String, List<ChangeSink>>();
-    tables
-        .values()
-        .forEach(traced -> traced.names.forEach(name -> sinks.put(name, traced.sinks())));
-    sinks.values().removeIf(List::isEmpty);
-    return BackwardScan.run(log, first, sinks);
   }
 
   private List<RowKeys.Key> keysOf(Table table) {

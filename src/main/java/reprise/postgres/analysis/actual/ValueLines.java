@@ -6,12 +6,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import reprise.postgres.analysis.actual.TracedTable.ValueLine;
 import reprise.postgres.analysis.catalog.Catalog.Column;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.KeyLayout;
-import reprise.postgres.analysis.keys.Selection;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.TracedTable.ValueLine;
 
 /**
  * Chooses a table's {@link ValueLine}s from the capture's common statements. Any choice orders

@@ -78,13 +78,13 @@ public record Catalog(
       boolean defers,
       boolean hasRules) {
     /** The OID of what {@link WindowCatalog} reads from a definition, which may be only a part. */
-    static final long DEFINED_IN_WINDOW = 0;
+    public static final long DEFINED_IN_WINDOW = 0;
 
     /** The kind of such a one that is temporary. */
     public static final String TEMPORARY = "temporary";
 
     /** The kind of such a one that may give the table's keys another meaning. */
-    static final String REKEYED = "rekeyed";
+    public static final String REKEYED = "rekeyed";
 
     /** The kind of such a one that may leave a hole in the table's row changes. */
     public static final String UNDECODED = "undecoded";
@@ -95,12 +95,13 @@ public record Catalog(
     }
 
     /** One that the capture made a partition or an heir. */
-    static Relation heir(String name, String parent) {
+    public static Relation heir(String name, String parent) {
       return bare(name, "", List.of(parent), List.of());
     }
 
     /** One that the capture defined, with no columns and no code. */
-    static Relation bare(String name, String kind, List<String> ancestors, List<String> uniques) {
+    public static Relation bare(
+        String name, String kind, List<String> ancestors, List<String> uniques) {
       return new Relation(
           DEFINED_IN_WINDOW,
           name,
@@ -211,7 +212,7 @@ public record Catalog(
     }
 
     /** The names of those tables, among other words. */
-    List<String> transitionTables() {
+    public List<String> transitionTables() {
       Tokens sql = Tokens.of(definition);
       int first = sql.find(0, Set.of("referencing"));
       return IntStream.range(first, sql.find(first, Set.of("for", "execute")))
@@ -283,7 +284,7 @@ public record Catalog(
       return language.equals("sql") || language.equals("plpgsql") || isAggregate();
     }
 
-    Code parse(Parser parser) {
+    public Code parse(Parser parser) {
       return language.equals("plpgsql") ? parser.plPgSql(body, name, parameters) : parser.sql(body);
     }
 
@@ -314,7 +315,7 @@ public record Catalog(
   /** {@code cached} is true if sessions may take its values in batches, which no probe counts. */
   public record Sequence(long oid, String name, String qualified, long increment, boolean cached) {
     /** For one whose cache or increment changes in a capture. */
-    Sequence uncountable() {
+    public Sequence uncountable() {
       return new Sequence(oid, name, qualified, increment, true);
     }
   }
@@ -379,7 +380,7 @@ public record Catalog(
   }
 
   /** Everything that either catalog has, for a window in which the schema may have changed. */
-  Catalog union(Catalog later) {
+  public Catalog union(Catalog later) {
     return new Catalog(
         user,
         union(relations, later.relations),
@@ -398,13 +399,13 @@ public record Catalog(
   }
 
   /** Its routines, and its relations that have no parent. */
-  Set<Object> withoutPartitions() {
+  public Set<Object> withoutPartitions() {
     return Stream.concat(routines.stream(), relations.stream().filter(it -> it.ancestors.isEmpty()))
         .collect(Collectors.toSet());
   }
 
   /** With more definitions. */
-  Catalog with(
+  public Catalog with(
       List<Relation> moreRelations,
       List<Routine> moreRoutines,
       List<Sequence> moreSequences,
@@ -431,7 +432,7 @@ public record Catalog(
   /**
    * One for its server's version. Where that is not known, no word is taken as reserved in error.
    */
-  Parser parser() {
+  public Parser parser() {
     return new Parser(Objects.requireNonNullElse(majorVersion, 0));
   }
 

@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import reprise.postgres.analysis.walk.ValueType;
 
 /** The functions and operators that a name may mean, as far as their types matter. */
 public final class Signatures {
+  /** The OIDs of real and double precision. */
+  public static final Set<Long> FLOATS = Set.of(700L, 701L);
+
   /**
    * A function or an operator, or under {@code ::type} a cast to one of the database's own types. A
    * domain counts as its base type.
@@ -25,7 +27,7 @@ public final class Signatures {
       boolean own,
       boolean deterministic) {
     public boolean givesFloat() {
-      return ValueType.FLOATS.contains(result);
+      return FLOATS.contains(result);
     }
 
     private boolean takes(int arguments) {
@@ -37,7 +39,7 @@ public final class Signatures {
   private final Map<String, List<Signature>> byName;
   private final Set<String> stableBuiltins;
 
-  Signatures(Catalog catalog) {
+  public Signatures(Catalog catalog) {
     byName = catalog.signatures().stream().collect(Collectors.groupingBy(Signature::name));
     stableBuiltins = Set.copyOf(catalog.stableBuiltins());
   }

@@ -7,7 +7,6 @@ import reprise.model.Touch;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.analysis.keys.ValueNumbers;
-import reprise.postgres.analysis.walk.Scope;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.parse.Expr;
 
@@ -30,9 +29,9 @@ public final class AdvisoryKeys {
   /** Whether a call's result tells if its key is held. */
   private boolean asks;
 
-  public void add(Expr.Call call, Scope scope, Effects effects, boolean isFromName) {
+  public void add(Expr.Call call, boolean nested, Effects effects, boolean isFromName) {
     String function = call.name();
-    keys.add(call.arguments().stream().map(it -> value(it, scope, effects)).toList());
+    keys.add(call.arguments().stream().map(it -> value(it, nested, effects)).toList());
     fromName |= isFromName;
     others |= !isFromName;
     asks |= function.startsWith("pg_try") || function.contains("unlock");
@@ -74,12 +73,12 @@ public final class AdvisoryKeys {
     return calls > 0 && calls == keys.size() ? locks : List.of(ALL);
   }
 
-  private static RowReach.Value value(Expr argument, Scope scope, Effects effects) {
+  private static RowReach.Value value(Expr argument, boolean nested, Effects effects) {
     return switch (argument) {
       case Expr.Cast cast
           when cast.isPlain() && KeyValues.Family.INTEGER.casts().contains(cast.type()) ->
-          value(cast.operand(), scope, effects);
-      case Expr.Parameter(int number) when !scope.context.nested() -> effects.parameter(number);
+          value(cast.operand(), nested, effects);
+      case Expr.Parameter(int number) when !nested -> effects.parameter(number);
       case Expr.Constant(String text) -> new RowReach.Literal(text);
       default -> RowReach.Value.UNKNOWN;
     };

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashSet;
 import java.util.Set;
-import reprise.postgres.analysis.walk.Scope;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.Tokens;
@@ -44,11 +43,11 @@ public final class Channels {
     named.add(channel);
   }
 
-  public void add(Expr channel, Scope scope) {
+  public void add(Expr channel, boolean nested) {
     switch (channel) {
-      case Expr.Cast cast -> add(cast.operand(), scope);
+      case Expr.Cast cast -> add(cast.operand(), nested);
       case Expr.Constant constant -> add(constant.string());
-      case Expr.Parameter(int number) when !scope.context.nested() -> parameters.add(number - 1);
+      case Expr.Parameter(int number) when !nested -> parameters.add(number - 1);
       default -> add(ANY);
     }
   }

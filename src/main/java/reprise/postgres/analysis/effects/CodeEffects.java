@@ -5,8 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.nondeterminism.Commutativity;
+import reprise.postgres.analysis.tables.Table;
 
 /** What one piece of the database's code does, with all that it calls. */
 public final class CodeEffects {

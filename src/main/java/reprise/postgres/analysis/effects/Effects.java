@@ -16,17 +16,12 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.actual.ReturnedRows;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.SameNamedTables;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.generated.LargeObjects;
-import reprise.postgres.analysis.generated.StoredCalls;
 import reprise.postgres.analysis.keys.ParameterUses;
 import reprise.postgres.analysis.keys.RowReach;
-import reprise.postgres.analysis.keys.Selection;
-import reprise.postgres.analysis.nondeterminism.Concatenations;
-import reprise.postgres.analysis.walk.BadRows;
+import reprise.postgres.analysis.tables.SameNamedTables;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.OrderBy;
 import reprise.postgres.sql.text.Outside;
@@ -89,7 +84,7 @@ public final class Effects {
    */
   public final IdentityHashMap<Access, String> schemas = new IdentityHashMap<>(0);
 
-  public final List<ReturnedRows.Shown> shown = new ArrayList<>(0);
+  public final List<Shown> shown = new ArrayList<>(0);
 
   /** Those reads that come to the same under any plan, even if two rows have one unique key. */
   public final Set<Access> totals = Collections.newSetFromMap(new IdentityHashMap<>(0));
@@ -139,10 +134,10 @@ public final class Effects {
 
   private volatile @Nullable Effects undefining;
 
-  public final LargeObjects.Use largeObjects = new LargeObjects.Use();
+  public final LargeObjectUse largeObjects = new LargeObjectUse();
   public @Nullable RowVersions versions;
   public @Nullable OwnWrite ownWrite;
-  public @Nullable StoredCalls storedCalls;
+  public @Nullable CallSites callSites;
 
   /** One of the client's, by its number. Only the analysis asks for one that it has not met. */
   public RowReach.Parameter parameter(int number) {

@@ -7,6 +7,9 @@ import java.util.Set;
 
 /** The values that a statement has the database make up, and its other uses of sequences. */
 public final class Generation {
+  /** Stands for the sequence that was drawn from last. */
+  public static final String LAST = "#last";
+
   public final Set<Effects.Generated> values = new LinkedHashSet<>();
 
   /** The columns with such values that it may fill by itself. */

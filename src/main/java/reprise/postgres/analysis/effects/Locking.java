@@ -2,7 +2,7 @@ package reprise.postgres.analysis.effects;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.tables.Table;
 
 /** What a statement's accesses do not say about its locks on rows and tables. */
 public final class Locking {

@@ -1,20 +1,14 @@
 package reprise.postgres.analysis.effects;
 
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.footprint.Footprint;
-import reprise.postgres.analysis.keys.KeyLayout;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.result.NoticeDigest;
 
@@ -51,18 +45,7 @@ public final class Recomputed {
         && !(access.equals(counted) && sequences == 1 && drewOncePerRow(call));
   }
 
-  /**
-   * Whether a writer may be the first to change a row since another statement's snapshot of it. The
-   * first finds the same version as that statement did, so the row meets the conditions of both.
-   */
-  public static boolean mayFollow(Footprint writer, Footprint statement, Effects.Access computed) {
-    return writer.effects.code.opaque
-        || writer.effects.accesses.stream()
-            .filter(it -> it.table() == computed.table() && rewrites(it))
-            .anyMatch(it -> !exclude(values(writer, it), values(statement, computed)));
-  }
-
-  private static boolean rewrites(Effects.Access access) {
+  public static boolean rewrites(Effects.Access access) {
     return access.mode() == Effects.Mode.UPDATE || access.mode() == Effects.Mode.DELETE;
   }
 
@@ -72,35 +55,6 @@ public final class Recomputed {
         && call.draws.size() == 1
         && call.outcome.rowCount() > 0
         && call.draws.getFirst().count() == call.outcome.rowCount();
-  }
-
-  /** Each column's values as points on a line. One that is not known is the whole line. */
-  private static Map<Catalog.Column, List<Touch>> values(
-      Footprint footprint, Effects.Access access) {
-    var values = new HashMap<Catalog.Column, List<Touch>>();
-    footprint
-        .effects
-        .recomputed
-        .equalities
-        .getOrDefault(access, Map.of())
-        .forEach(
-            (column, rows) ->
-                values.put(
-                    column,
-                    footprint.values.rows(column.name(), new KeyLayout(List.of(column)), rows)));
-    return values;
-  }
-
-  private static boolean exclude(
-      Map<Catalog.Column, List<Touch>> one, Map<Catalog.Column, List<Touch>> other) {
-    return one.entrySet().stream()
-        .anyMatch(
-            it -> {
-              List<Touch> theirs = other.get(it.getKey());
-              return theirs != null
-                  && Stream.concat(theirs.stream(), it.getValue().stream()).allMatch(Touch::isRow)
-                  && Collections.disjoint(theirs, it.getValue());
-            });
   }
 
   /** {@code computed} is what runs for a row of those tables before it is locked. */

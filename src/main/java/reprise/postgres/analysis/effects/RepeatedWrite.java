@@ -3,7 +3,7 @@ package reprise.postgres.analysis.effects;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.tables.Table;
 
 /**
  * One of a routine's writes, as far as that decides whether several runs which meet the same row

@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.walk.ValueType;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
 
 /**
  * What is known of the rows that a table, a query or a function gives.
@@ -52,6 +53,11 @@ public record ResultFacts(
       boolean listed,
       long correlated) {
     this(columns, complete, order, key, listed, correlated, null);
+  }
+
+  public static ResultFacts of(Table table) {
+    return new ResultFacts(
+        table.columnTypes(), table.hasKnownColumns(), Order.OPEN, table.rowKey(), false, 0);
   }
 
   public static ResultFacts unlisted(Order order) {

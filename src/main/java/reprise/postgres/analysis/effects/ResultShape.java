@@ -2,7 +2,7 @@ package reprise.postgres.analysis.effects;
 
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.tables.Table;
 
 /** What a statement's text decides about the rows that it returns. */
 public final class ResultShape {

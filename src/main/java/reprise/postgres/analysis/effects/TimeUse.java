@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.text.CopiedTimes;
 import reprise.postgres.sql.text.TimeWordParts;
 

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.tables.Table;
 
 /** How a statement goes through the rows that it writes. */
 public final class Writing {

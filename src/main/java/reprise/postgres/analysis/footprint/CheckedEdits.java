@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.nondeterminism.Nondeterminism;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.changes.logical.Edit;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
@@ -113,7 +113,7 @@ record CheckedEdits(RowObjects objects, RowKeys keys, Effects effects, Map<Table
   private List<String> columnsIn(Map<Table, Long> masks, RowChange change) {
     Table table = objects.table(change);
     return table.parts.stream()
-        .filter(part -> part.qualified().equals(change.table()) && table.rows().complete())
+        .filter(part -> part.qualified().equals(change.table()) && table.hasKnownColumns())
         .flatMap(part -> part.columns().stream())
         .filter(column -> !column.derived() && isIn(masks, table, column.name()))
         .map(Catalog.Column::name)

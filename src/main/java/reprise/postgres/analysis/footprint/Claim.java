@@ -12,9 +12,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.connection.Database;
 import reprise.postgres.sql.text.Tokens;
@@ -92,14 +93,10 @@ public final class Claim {
   }
 
   /** Those of a query's cells on which its result depends. */
-  public List<Footprint.Cells> amongScanned(List<Footprint.Cells> exposed) {
+  public List<Cells> amongScanned(List<Cells> exposed) {
     Touch all = Touch.wholeTable(Touch.Mode.READ, table);
     return exposed.stream()
-        .map(
-            it ->
-                onlyTestsRows && it.rows().equals(all)
-                    ? new Footprint.Cells(scanned, it.columns())
-                    : it)
+        .map(it -> onlyTestsRows && it.rows().equals(all) ? new Cells(scanned, it.columns()) : it)
         .toList();
   }
 

@@ -3,9 +3,9 @@ package reprise.postgres.analysis.footprint;
 import java.util.List;
 import java.util.Set;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.text.Tokens;
 import reprise.sqltext.Token;
 

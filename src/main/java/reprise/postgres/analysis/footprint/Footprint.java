@@ -12,25 +12,25 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.postgres.analysis.actual.ActualFootprint;
-import reprise.postgres.analysis.actual.Deviations;
-import reprise.postgres.analysis.catalog.SameNamedTables;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.AdvisoryKeys;
 import reprise.postgres.analysis.effects.Batch;
+import reprise.postgres.analysis.effects.CallSites;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Difference;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.effects.Recomputed;
 import reprise.postgres.analysis.effects.ResultParts;
 import reprise.postgres.analysis.generated.ExecutionValues;
 import reprise.postgres.analysis.generated.LargeObjects;
+import reprise.postgres.analysis.generated.StoredCalls;
 import reprise.postgres.analysis.generated.WritingTransaction;
+import reprise.postgres.analysis.keys.RelativeTimes;
 import reprise.postgres.analysis.keys.RowReach;
-import reprise.postgres.analysis.keys.Selection;
-import reprise.postgres.analysis.nondeterminism.RelativeTimes;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.tables.SameNamedTables;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.result.NoticeDigest;
@@ -57,13 +57,6 @@ public final class Footprint {
       Pattern.compile(
           "(?i)'?(server_version.*|transaction_.*|\\w+_timeout|port|data_directory|config_file"
               + "|unix_socket_directories|synchronous_commit|client_connection_check_interval)'?");
-
-  /** Some columns of some rows. */
-  public record Cells(Touch rows, long columns) {
-    public boolean isChangedBy(Cells change) {
-      return (columns & change.columns) != 0 && rows.conflictsWith(change.rows);
-    }
-  }
 
   /** All that it depends on, the locks that it needs included. */
   public final List<Touch> reads = new ArrayList<>(2);
@@ -168,7 +161,7 @@ public final class Footprint {
       doubts.add(Doubt.SERVER_STATE);
     }
     if (effects.largeObjects.reads) {
-      useLargeObjects(writer.largeObjects().usedBy(this));
+      useLargeObjects(writer.largeObjects().usedBy(effects, call, values));
     }
     if (effects.advisory.takes) {
       effects.advisory.keys.of(call).forEach(this::lock);
@@ -214,6 +207,20 @@ public final class Footprint {
     if (effects.result.sums && effects.result.maySumFloats(call.statement)) {
       doubts.add(Doubt.ARBITRARY);
     }
+  }
+
+  /** That of any execution. It has the values of the {@link StoredCalls}, if they are known. */
+  public static Footprint of(
+      Schema schema, Effects effects, Exchange call, WritingTransaction writer) {
+    CallSites sites = effects.callSites;
+    List<ExecutionValues.Given> given =
+        sites == null ? null : StoredCalls.given(sites, call, writer);
+    if (sites == null || given == null) {
+      return new Footprint(schema, effects, call, writer);
+    }
+    var footprint = new Footprint(schema, sites.known(), call, writer);
+    footprint.values.given.addAll(given);
+    return footprint;
   }
 
   /** What a session frees as it ends, if it took advisory locks. */
@@ -296,7 +303,7 @@ public final class Footprint {
   /** Whether another's write, which committed meanwhile, may have made it compute a row again. */
   public boolean mayRecomputeAfter(Footprint writer) {
     return effects.accesses.stream()
-        .anyMatch(it -> recomputes(it) && Recomputed.mayFollow(writer, this, it));
+        .anyMatch(it -> recomputes(it) && RecomputedRows.mayFollow(writer, this, it));
   }
 
   /** Whether computing a row again does more than raise notices. */

@@ -3,10 +3,10 @@ package reprise.postgres.analysis.footprint;
 import java.util.ArrayList;
 import java.util.List;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects.Access;
 import reprise.postgres.analysis.effects.Effects.Mode;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.tables.Table;
 
 /**
  * Turns an execution's accesses into what it reads, waits for and frees. A table's rows are objects

@@ -7,11 +7,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.nondeterminism.Nondeterminism;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.changes.logical.Edit;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
@@ -76,7 +77,7 @@ public final class Mends {
   /** Empty unless production's changes can be compared with the statement's, and replace them. */
   public Optional<Mend> of(Footprint footprint, List<RowChange> changes, Open open) {
     Map<Table, Long> written = masks(footprint.changes);
-    if (!written.keySet().stream().allMatch(it -> isDecoded(it, keys))
+    if (!written.keySet().stream().allMatch(it -> it.isDecoded(keys))
         || objects.obstacle(changes).isPresent()
         || !changes.stream().allMatch(it -> written.containsKey(objects.table(it)))
         || changes.stream().mapToLong(RowChange::size).sum() > MAX_CHARACTERS) {
@@ -94,18 +95,10 @@ public final class Mends {
         .map(edits -> new Mend(roots, edits));
   }
 
-  private Map<Table, Long> masks(List<Footprint.Cells> cells) {
+  private Map<Table, Long> masks(List<Cells> cells) {
     var masks = new LinkedHashMap<Table, Long>();
     cells.forEach(
         it -> masks.merge(schema.table(it.rows().table()), it.columns(), (a, b) -> a | b));
     return masks;
-  }
-
-  public static boolean isDecoded(Table table, RowKeys keys) {
-    return !table.parts.isEmpty()
-        && !table.hasKind(Catalog.Relation.TEMPORARY)
-        && !table.hasKind(Catalog.Relation.UNDECODED)
-        && table.parts.stream()
-            .allMatch(it -> it.kind().matches("[pv]") || keys.tables().containsKey(it.qualified()));
   }
 }

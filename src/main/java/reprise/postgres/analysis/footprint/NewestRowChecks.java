@@ -1,9 +1,9 @@
 package reprise.postgres.analysis.footprint;
 
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.Effects.Access;
 import reprise.postgres.analysis.effects.Effects.Mode;
+import reprise.postgres.analysis.tables.Table;
 
 /** The checks of keys that look at the newest rows, whatever their transaction's snapshot sees. */
 public final class NewestRowChecks {

@@ -3,10 +3,10 @@ package reprise.postgres.analysis.footprint;
 import java.util.ArrayList;
 import java.util.List;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.footprint.Footprint.Cells;
 import reprise.postgres.analysis.keys.KeyValues.Family;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.tables.Table;
 
 /**
  * Finds the cells that a statement has surely replaced or deleted, not just those that it may have.

@@ -8,10 +8,11 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.Effects.Access;
 import reprise.postgres.analysis.effects.Effects.Mode;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.Verb;
 
@@ -42,7 +43,7 @@ public final class RowBalance {
   public void add(Footprint footprint, Exchange call, boolean lasts) {
     Effects effects = footprint.effects;
     lost |= effects.verb == Verb.SCHEMA;
-    for (Footprint.Cells cells : footprint.changes) {
+    for (Cells cells : footprint.changes) {
       lost |= cells.rows().table().equals(Touch.EVERY_TABLE);
     }
     for (Access access : effects.accesses) {

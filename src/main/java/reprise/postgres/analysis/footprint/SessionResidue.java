@@ -4,11 +4,11 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import reprise.postgres.analysis.catalog.TemporaryVersions;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.generated.CurrentValues;
+import reprise.postgres.analysis.effects.Generation;
 import reprise.postgres.analysis.walk.Builtins;
-import reprise.postgres.analysis.walk.DdlCommands;
+import reprise.postgres.analysis.window.TemporaryObjects;
+import reprise.postgres.analysis.window.TemporaryVersions;
 import reprise.postgres.sql.text.TemporaryRoutine;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
@@ -86,7 +86,7 @@ public record SessionResidue(Footprint footprint) {
     int table = sql.find(0, Set.of("table"));
     int name = table + (sql.is(table + 1, "if", "not", "exists") ? 4 : 1);
     return sql.is(0, "create")
-            && DdlCommands.makesTemporary(sql.slice(0, Math.min(table, 3)))
+            && TemporaryObjects.areMadeBy(sql.slice(0, Math.min(table, 3)))
             && table <= 3
             && !sql.is(name + 1, ".")
         ? Optional.of(sql.name(name))
@@ -108,7 +108,7 @@ public record SessionResidue(Footprint footprint) {
   }
 
   private static boolean isTemporary(Tokens target) {
-    return DdlCommands.makesTemporary(target) || target.has("pg_temp", ".");
+    return TemporaryObjects.areMadeBy(target) || target.has("pg_temp", ".");
   }
 
   /** Whether it is a definition whose outcome may depend on where a sequence stands. */
@@ -150,7 +150,7 @@ public record SessionResidue(Footprint footprint) {
       return Set.of();
     }
     var sequences = new HashSet<>(footprint.values.drewKnown.keySet());
-    sequences.add(CurrentValues.LAST);
+    sequences.add(Generation.LAST);
     return sequences;
   }
 

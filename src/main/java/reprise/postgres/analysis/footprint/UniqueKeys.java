@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.text.Tokens;
 
 /**

@@ -21,16 +21,17 @@ import reprise.model.Codec;
 import reprise.model.Touch;
 import reprise.pgwire.Fields;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.catalog.Triggers;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.OwnWrite;
-import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.keys.InputText;
 import reprise.postgres.analysis.keys.KeyLayout;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.walk.OwnWriteFinder;
+import reprise.postgres.analysis.walk.Schema;
+import reprise.postgres.analysis.walk.Triggers;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.raw.Exchange;
@@ -64,7 +65,7 @@ public final class ExecutionValues {
   public final List<Given> given = new ArrayList<>(0);
 
   /** Columns that got values which are not known. */
-  public final List<Footprint.Cells> unknown = new ArrayList<>(0);
+  public final List<Cells> unknown = new ArrayList<>(0);
 
   /** For each sequence that it may have drawn from, whether its values are known. */
   public final Map<String, Boolean> drewKnown = new LinkedHashMap<>(0);
@@ -133,8 +134,7 @@ public final class ExecutionValues {
   }
 
   public boolean hasUnknown(Touch rows, long columns) {
-    return !unknown.isEmpty()
-        && unknown.stream().anyMatch(new Footprint.Cells(rows, columns)::isChangedBy);
+    return !unknown.isEmpty() && unknown.stream().anyMatch(new Cells(rows, columns)::isChangedBy);
   }
 
   /** Reads of the rows, as narrow as the values that are known allow. */
@@ -221,13 +221,13 @@ public final class ExecutionValues {
       // A trigger that reads the value may copy it to any column that it sets.
       var triggers = new Triggers(schema, table);
       columns |= (triggers.used() & columns) == 0 ? 0 : triggers.assigned(Catalog.Trigger.INSERT);
-      unknown.add(new Footprint.Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), columns));
+      unknown.add(new Cells(Touch.wholeTable(Touch.Mode.AMEND, table.name), columns));
       if (table.parts.stream().anyMatch(part -> part.kind().equals("v"))) {
         // A view's default ends up in some column of the tables behind it.
         effects.accesses.stream()
             .filter(access -> access.changes() != 0)
             .map(access -> Touch.wholeTable(Touch.Mode.AMEND, access.table().name))
-            .forEach(behind -> unknown.add(new Footprint.Cells(behind, Table.ALL)));
+            .forEach(behind -> unknown.add(new Cells(behind, Table.ALL)));
       }
     }
   }
@@ -438,7 +438,7 @@ public final class ExecutionValues {
         && writer.committed
         && inserts.size() == 1
         && inserts.getFirst().own()
-        && !OwnWrite.hidesProposal(schema, effects, table, value.column())) {
+        && !OwnWriteFinder.hidesProposal(schema, effects, table, value.column())) {
       RowReach rows = inserts.getFirst().rows();
       boolean serial =
           rows instanceof RowReach.Keys(var keys)
@@ -471,7 +471,8 @@ public final class ExecutionValues {
         || (all && write.dropsRows && effects.writing.listedRows != call.outcome.rowCount())) {
       return List.of();
     }
-    return write.proposed(write.changes(call, writer).orElse(List.of()), value.column());
+    return write.proposed(
+        write.changes(call, writer.changes(call)).orElse(List.of()), value.column());
   }
 
   private boolean wroteRows() {
@@ -516,7 +517,7 @@ public final class ExecutionValues {
         || !effects.writing.fixedOrder
         || effects.count(table, Effects.Mode.INSERT) != 1
         || effects.generation.given.contains(value)
-        || OwnWrite.hidesProposal(schema, effects, table, value.column())) {
+        || OwnWriteFinder.hidesProposal(schema, effects, table, value.column())) {
       return List.of();
     }
     // An insert into a partition or an heir shows that one's columns.

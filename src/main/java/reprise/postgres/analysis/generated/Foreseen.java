@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.sql.text.Tokens;
 

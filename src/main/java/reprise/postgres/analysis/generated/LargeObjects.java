@@ -16,9 +16,10 @@ import reprise.model.Touch;
 import reprise.pgwire.Fields;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.LargeObjectUse;
 import reprise.postgres.analysis.effects.OwnWrite;
-import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.keys.KeyValues;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.NewLargeObject;
@@ -29,61 +30,10 @@ import reprise.sqltext.Token;
  * Follows a transaction's large objects. They count as the rows of one table, keyed by their OIDs.
  */
 public final class LargeObjects {
-  /** That table's name, also in digests. */
-  public static final String TABLE = "large objects";
 
-  private static final Touch ALL = Touch.wholeTable(Touch.Mode.READ, TABLE);
+  private static final Touch ALL = Touch.wholeTable(Touch.Mode.READ, Table.LARGE_OBJECTS);
   private static final String SLOT = "object";
   private static final long OID = 26;
-  private static final Set<String> BY_OID = Tokens.words("lo_open lo_get lo_put lo_unlink");
-  private static final Set<String> BY_DESCRIPTOR =
-      Tokens.words(
-          "lo_close loread lowrite lo_lseek lo_lseek64 lo_tell lo_tell64 lo_truncate"
-              + " lo_truncate64");
-  private static final Set<String> WRITING =
-      Tokens.words("lo_put lo_unlink lowrite lo_truncate lo_truncate64");
-
-  /** What a statement may do to them. */
-  public static final class Use {
-    public boolean reads;
-    public boolean writes;
-    public boolean showsContents;
-    private boolean hasDescriptors;
-    private int makingCalls;
-    private int calls;
-
-    /** Takes a call of a built-in function, and tells whether that is one on large objects. */
-    public boolean call(String name) {
-      boolean makes = NewLargeObject.FUNCTIONS.contains(name);
-      if (!makes && !BY_OID.contains(name) && !BY_DESCRIPTOR.contains(name)) {
-        return false;
-      }
-      reads = true;
-      calls++;
-      makingCalls += makes ? 1 : 0;
-      writes |= makes || WRITING.contains(name);
-      showsContents |= !makes && !WRITING.contains(name);
-      hasDescriptors |= name.equals("lo_open") || BY_DESCRIPTOR.contains(name);
-      return true;
-    }
-
-    public void include(Use other) {
-      reads |= other.reads;
-      writes |= other.writes;
-      showsContents |= other.showsContents;
-      hasDescriptors |= other.hasDescriptors;
-      makingCalls += other.makingCalls;
-      calls += other.calls;
-    }
-
-    private boolean onlyMakesOne() {
-      return calls == 1 && makingCalls == 1;
-    }
-
-    public boolean hasEffect() {
-      return writes || hasDescriptors;
-    }
-  }
 
   private final Map<Long, Touch> descriptors = new HashMap<>();
 
@@ -110,29 +60,27 @@ public final class LargeObjects {
   }
 
   /** Takes the transaction's next statement that uses any, and gives a read of them. */
-  public Touch usedBy(Footprint footprint) {
-    Tokens sql = footprint.effects.command;
+  public Touch usedBy(Effects effects, Exchange call, ExecutionValues values) {
+    Tokens sql = effects.command;
     int at = NewLargeObject.loneCallIn(sql);
     String function = at < 0 || sql.inside(at + 1).has("(") ? "" : sql.name(at);
     OptionalLong argument =
-        function.isEmpty()
-            ? OptionalLong.empty()
-            : firstArgument(sql.inside(at + 1), footprint.call);
-    if (BY_DESCRIPTOR.contains(function)) {
+        function.isEmpty() ? OptionalLong.empty() : firstArgument(sql.inside(at + 1), call);
+    if (LargeObjectUse.BY_DESCRIPTOR.contains(function)) {
       return descriptors.getOrDefault(argument.orElse(-1), ALL);
-    } else if (footprint.effects.largeObjects.onlyMakesOne()) {
+    } else if (effects.largeObjects.onlyMakesOne()) {
       return object(
-          footprint.values.given.stream()
+          values.given.stream()
               .filter(
                   it -> it.relation().equals(StoredCalls.NO_RELATION) && it.column().equals(SLOT))
               .mapToLong(it -> Long.parseLong(it.values().getFirst()))
               .findAny());
     } else if (function.equals("lo_open")) {
-      result(footprint.call).ifPresent(it -> descriptors.put(it, object(argument)));
-    } else if (footprint.effects.largeObjects.hasDescriptors) {
+      result(call).ifPresent(it -> descriptors.put(it, object(argument)));
+    } else if (effects.largeObjects.hasDescriptors) {
       descriptors.clear();
     }
-    return BY_OID.contains(function) ? object(argument) : ALL;
+    return LargeObjectUse.BY_OID.contains(function) ? object(argument) : ALL;
   }
 
   /** What its own write put into its table's one column for OIDs. */
@@ -150,7 +98,7 @@ public final class LargeObjects {
             .toList();
     return columns.size() != 1
         ? List.of()
-        : write.changes(call, writer).orElse(List.of()).stream()
+        : write.changes(call, writer.changes(call)).orElse(List.of()).stream()
             // An upsert's update may keep the row's old object.
             .filter(
                 it ->
@@ -189,6 +137,8 @@ public final class LargeObjects {
   }
 
   private static Touch object(OptionalLong oid) {
-    return oid.isEmpty() ? ALL : Touch.row(Touch.Mode.READ, TABLE, oid.getAsLong() & 0xFFFFFFFFL);
+    return oid.isEmpty()
+        ? ALL
+        : Touch.row(Touch.Mode.READ, Table.LARGE_OBJECTS, oid.getAsLong() & 0xFFFFFFFFL);
   }
 }

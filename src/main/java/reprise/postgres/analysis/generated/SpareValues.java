@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Set;
 import reprise.model.Outcome;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.catalog.Triggers;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.walk.Schema;
+import reprise.postgres.analysis.walk.Triggers;
 import reprise.postgres.result.NoticeDigest;
 
 /**

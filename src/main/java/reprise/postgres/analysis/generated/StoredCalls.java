@@ -1,5 +1,8 @@
 package reprise.postgres.analysis.generated;
 
+import static reprise.postgres.analysis.effects.CallSites.IN_SELECT;
+import static reprise.postgres.analysis.effects.CallSites.TIMESTAMP;
+
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -9,29 +12,19 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.effects.Doubt;
-import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.CallSites;
+import reprise.postgres.analysis.effects.CallSites.Site;
 import reprise.postgres.analysis.effects.OwnWrite;
-import reprise.postgres.analysis.footprint.Footprint;
-import reprise.postgres.analysis.walk.Insertion;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.raw.Exchange;
-import reprise.postgres.sql.parse.Command;
-import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.FreshCalls;
 
 /**
- * A write whose {@link FreshCalls} and {@link TriggerClocks} each give a column its whole value, as
- * in {@code SET at = clock_timestamp()}. If its row changes show what they gave, a replay hands
- * that out, and they put nothing in doubt. See journal/cheap-steps.md.
+ * A write whose {@link FreshCalls} and triggers' clocks each give a column its whole value, as in
+ * {@code SET at = clock_timestamp()}. If its row changes show what they gave, a replay hands that
+ * out, and they put nothing in doubt. See journal/cheap-steps.md.
  */
 public final class StoredCalls {
   static final String NO_RELATION = "-";
@@ -43,76 +36,10 @@ public final class StoredCalls {
   public static final ExecutionValues.Given RUNNING_CLOCK =
       new ExecutionValues.Given(NO_RELATION, CLOCK, List.of());
 
-  private static final long TIMESTAMP = 1114;
-  private static final Set<Long> FOR_CLOCKS = Set.of(TIMESTAMP, 1184L);
-  private static final Set<Long> FOR_UUIDS = Set.of(2950L, 25L, 1043L);
   private static final long SECOND = TimeUnit.SECONDS.toMicros(1);
   private static final long ZONE_STEP = TimeUnit.MINUTES.toMicros(15);
 
-  /** In place of a row of VALUES. */
-  private static final int IN_SET = -1;
-
-  private static final int IN_SELECT = -2;
-
-  private record Site(Expr call, String column, long type, int row) {}
-
-  private final OwnWrite write;
-  private final List<Site> sites;
-  private final List<Site> inTriggers;
-
-  /** The statement's, where the calls' values are known. */
-  private final Effects known;
-
-  private StoredCalls(OwnWrite write, List<Site> sites, List<Site> inTriggers, Effects known) {
-    this.write = write;
-    this.sites = sites;
-    this.inTriggers = inTriggers;
-    this.known = known;
-  }
-
-  /** {@code without} gives the statement's effects without those of some calls. */
-  public static @Nullable StoredCalls of(
-      Schema schema, Command command, Effects effects, Function<List<Expr>, Effects> without) {
-    OwnWrite write = effects.ownWrite;
-    if (write == null || !effects.doubts.contains(Doubt.VOLATILE)) {
-      return null;
-    }
-    var own = new Finder(schema, write.table, new ArrayList<>());
-    var triggers = new Finder(schema, write.table, new ArrayList<>());
-    if (command instanceof Command.Insert insert) {
-      own.addRows(insert);
-      own.addAssignments(insert.assignments(), effects.writing.listedRows == 1);
-      if (insert.onConflict() == Command.OnConflict.FAIL) {
-        triggers.addTriggers(Catalog.Trigger.INSERT);
-      }
-    } else if (command instanceof Command.Change update) {
-      own.addAssignments(update.assignments(), effects.result.oneRow);
-      triggers.addTriggers(Catalog.Trigger.UPDATE);
-    }
-    List<Expr> calls =
-        Stream.concat(own.sites.stream(), triggers.sites.stream()).map(Site::call).toList();
-    if (calls.isEmpty() || own.sites.size() != FreshCalls.in(effects.command).length) {
-      return null;
-    }
-    Effects known = without.apply(calls);
-    // A replay stops the clock of all code, so no other may read it.
-    return triggers.sites.isEmpty() || !known.doubts.contains(Doubt.VOLATILE)
-        ? new StoredCalls(write, own.sites, triggers.sites, known)
-        : null;
-  }
-
-  /** That of an execution of any statement. It has the values of such calls, if they are known. */
-  public static Footprint footprint(
-      Schema schema, Effects effects, Exchange call, WritingTransaction writer) {
-    StoredCalls calls = effects.storedCalls;
-    List<ExecutionValues.Given> given = calls == null ? null : calls.given(call, writer);
-    if (calls == null || given == null) {
-      return new Footprint(schema, effects, call, writer);
-    }
-    var footprint = new Footprint(schema, calls.known, call, writer);
-    footprint.values.given.addAll(given);
-    return footprint;
-  }
+  private StoredCalls() {}
 
   /** Whether a step with these values needs {@link FreshCalls#withStandIns}. */
   public static boolean areAmong(List<ExecutionValues.Given> given) {
@@ -153,14 +80,15 @@ public final class StoredCalls {
   }
 
   /** Null if any call's value is not known. */
-  private @Nullable List<ExecutionValues.Given> given(Exchange call, WritingTransaction writer) {
-    List<RowChange> changes = write.changes(call, writer).orElse(null);
+  public static @Nullable List<ExecutionValues.Given> given(
+      CallSites sites, Exchange call, WritingTransaction writer) {
+    List<RowChange> changes = sites.write().changes(call, writer.changes(call)).orElse(null);
     if (changes == null) {
       return null;
     }
-    var values = new ArrayList<String>(sites.size());
-    for (Site site : sites) {
-      String value = asInput(value(site, changes), site, call, writer);
+    var values = new ArrayList<String>(sites.own().size());
+    for (Site site : sites.own()) {
+      String value = asInput(value(sites, site, changes), site, call, writer);
       if (value == null) {
         return null;
       }
@@ -168,9 +96,9 @@ public final class StoredCalls {
     }
     boolean passedOver = false;
     var clocks = new HashSet<String>();
-    for (Site site : inTriggers) {
+    for (Site site : sites.inTriggers()) {
       for (RowChange change : changes) {
-        String cell = change.after().get(site.column);
+        String cell = change.after().get(site.column());
         if (cell != null && isNoClock(cell, site, call.now, writer.commitMicros())) {
           passedOver = true;
         } else if (cell != null) {
@@ -199,7 +127,7 @@ public final class StoredCalls {
    * Whether a time lies outside its transaction, so that no trigger there read it off the clock.
    */
   private static boolean isNoClock(String cell, Site site, long began, long committed) {
-    if (site.type == TIMESTAMP || began == 0 || committed < began) {
+    if (site.type() == TIMESTAMP || began == 0 || committed < began) {
       return false;
     }
     try {
@@ -213,33 +141,33 @@ public final class StoredCalls {
 
   private static @Nullable String asInput(
       @Nullable String cell, Site site, Exchange call, WritingTransaction writer) {
-    return cell == null || cell.equals(OwnWrite.UNUSED) || site.type != TIMESTAMP
+    return cell == null || cell.equals(OwnWrite.UNUSED) || site.type() != TIMESTAMP
         ? cell
         : instant(cell, call.now, writer.commitMicros());
   }
 
   /** Null unless the call gave all its rows the same, so that their order does not matter. */
-  private @Nullable String value(Site site, List<RowChange> changes) {
-    if (site.row >= 0) {
-      return changes.size() == known.writing.listedRows && !changes.isEmpty()
-          ? proposed(changes.get(site.row), site)
+  private static @Nullable String value(CallSites sites, Site site, List<RowChange> changes) {
+    if (site.row() >= 0) {
+      return changes.size() == sites.known().writing.listedRows && !changes.isEmpty()
+          ? proposed(sites.write(), changes.get(site.row()), site)
           : null;
     }
     String common = OwnWrite.UNUSED;
     for (RowChange change : changes) {
-      if (site.row == IN_SELECT || change.kind() == RowChange.Kind.UPDATE) {
-        String value = write.given(change, site.column);
+      if (site.row() == IN_SELECT || change.kind() == RowChange.Kind.UPDATE) {
+        String value = sites.write().given(change, site.column());
         if (value == null || !(common.equals(OwnWrite.UNUSED) || common.equals(value))) {
           return null;
         }
         common = value;
       }
     }
-    return changes.isEmpty() && known.writing.indirect ? null : common;
+    return changes.isEmpty() && sites.known().writing.indirect ? null : common;
   }
 
-  private @Nullable String proposed(RowChange change, Site site) {
-    List<String> values = write.proposed(List.of(change), site.column);
+  private static @Nullable String proposed(OwnWrite write, RowChange change, Site site) {
+    List<String> values = write.proposed(List.of(change), site.column());
     return values.isEmpty() ? null : values.getFirst();
   }
 
@@ -260,62 +188,6 @@ public final class StoredCalls {
           : null;
     } catch (DateTimeParseException otherEra) {
       return null;
-    }
-  }
-
-  /** Collects sites in the order of the statement's text. */
-  private record Finder(Schema schema, Table table, List<Site> sites) {
-    void addRows(Command.Insert insert) {
-      var insertion = new Insertion(insert, table);
-      for (int row = 0; row < insertion.rows.size(); row++) {
-        addRow(insertion.rows.get(row), insertion.columns, row);
-      }
-      if (insert.onConflict() == Command.OnConflict.FAIL
-          && insert.rows() instanceof Command.Query query
-          && query.isBare()
-          && query.body() instanceof Command.Select select
-          && !select.distinct()
-          && select.distinctOn().isEmpty()
-          && select.groups().isEmpty()) {
-        List<Expr> values = select.targets().stream().map(Command.Target::value).toList();
-        addRow(values, insertion.columns, IN_SELECT);
-      }
-    }
-
-    void addAssignments(List<Command.Assignment> assignments, boolean once) {
-      for (Command.Assignment it : assignments) {
-        if (it.columns().size() == 1 && !it.partial()) {
-          add(it.value(), it.columns().getFirst(), IN_SET, once);
-        }
-      }
-    }
-
-    void addTriggers(int event) {
-      TriggerClocks.of(schema, table, event)
-          .forEach((column, it) -> add(it, column, IN_SET, false));
-    }
-
-    private void addRow(List<Expr> values, List<String> columns, int row) {
-      for (int i = 0; i < Math.min(Insertion.placed(values), columns.size()); i++) {
-        add(values.get(i), columns.get(i), row, row >= 0);
-      }
-    }
-
-    /** {@code once} is true if the text proves that no two rows get the value. */
-    private void add(Expr value, String column, int row, boolean once) {
-      if (!(value instanceof Expr.Call call) || !call.arguments().isEmpty()) {
-        return;
-      }
-      long type = table.typeOf(column).oid();
-      List<Catalog.Routine> own = schema.routines(call.name());
-      if (FreshCalls.CLOCKS.contains(call.name())
-          ? FOR_CLOCKS.contains(type) && own.isEmpty()
-          : FreshCalls.UUIDS.contains(call.name())
-              && FOR_UUIDS.contains(type)
-              && once
-              && own.stream().allMatch(it -> it.language().equals("c"))) {
-        sites.add(new Site(call, column, type, row));
-      }
     }
   }
 }

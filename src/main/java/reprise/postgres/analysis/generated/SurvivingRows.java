@@ -15,11 +15,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.catalog.ColumnFills;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.KeyValues;
-import reprise.postgres.analysis.walk.Writes;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.TwoPhaseCommits;
@@ -156,7 +156,7 @@ public final class SurvivingRows {
   private boolean rises(Table table, String serial) {
     return table.all(Catalog.Relation::columns).stream()
         .filter(column -> column.name().equals(serial))
-        .flatMap(column -> schema.sequences(Writes.sequenceOf(column.fill())).stream())
+        .flatMap(column -> schema.sequences(ColumnFills.sequenceOf(column.fill())).stream())
         .allMatch(sequence -> sequence.increment() > 0);
   }
 
@@ -245,7 +245,7 @@ public final class SurvivingRows {
 
   private static List<String> serials(Table table) {
     return table.all(Catalog.Relation::columns).stream()
-        .filter(column -> !Writes.sequenceOf(column.fill()).isEmpty())
+        .filter(column -> !ColumnFills.sequenceOf(column.fill()).isEmpty())
         .map(Catalog.Column::name)
         .toList();
   }

@@ -12,15 +12,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
-import reprise.postgres.analysis.actual.ReturnedRows;
-import reprise.postgres.analysis.actual.TracedTable;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.footprint.Footprint;
-import reprise.postgres.analysis.footprint.Mends;
-import reprise.postgres.analysis.footprint.SearchPath;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.TracedTable;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.raw.Exchange;
@@ -210,7 +207,7 @@ public final class WritingTransaction {
     return index != null
         && statements.stream().noneMatch(it -> it.verb == Verb.ROLLBACK_TO)
         && effects.accesses.stream()
-            .allMatch(it -> it.changes() == 0 || Mends.isDecoded(it.table(), index.keys))
+            .allMatch(it -> it.changes() == 0 || it.table().isDecoded(index.keys))
         && changes(call).filter(List::isEmpty).isPresent();
   }
 
@@ -342,7 +339,7 @@ public final class WritingTransaction {
     return commit == null ? 0 : commit.micros();
   }
 
-  public void noteWritten(List<Footprint.Cells> changes) {
+  public void noteWritten(List<Cells> changes) {
     changes.stream().limit(MAX_WRITTEN - written.size()).forEach(it -> written.add(it.rows()));
   }
 

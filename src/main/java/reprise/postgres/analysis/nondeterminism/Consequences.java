@@ -7,12 +7,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.walk.DeepStack;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.analysis.walk.Scope;
-import reprise.postgres.analysis.walk.ValueType;
 import reprise.postgres.sql.text.Tokens;
 
 /**
@@ -65,7 +65,7 @@ public record Consequences(
     }
     long open = found.openIn(table) & write.changes();
     boolean isChecked =
-        table.rows().columns().entrySet().stream()
+        table.columnTypes().entrySet().stream()
             .filter(it -> it.getValue().is(ValueType.Trait.TIME))
             .map(Map.Entry::getKey)
             .anyMatch(it -> (open & table.mask(List.of(it))) != 0 && isChecked(table, it));

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.walk.Builtins;
 import reprise.postgres.analysis.walk.Scope;
 import reprise.postgres.analysis.walk.Source;
-import reprise.postgres.analysis.walk.ValueType;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
@@ -245,8 +245,8 @@ record NondeterminismInCode(Nondeterminism nondeterminism) {
     private Scope scope() {
       var scope = new Scope(context);
       if (table != null) {
-        add(scope, new Source(0, "old", table, table.rows(), true), old);
-        add(scope, new Source(0, "new", table, table.rows(), true), row);
+        add(scope, new Source(0, "old", table, ResultFacts.of(table), true), old);
+        add(scope, new Source(0, "new", table, ResultFacts.of(table), true), row);
       }
       for (String name : openVariables) {
         var columns = ResultFacts.columns(List.of(name), List.of(ValueType.PLAIN));

@@ -10,17 +10,12 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.effects.OwnWrite;
 import reprise.postgres.analysis.effects.RepeatedWrite;
 import reprise.postgres.analysis.effects.ResultFacts;
-import reprise.postgres.analysis.generated.StoredCalls;
-import reprise.postgres.analysis.nondeterminism.ApproximateSearches;
-import reprise.postgres.analysis.nondeterminism.RowOrderEffects;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
@@ -158,10 +153,10 @@ public final class Analysis {
     if (effects.versions != null && effects.versions.areChecked() && !effects.result.oneRow) {
       effects.doubts.add(Doubt.SERVER_STATE);
     }
-    effects.ownWrite = OwnWrite.of(schema, own, effects);
+    effects.ownWrite = OwnWriteFinder.of(schema, own, effects);
     if (own != null && knownCalls.isEmpty()) {
-      effects.storedCalls =
-          StoredCalls.of(schema, own, effects, calls -> knowing(calls).of(text, foreign));
+      effects.callSites =
+          CallSiteFinder.of(schema, own, effects, calls -> knowing(calls).of(text, foreign));
     }
     return effects;
   }

@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
-import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.catalog.ColumnFills;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.generated.CurrentValues;
+import reprise.postgres.analysis.effects.Generation;
+import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.Repeatable;
@@ -116,7 +117,7 @@ public final class Builtins {
 
   /** The type that a function gives, as far as that matters. */
   ValueType resultType(String name, List<Term> arguments) {
-    ValueType type = ValueType.from(arguments);
+    ValueType type = Term.typeFrom(arguments);
     if (PICK_ONE.contains(name)) {
       return arguments.stream().map(Term::type).reduce(ValueType.PLAIN, ValueType::or);
     } else if (MAKE_LOOSE.contains(name) && type.is(ValueType.Trait.VARIES)) {
@@ -176,7 +177,7 @@ public final class Builtins {
     if (name.equals("nextval")) {
       effects.generation.values.add(new Effects.Generated(null, "", sequenceIn(arguments)));
     } else if (name.equals("currval") || name.equals("lastval")) {
-      askFor(name.equals("lastval") ? CurrentValues.LAST : sequenceIn(arguments));
+      askFor(name.equals("lastval") ? Generation.LAST : sequenceIn(arguments));
     } else if (name.startsWith("pg_advisory_unlock")) {
       effects.advisory.releases = true;
       effects.advisory.keys.calls++;
@@ -238,7 +239,7 @@ public final class Builtins {
     List<String> sequences =
         schema.table(nameIn(string(call.arguments(), 0))).filled().stream()
             .filter(column -> column.name().equals(string(call.arguments(), 1)))
-            .map(column -> Writes.sequenceOf(column.fill()))
+            .map(column -> ColumnFills.sequenceOf(column.fill()))
             .distinct()
             .toList();
     return sequences.size() == 1 ? sequences.getFirst() : "";
@@ -265,8 +266,7 @@ public final class Builtins {
     boolean drawn =
         effects.generation.values.stream()
             .map(Effects.Generated::sequence)
-            .anyMatch(
-                it -> sequence.equals(CurrentValues.LAST) ? !it.isEmpty() : it.equals(sequence));
+            .anyMatch(it -> sequence.equals(Generation.LAST) ? !it.isEmpty() : it.equals(sequence));
     (drawn ? effects.generation.asksAfterDrawing : effects.generation.asksBeforeDrawing)
         .add(sequence);
   }

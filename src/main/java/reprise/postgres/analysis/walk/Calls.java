@@ -7,8 +7,8 @@ import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.ResultFacts;
-import reprise.postgres.analysis.nondeterminism.HarmlessNondeterminism;
-import reprise.postgres.analysis.walk.ValueType.Trait;
+import reprise.postgres.analysis.tables.ValueType;
+import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Expr;
 
 /** Follows an expression's calls: of functions, aggregates and the database's own operators. */
@@ -24,11 +24,11 @@ record Calls(Analysis analysis) {
     }
     List<Expr> followed = new HarmlessNondeterminism(analysis.schema).arguments(call);
     if (name.equals("pg_notify") && !followed.isEmpty()) {
-      analysis.effects.channels.add(followed.getFirst(), scope);
+      analysis.effects.channels.add(followed.getFirst(), scope.context.nested());
       analysis.effects.channels.hasNondeterministicPayload |= !followed.equals(call.arguments());
     } else if (Builtins.isAdvisory(name) && !followed.isEmpty()) {
       analysis.effects.advisory.keys.add(
-          call, scope, analysis.effects, !followed.equals(call.arguments()));
+          call, scope.context.nested(), analysis.effects, !followed.equals(call.arguments()));
     }
     int checks = scope.checks.size();
     List<Term> arguments = analysis.terms.all(followed, scope);
@@ -66,8 +66,8 @@ record Calls(Analysis analysis) {
     }
     operands.addAll(filter);
     Term term = Term.of(call, name + call.distinct(), operands, type);
-    analysis.effects.badRows.call(name, term, scope);
-    analysis.effects.concatenations.note(term, scope, analysis.schema);
+    BadRowFinder.call(analysis.effects.badRows, name, term, scope);
+    new ConcatenationFinder(analysis.effects.concatenations).note(term, scope, analysis.schema);
 
     Expr.Window window = call.window();
     if (window != null) {
@@ -92,10 +92,10 @@ record Calls(Analysis analysis) {
   /** A field of a row, which may be a call of a function that takes the row. */
   Term field(Expr expr, String name, Term row, Scope scope) {
     run(name, true, scope);
-    ValueType type = ValueType.from(List.of(row)).with(Trait.UNTYPED);
+    ValueType type = Term.typeFrom(List.of(row)).with(Trait.UNTYPED);
     Term term = Term.of(expr, "." + name, List.of(row), type);
     if (!analysis.schema.routines(name).isEmpty()) {
-      BadRows.mayFail(term, scope);
+      BadRowFinder.mayFail(term, scope);
     }
     return term;
   }
@@ -144,7 +144,7 @@ record Calls(Analysis analysis) {
         && code.reads().stream()
             .anyMatch(
                 read ->
-                    read.table().rows().columns().entrySet().stream()
+                    read.table().columnTypes().entrySet().stream()
                         .anyMatch(
                             it ->
                                 it.getValue().is(Trait.LOOSE)

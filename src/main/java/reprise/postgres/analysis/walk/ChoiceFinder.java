@@ -9,13 +9,12 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog.Column;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.catalog.Triggers;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.KeyValues.Family;
 import reprise.postgres.analysis.keys.RowReach;
-import reprise.postgres.analysis.keys.Selection;
-import reprise.postgres.analysis.keys.Selection.Choice;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Selection.Choice;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Expr;
 

@@ -6,11 +6,11 @@ import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.walk.ValueType.Trait;
+import reprise.postgres.analysis.tables.ValueType;
+import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.Tokens;
 
@@ -52,7 +52,7 @@ public record Choices(Effects effects, Schema schema) {
 
   /** Whether an aggregate gives one result for any order of any rows. */
   boolean isOrderless(String name, List<Term> arguments) {
-    ValueType type = ValueType.from(arguments);
+    ValueType type = Term.typeFrom(arguments);
     return schema.routines(name).isEmpty()
         && (ORDERLESS.matcher(name).matches()
             || (name.matches("sum|avg|min|max") && !isLoose(type) && !type.is(Trait.UNTYPED)));
@@ -85,7 +85,7 @@ public record Choices(Effects effects, Schema schema) {
     BooleanSupplier inOrder = () -> hasOneOrder(ties, scope, call.window() != null);
     BooleanSupplier settled =
         () -> ties.looksAlike(values) || (call.window() == null && inOrder.getAsBoolean());
-    ValueType type = ValueType.from(values);
+    ValueType type = Term.typeFrom(values);
     if (PICK_ONE.contains(name)
         || name.startsWith("range_")
         || (call.distinct() && !name.equals("count"))) {

@@ -5,13 +5,14 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.catalog.TemporaryVersions;
+import reprise.postgres.analysis.catalog.ColumnFills;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.window.TemporaryObjects;
+import reprise.postgres.analysis.window.TemporaryVersions;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.parse.Clause;
 import reprise.postgres.sql.parse.Command;
@@ -22,14 +23,12 @@ import reprise.postgres.sql.text.Verb;
 
 /** Follows the statements that define, empty, lock or maintain things. */
 public final class DdlCommands {
-  /** What {@link reprise.postgres.analysis.catalog.WindowCatalog} cannot add to a catalog. */
+  /** What {@link reprise.postgres.analysis.window.WindowCatalog} cannot add to a catalog. */
   private static final Set<String> UNLEARNED =
       Tokens.words("rule extension aggregate operator cast event");
 
   private static final Set<String> STEPS = Tokens.words("increment cache");
-  private static final Set<String> TEMPORARY = Tokens.words("temp temporary");
-  private static final Set<String> BEFORE_TEMPORARY =
-      Tokens.words("create replace local global into");
+
   private static final Set<String> KEEP_TABLES =
       Tokens.words("notify listen unlisten commit rollback close deallocate prepare");
   private static final Set<String> ANALYZE = Tokens.words("analyze analyse");
@@ -42,11 +41,6 @@ public final class DdlCommands {
     this.analysis = analysis;
     effects = analysis.effects;
     schema = analysis.schema;
-  }
-
-  public static boolean makesTemporary(Tokens sql) {
-    return IntStream.range(0, sql.size())
-        .anyMatch(i -> sql.isAny(i, TEMPORARY) && sql.isAny(i - 1, BEFORE_TEMPORARY));
   }
 
   void of(Command.Definition definition, Scope scope) {
@@ -124,7 +118,7 @@ public final class DdlCommands {
         .filter(it -> unfilled.contains(it.name()))
         .forEach(
             it -> {
-              if (Writes.sequenceOf(it.fill()).isEmpty()) {
+              if (ColumnFills.sequenceOf(it.fill()).isEmpty()) {
                 analysis.routines.sql("SELECT " + it.fill(), null);
               } else {
                 effects.doubts.add(Doubt.GENERATED);
@@ -195,7 +189,7 @@ public final class DdlCommands {
   private void changesSchema(Tokens sql, Scope scope) {
     effects.code.definitions.add(sql);
     effects.code.opaque |= scope.context.nested() || cascades(sql);
-    effects.locking.exclusive |= !scope.context.nested() && !makesTemporary(sql);
+    effects.locking.exclusive |= !scope.context.nested() && !TemporaryObjects.areMadeBy(sql);
     effects.generation.peeksAtSequences |=
         sql.hasAny(Hints.PEEKS)
             || IntStream.range(0, sql.size())
@@ -239,7 +233,8 @@ public final class DdlCommands {
 
   /** A new serial column gets values for the rows that are there. */
   private static boolean draws(Clause clause) {
-    return clause instanceof Clause.Fill fill && !Writes.sequenceOf(fill.expression()).isEmpty();
+    return clause instanceof Clause.Fill fill
+        && !ColumnFills.sequenceOf(fill.expression()).isEmpty();
   }
 
   private void replaces(String table, long uses) {

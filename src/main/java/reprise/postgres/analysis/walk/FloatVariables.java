@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.ResultFacts;
-import reprise.postgres.analysis.walk.ValueType.Trait;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
+import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.Tokens;
@@ -32,8 +32,8 @@ public final class FloatVariables {
       Schema schema, Code code, Collection<String> parameters, @Nullable Table triggeredBy) {
     names.addAll(parameters);
     if (triggeredBy != null) {
-      addFields("new", triggeredBy.rows());
-      addFields("old", triggeredBy.rows());
+      addFields("new", ResultFacts.of(triggeredBy));
+      addFields("old", ResultFacts.of(triggeredBy));
     }
     for (Map.Entry<String, Tokens> declared : code.types()) {
       declare(schema, declared.getKey(), declared.getValue());
@@ -77,7 +77,7 @@ public final class FloatVariables {
         || Overloads.of(schema, "::" + last, List.of()).giveOnlyFloats()) {
       names.add(variable);
     } else if (schema.hasTable(last)) {
-      addFields(variable, schema.table(last).rows());
+      addFields(variable, ResultFacts.of(schema.table(last)));
     } else if (last.equals("record")) {
       records.add(variable);
     } else if (schema.catalog().types().stream()

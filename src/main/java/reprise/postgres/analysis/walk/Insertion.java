@@ -3,8 +3,9 @@ package reprise.postgres.analysis.walk;
 import java.util.ArrayList;
 import java.util.List;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.catalog.ColumnFills;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Expr;
 
@@ -50,7 +51,7 @@ public final class Insertion {
   boolean defies(Catalog.Column column, boolean isCode) {
     boolean heedless =
         insert.overridesUser()
-            ? Writes.isIdentity(column)
+            ? ColumnFills.isIdentity(column)
             : column.always() && isCode && insert.rows() != null && !insert.overridesSystem();
     return heedless && mayGive(column.name());
   }
@@ -132,7 +133,7 @@ public final class Insertion {
   private RowReach.Value fill(String column) {
     return table.all(Catalog.Relation::columns).stream()
         .filter(candidate -> candidate.name().equals(column))
-        .map(candidate -> Writes.sequenceOf(candidate.fill()))
+        .map(candidate -> ColumnFills.sequenceOf(candidate.fill()))
         .filter(sequence -> !sequence.isEmpty() && table.hasStandIn(column))
         .<RowReach.Value>map(RowReach.Drawn::new)
         .findFirst()

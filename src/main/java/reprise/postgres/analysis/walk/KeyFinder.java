@@ -8,9 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.sql.parse.Expr;
 
 /** Finds the rows of a table that a statement names by their primary keys. */

@@ -6,7 +6,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.effects.Doubt;
-import reprise.postgres.analysis.walk.ValueType.Trait;
+import reprise.postgres.analysis.tables.ValueType;
+import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Expr;
 
 /**
@@ -26,7 +27,7 @@ public record Names(Analysis analysis) {
       List<Term> columns = sources.stream().map(it -> it.term(WHOLE_ROW)).toList();
       return columns.isEmpty()
           ? variable(name, scope)
-          : Term.of(name, "*", columns, ValueType.from(columns));
+          : Term.of(name, "*", columns, Term.typeFrom(columns));
     }
     String column = parts.getLast();
     Term found =

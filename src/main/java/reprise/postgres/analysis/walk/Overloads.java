@@ -1,9 +1,9 @@
 package reprise.postgres.analysis.walk;
 
 import java.util.List;
-import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.catalog.Signatures.Signature;
-import reprise.postgres.analysis.walk.ValueType.Trait;
+import reprise.postgres.analysis.tables.ValueType;
+import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Expr;
 
 /** What follows from the signatures that a call or an operator may have. */

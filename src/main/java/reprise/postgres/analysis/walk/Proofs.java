@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.effects.ResultFacts;
-import reprise.postgres.analysis.walk.ValueType.Trait;
+import reprise.postgres.analysis.tables.ValueType.Trait;
 
 /**
  * What can be proved of the rows of one level that are equal in some expressions. A key fixes its

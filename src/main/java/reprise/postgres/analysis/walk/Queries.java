@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
@@ -15,7 +14,9 @@ import reprise.postgres.analysis.effects.ResultFacts;
 import reprise.postgres.analysis.effects.ResultFacts.Order;
 import reprise.postgres.analysis.effects.ResultParts;
 import reprise.postgres.analysis.keys.RowReach;
-import reprise.postgres.analysis.keys.Selection;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
 import reprise.postgres.sql.parse.Command.Query;
@@ -168,7 +169,7 @@ public record Queries(Analysis analysis) {
     for (int i = 0; i < ours.size(); i++) {
       ValueType other = aligned ? theirs.get(i) : right.anyType();
       types.add(ours.get(i).or(other));
-      if (BadRows.mayNotUnify(List.of(ours.get(i), other))) {
+      if (BadRowFinder.mayNotUnify(List.of(ours.get(i), other))) {
         scope.risk.mayFail(true);
       }
     }
@@ -207,10 +208,10 @@ public record Queries(Analysis analysis) {
     Supplier<List<Term>> sort = () -> sortItems(query.order(), shown, scope);
     boolean keepsAll = query.limits().isEmpty() && distinctOn.isEmpty() && !locking.locks();
     List<Term> sorted = analysis.isOwn(query) && keepsAll ? parts.onlyOrders(sort) : sort.get();
-    analysis.terms.all(query.limits(), scope).forEach(it -> BadRows.specifies(it, scope));
+    analysis.terms.all(query.limits(), scope).forEach(it -> BadRowFinder.specifies(it, scope));
 
     parts.check();
-    analysis.noteBadRows(analysis.effects.badRows.conclude(scope));
+    analysis.noteBadRows(BadRowFinder.conclude(analysis.effects.badRows, scope));
     analysis.choices.merge(scope.groups, scope);
     analysis.choices.merge(
         select.distinct() && distinctOn.isEmpty() ? shown.terms : List.of(), scope);

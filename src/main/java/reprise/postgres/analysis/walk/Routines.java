@@ -10,13 +10,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
 import reprise.postgres.analysis.effects.ResultFacts.Order;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.window.DynamicSql;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
@@ -85,7 +85,7 @@ public final class Routines {
   /** Follows an access to a table or a view, and gives its rows. */
   ResultFacts onAccess(Table table, Locking locking) {
     CodeEffects trace = accessTrace(table, locking);
-    return table.hasKind("v") ? trace.rows : table.rows();
+    return table.hasKind("v") ? trace.rows : ResultFacts.of(table);
   }
 
   /** The columns that the policies of a table read, once an access to it has been followed. */
@@ -118,7 +118,7 @@ public final class Routines {
   /** A view's query comes first in its code. The rest are conditions on the table's rows. */
   private ResultFacts followAccess(Table table, Locking locking) {
     var scope = new Scope(new Scope.Context(true, null, Set.of()));
-    var rows = new Source(analysis.nextNumber(), table.name, table, table.rows(), true);
+    var rows = new Source(analysis.nextNumber(), table.name, table, ResultFacts.of(table), true);
     table.definitions.forEach(part -> rows.aliases.add(part.name()));
     scope.sources.add(rows);
     scope.mayStop = !table.withCode().isEmpty();
@@ -141,15 +141,15 @@ public final class Routines {
       // The plan decides on which rows a policy is tested.
       analysis.choices.leaveToServer(Choices.Runs.of(conditions));
     }
-    effects.badRows.conclude(scope);
+    BadRowFinder.conclude(effects.badRows, scope);
     usedByPolicies.put(table, rows.used & ~Table.EXISTENCE);
     return queries.size() == 1 && table.isOneRelation()
         ? viewRows(table, allSteps == 1 ? queries.getFirst() : queries.getFirst().with(null))
-        : table.rows().ordered(Order.UNKNOWN, null);
+        : ResultFacts.of(table).ordered(Order.UNKNOWN, null);
   }
 
   private static ResultFacts viewRows(Table view, ResultFacts query) {
-    ResultFacts listed = view.rows();
+    ResultFacts listed = ResultFacts.of(view);
     if (!listed.complete()) {
       return ResultFacts.unlisted(query.order());
     }

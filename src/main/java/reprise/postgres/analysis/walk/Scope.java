@@ -7,10 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.effects.BadRows;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.window.DynamicSql;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Expr;
 

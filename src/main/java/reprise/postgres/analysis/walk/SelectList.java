@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Expr;
 
@@ -94,7 +95,7 @@ final class SelectList {
   }
 
   private Term anyOf(Expr item) {
-    return Term.of(item, "position " + item, terms, ValueType.from(terms)).over(0);
+    return Term.of(item, "position " + item, terms, Term.typeFrom(terms)).over(0);
   }
 
   private void addAll(Source source) {

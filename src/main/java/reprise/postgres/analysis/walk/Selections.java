@@ -12,16 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import reprise.postgres.analysis.actual.ReturnedRows;
 import reprise.postgres.analysis.catalog.Catalog.Column;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.Effects.Access;
+import reprise.postgres.analysis.effects.Shown;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.RowReach;
-import reprise.postgres.analysis.keys.Selection;
-import reprise.postgres.analysis.keys.Selection.Choice;
-import reprise.postgres.analysis.keys.Selection.Reach;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Selection.Choice;
+import reprise.postgres.analysis.tables.Selection.Reach;
+import reprise.postgres.analysis.tables.Table;
 
 /** Works out the {@link Selection} of each access, once all of a statement has been read. */
 final class Selections {
@@ -40,8 +40,8 @@ final class Selections {
   void ofSource(Access access, KeyFinder keys, Reach reach) {
     noteSchema(access, keys);
     Map<Column, Integer> places = shown.getOrDefault(keys.source(), Map.of());
-    if (ReturnedRows.canTellRowsOf(access.table()) && !places.isEmpty()) {
-      analysis.effects.shown.add(new ReturnedRows.Shown(access, places));
+    if (Shown.canTellRowsOf(access.table()) && !places.isEmpty()) {
+      analysis.effects.shown.add(new Shown(access, places));
     }
     later(
         access,

@@ -7,11 +7,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.catalog.Triggers;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
@@ -182,7 +181,7 @@ public record Sources(Analysis analysis) {
             || order == ResultFacts.Order.FIXED);
     var rows =
         new ResultFacts(
-            ResultFacts.columns(List.of(""), List.of(ValueType.from(calls))),
+            ResultFacts.columns(List.of(""), List.of(Term.typeFrom(calls))),
             false,
             order == null ? ResultFacts.Order.FIXED : order,
             order == null ? List.of() : null,

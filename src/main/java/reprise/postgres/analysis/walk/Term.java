@@ -3,6 +3,7 @@ package reprise.postgres.analysis.walk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
+import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.sql.parse.Expr;
 
 /**
@@ -48,5 +49,10 @@ public record Term(
 
   public boolean is(ValueType.Trait trait) {
     return type.is(trait);
+  }
+
+  /** That of a value which is computed from these in no known way. */
+  static ValueType typeFrom(List<Term> operands) {
+    return ValueType.computedFrom(operands.stream().map(Term::type));
   }
 }

@@ -6,8 +6,9 @@ import java.util.regex.Pattern;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
-import reprise.postgres.analysis.nondeterminism.RelativeTimes;
-import reprise.postgres.analysis.walk.ValueType.Trait;
+import reprise.postgres.analysis.keys.RelativeTimes;
+import reprise.postgres.analysis.tables.ValueType;
+import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.Tokens;
@@ -157,7 +158,7 @@ public final class Terms {
     if (term.field() instanceof Term.Field(Source source, String column)
         && source.table != null
         && source.table.isDerived(column)) {
-      BadRows.mayFail(term, scope);
+      BadRowFinder.mayFail(term, scope);
     }
     return term;
   }
@@ -172,9 +173,9 @@ public final class Terms {
       castToTime(operand);
     }
     Term term = Term.of(cast, cast.spelling(), List.of(operand), type);
-    effects.concatenations.note(term, scope, analysis.schema);
+    new ConcatenationFinder(effects.concatenations).note(term, scope, analysis.schema);
     if (!type.isText()) {
-      BadRows.mayFail(term, scope);
+      BadRowFinder.mayFail(term, scope);
     }
     return term;
   }
@@ -185,7 +186,7 @@ public final class Terms {
 
   /** Notes the stored text that a value comes from. */
   private void castToTime(Term value) {
-    effects.concatenations.noteCastToTime(value, analysis.schema);
+    new ConcatenationFinder(effects.concatenations).noteCastToTime(value, analysis.schema);
     if (value.field() instanceof Term.Field(Source source, String column)
         && source.table != null
         && !source.table.hasKind("v")) {
@@ -214,7 +215,7 @@ public final class Terms {
     if (PASSES_TYPE.matcher(symbol).matches()) {
       noteComparison(operands, scope);
     }
-    ValueType type = ValueType.from(operands);
+    ValueType type = Term.typeFrom(operands);
     if (type.is(Trait.TIME)) {
       boolean zoned = operands.stream().map(Term::type).allMatch(Terms::mayBeZoned);
       operands.forEach(operand -> asTime(operand, zoned, scope));
@@ -237,9 +238,9 @@ public final class Terms {
       type = Overloads.of(analysis.schema, symbol, operands).result(type);
     }
     Term term = Term.of(operator, symbol, operands, type);
-    effects.badRows.operator(term, own, scope);
+    BadRowFinder.operator(effects.badRows, term, own, scope);
     analysis.approximate.note(term);
-    effects.concatenations.note(term, scope, analysis.schema);
+    new ConcatenationFinder(effects.concatenations).note(term, scope, analysis.schema);
     return term;
   }
 

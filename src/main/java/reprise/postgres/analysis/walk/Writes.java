@@ -7,16 +7,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.catalog.Triggers;
+import reprise.postgres.analysis.catalog.ColumnFills;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.SideEffects;
 import reprise.postgres.analysis.keys.RowReach;
-import reprise.postgres.analysis.keys.Selection;
-import reprise.postgres.analysis.nondeterminism.RowOrderEffects;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.parse.Command.OnConflict;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
@@ -41,19 +39,6 @@ public final class Writes {
     effects = analysis.effects;
     schema = analysis.schema;
     repeats = analysis.repeats;
-  }
-
-  /** The sequence that a default is just the next value of, or empty. */
-  public static String sequenceOf(String fill) {
-    Tokens sql = Tokens.of(fill);
-    return sql.is(0, "nextval", "(") && sql.inside(1).size() == sql.size() - 3
-        ? sql.sequenceAt(2)
-        : "";
-  }
-
-  /** Of a catalog's fills, only that of an identity has no cast. */
-  public static boolean isIdentity(Catalog.Column column) {
-    return column.number() > 0 && column.fill().matches("nextval\\('.*'\\)");
   }
 
   /** Gives the rows that it adds. {@code uses} are the columns that the statement reads back. */
@@ -198,7 +183,7 @@ public final class Writes {
     delete(table, RowReach.ANY, Table.ALL, Table.ALL, false);
     add(table, Effects.Mode.INSERT, RowReach.ANY, Table.ALL, 0, Table.ALL, false);
     table.filled().forEach(column -> fill(table, column));
-    if ((table.filled().stream().anyMatch(Writes::isIdentity) && overridesUser())
+    if ((table.filled().stream().anyMatch(ColumnFills::isIdentity) && overridesUser())
         || table.filled().stream().anyMatch(it -> it.always() && catchesRefusalOf(it))) {
       defyIdentity();
     }
@@ -277,7 +262,7 @@ public final class Writes {
     }
     Effects made = new Analysis(schema, analysis.filling).of("SELECT " + column.fill(), false);
     analysis.filling.remove(column.fill());
-    boolean draws = !sequenceOf(column.fill()).isEmpty();
+    boolean draws = !ColumnFills.sequenceOf(column.fill()).isEmpty();
     if (draws || made.onlyMakesUpAValue()) {
       effects.generation.values.add(generated(table, column));
       analysis.noteDraw();
@@ -308,7 +293,8 @@ public final class Writes {
   }
 
   private static Effects.Generated generated(Table table, Catalog.Column column) {
-    String sequence = table.hasStandIn(column.name()) ? sequenceOf(column.fill()) : UNRECORDED;
+    String sequence =
+        table.hasStandIn(column.name()) ? ColumnFills.sequenceOf(column.fill()) : UNRECORDED;
     return new Effects.Generated(table, column.name(), sequence);
   }
 

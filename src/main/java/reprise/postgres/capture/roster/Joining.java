@@ -18,7 +18,7 @@ import reprise.gateway.Seat;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.capture.production.HazardFinder;
 import reprise.postgres.capture.production.SnapshotAttempts;
 import reprise.postgres.capture.production.StartNotes;

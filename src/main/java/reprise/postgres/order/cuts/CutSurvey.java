@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
 import reprise.model.Request;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.SessionResidue;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.analysis.walk.TableRoutines;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowIndex;
@@ -485,10 +485,10 @@ public final class CutSurvey {
       } else if (wrote && action.verb == Verb.SCHEMA) {
         followDefinition(action, residue);
       }
-      for (Footprint.Cells cells :
+      for (Cells cells :
           wrote && action.verb != Verb.SCHEMA && !undecoded.isEmpty()
               ? action.footprint.changes
-              : List.<Footprint.Cells>of()) {
+              : List.<Cells>of()) {
         if (!Collections.disjoint(schema.table(cells.rows().table()).qualifiedNames(), undecoded)) {
           refuse(
               action,

@@ -15,15 +15,16 @@ import reprise.capture.CaptureSource;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.catalog.Table;
 import reprise.postgres.analysis.effects.AdvisoryKeys;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.SessionResidue;
+import reprise.postgres.analysis.footprint.StoredTimes;
 import reprise.postgres.analysis.nondeterminism.Consequences;
-import reprise.postgres.analysis.nondeterminism.StoredTimes;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
@@ -357,7 +358,7 @@ public final class Doubts implements Tracker {
       action.transaction.stamping.doubtful |= writes || !footprint.values.unknown.isEmpty();
       return;
     }
-    for (Footprint.Cells cells : footprint.values.unknown) {
+    for (Cells cells : footprint.values.unknown) {
       taint(cells.rows(), cells.columns(), Doubt.GENERATED, action, true);
       tally(Doubt.GENERATED, statement).requests++;
     }
@@ -372,7 +373,7 @@ public final class Doubts implements Tracker {
       taintAll(cause, action);
     }
     boolean upsets = upsets(action, doubts);
-    for (Footprint.Cells cells : upsets ? footprint.changes : footprint.reachedByValues()) {
+    for (Cells cells : upsets ? footprint.changes : footprint.reachedByValues()) {
       taint(cells.rows(), cells.columns(), cause, action, nondeterministic);
     }
     if (upsets && !footprint.releases.isEmpty()) {
@@ -433,7 +434,7 @@ public final class Doubts implements Tracker {
         || !Collections.disjoint(doubts, UPSETTING);
   }
 
-  boolean isTainted(List<Footprint.Cells> cells) {
+  boolean isTainted(List<Cells> cells) {
     return taints.reach(cells);
   }
 

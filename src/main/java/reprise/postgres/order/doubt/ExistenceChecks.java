@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.effects.Doubt;
-import reprise.postgres.analysis.walk.DdlCommands;
+import reprise.postgres.analysis.window.TemporaryObjects;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
@@ -134,7 +134,7 @@ public final class ExistenceChecks implements Tracker {
 
   private static Stream<Tokens> commandsOf(Action action) {
     return action.footprint.effects.code.definitions.stream()
-        .filter(it -> !DdlCommands.makesTemporary(it));
+        .filter(it -> !TemporaryObjects.areMadeBy(it));
   }
 
   private static Stream<Tokens> checksOf(Action action) {

@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.catalog.ColumnFills;
 import reprise.postgres.analysis.effects.Doubt;
-import reprise.postgres.analysis.walk.Writes;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.Tracker;
@@ -37,7 +37,7 @@ public final class RemadeIdentities implements Tracker {
   public RemadeIdentities(Catalog catalog) {
     withIdentities =
         catalog.relations().stream()
-            .filter(it -> it.columns().stream().anyMatch(Writes::isIdentity))
+            .filter(it -> it.columns().stream().anyMatch(ColumnFills::isIdentity))
             .map(Catalog.Relation::name)
             .collect(toSet());
   }

@@ -4,7 +4,7 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import reprise.postgres.analysis.generated.CurrentValues;
+import reprise.postgres.analysis.footprint.CurrentValues;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.sql.text.ZoneChanges;
 

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.util.ArrayList;
 import java.util.List;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.tables.Table;
 
 /**
  * The part of a table that may differ in a replay: some columns of some rows, or of all. Each cell

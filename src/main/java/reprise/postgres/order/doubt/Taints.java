@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Schema;
-import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.walk.Schema;
 
 /** The part of a database that may differ in a replay. */
 final class Taints {
@@ -40,7 +40,7 @@ final class Taints {
   }
 
   /** As {@link Taint#remove}. Returns whether that has ended the table's last taint. */
-  boolean remove(Footprint.Cells cells, long before) {
+  boolean remove(Cells cells, long before) {
     Taint taint = byTable.get(cells.rows().table());
     if (taint != null) {
       taint.remove(cells.rows(), cells.columns(), before);
@@ -48,11 +48,11 @@ final class Taints {
     return taint != null && taint.isEmpty() && byTable.remove(cells.rows().table(), taint);
   }
 
-  boolean reach(List<Footprint.Cells> uses) {
+  boolean reach(List<Cells> uses) {
     if (byTable.isEmpty()) {
       return false;
     }
-    for (Footprint.Cells cells : uses) {
+    for (Cells cells : uses) {
       String table = cells.rows().table();
       Taint taint = byTable.get(table);
       if (table.equals(Touch.EVERY_TABLE)

@@ -2,9 +2,9 @@ package reprise.postgres.order.doubt;
 
 import java.util.Set;
 import java.util.regex.Pattern;
-import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;

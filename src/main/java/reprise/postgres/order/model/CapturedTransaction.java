@@ -7,8 +7,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
 import reprise.model.Touch;
-import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.UniqueKeys;
+import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.sql.text.AccessMode;
@@ -100,7 +100,7 @@ public final class CapturedTransaction {
   public final List<Touch> deferred;
 
   /** What it changes, if it commits. */
-  public final List<Footprint.Cells> changes;
+  public final List<Cells> changes;
 
   /** Whether it may have written under the IDs of subtransactions. */
   public final boolean nests;

@@ -3,7 +3,7 @@ package reprise.postgres.order.model;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
-import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.state.describe.Needs.Causes;
 
@@ -42,7 +42,7 @@ public final class TransactionState {
   public long oldestBeside;
 
   /** What it has overwritten of tainted cells, with values that are in no doubt. */
-  public List<Footprint.Cells> restores = List.of();
+  public List<Cells> restores = List.of();
 
   /** Whether the order has come to its end. */
   public boolean ending;

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.footprint.Footprint.Cells;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.tables.Table;
 
 /**
  * Finds those who watch given cells, at a cost that does not grow with the other watchers. Modes

@@ -6,8 +6,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
-import reprise.postgres.analysis.actual.ActualFootprint;
+import reprise.postgres.analysis.footprint.ActualFootprint;
 import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
@@ -118,7 +119,7 @@ public final class GroupPrefetch {
       read += action.footprint.values.given.size() + action.footprint.recomputed.size();
     }
     for (int i = 0; i < count; i++) {
-      List<Footprint.Cells> uses = actions[i].footprint.uses;
+      List<Cells> uses = actions[i].footprint.uses;
       read += actions[i].transaction.actions.getFirst().latestEnd;
       read += uses.isEmpty() ? 0 : uses.getFirst().rows().low();
     }

@@ -9,8 +9,8 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.LockedRows;
+import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
@@ -25,7 +25,7 @@ public final class PendingStep {
   /** Any touch keeps a step on its side of a schema change, which writes every table. */
   public static final List<Touch> SCHEMA = List.of(Touch.row(Touch.Mode.READ, "#schema", 0));
 
-  public static final List<Footprint.Cells> SCHEMA_CELLS = Watchlist.allColumns(SCHEMA);
+  public static final List<Cells> SCHEMA_CELLS = Watchlist.allColumns(SCHEMA);
   private static final Statement NO_STATEMENT = Statement.plain("");
 
   /** Binding second queries costs two round trips, and their planning. */

@@ -10,12 +10,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.Statement;
-import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.footprint.SearchPath;
-import reprise.postgres.analysis.generated.StoredCalls;
+import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.generated.SearchPath;
 import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.generated.WritingTransaction;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.directions.UnnamedPortals;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.Cursors;
@@ -251,7 +251,7 @@ final class Assembler {
     if (transaction.doubtful && transaction.oneSnapshot) {
       call.before = null;
     }
-    var footprint = StoredCalls.footprint(schema, effects.in(call), subject, writer);
+    var footprint = Footprint.of(schema, effects.in(call), subject, writer);
     if (SetCommand.isOfConstraints(sql) && sql.has("immediate")) {
       deferred.toList().forEach(footprint::need);
     }

@@ -2,7 +2,7 @@ package reprise.postgres.order.session;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;

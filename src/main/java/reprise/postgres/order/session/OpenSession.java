@@ -2,9 +2,9 @@ package reprise.postgres.order.session;
 
 import java.util.ArrayList;
 import java.util.List;
-import reprise.postgres.analysis.actual.ReturnedRows;
-import reprise.postgres.analysis.catalog.SessionRoutines;
-import reprise.postgres.analysis.footprint.SearchPath;
+import reprise.postgres.analysis.generated.ReturnedRows;
+import reprise.postgres.analysis.generated.SearchPath;
+import reprise.postgres.analysis.walk.SessionRoutines;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import reprise.postgres.analysis.effects.Doubt;
-import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.doubt.Doubts;
 import reprise.postgres.order.model.Action;
@@ -41,7 +41,7 @@ final class LateCauses implements Tracker {
     this.doubts = doubts;
   }
 
-  void watch(Early early, List<Footprint.Cells> uses) {
+  void watch(Early early, List<Cells> uses) {
     byLatestEnd.add(early);
     undoubted.watch(early, uses);
   }

@@ -11,8 +11,8 @@ import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
-import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.LockedRows;
+import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.order.doubt.Lockers;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
@@ -134,8 +134,8 @@ final class Places implements Tracker {
     return placement.raced || placement.sealed || !action.claims.isEmpty() ? placement : null;
   }
 
-  private static List<Footprint.Cells> exposed(Action action) {
-    List<Footprint.Cells> all = action.footprint.actual.exposed;
+  private static List<Cells> exposed(Action action) {
+    List<Cells> all = action.footprint.actual.exposed;
     return action.claims.size() == 1 && action.bindsItsSnapshot
         ? action.claims.getFirst().amongScanned(all)
         : all;

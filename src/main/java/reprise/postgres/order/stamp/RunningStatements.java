@@ -15,7 +15,7 @@ import java.util.function.BiConsumer;
 import reprise.model.Touch;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Footprint;
-import reprise.postgres.analysis.footprint.Footprint.Cells;
+import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.order.doubt.OldDefinitions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;

@@ -13,7 +13,7 @@ import reprise.model.OutcomeBuilder;
 import reprise.model.Request;
 import reprise.plan.format.Step;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.walk.BadRows;
+import reprise.postgres.analysis.effects.BadRows;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.state.describe.Needs;
 import reprise.run.Finding;

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.connection.Database;
 import reprise.postgres.sql.text.DatabaseName;
 import reprise.postgres.sql.text.Repeatable;

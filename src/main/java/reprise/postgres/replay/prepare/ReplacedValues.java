@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.replay.database.AsRestored;
 import reprise.postgres.replay.database.ProductionNames;
 import reprise.postgres.sql.text.FreshCalls;

@@ -13,7 +13,7 @@ import reprise.capture.Uncertainty;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Table;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.result.SteadyColumns;
 import reprise.postgres.state.describe.Needs;

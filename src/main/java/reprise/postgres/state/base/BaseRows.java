@@ -9,12 +9,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.actual.TableTracer;
+import reprise.postgres.analysis.tables.TracedRows;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.state.describe.BaseParts;
 
 /** Reads some columns of the rows in a base whose encoding is UTF-8. */
-public final class BaseRows implements TableTracer.Base {
+public final class BaseRows implements TracedRows.Base {
   private static final int READS_AT_ONCE = 4;
 
   private final Map<List<String>, List<BaseParts.Load>> byTable;

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.nondeterminism.StoredTimes;
+import reprise.postgres.analysis.footprint.StoredTimes;
 import reprise.postgres.raw.CopyData;
 import reprise.postgres.sql.text.CopiedTimes;
 import reprise.postgres.sql.text.TimeWordParts;

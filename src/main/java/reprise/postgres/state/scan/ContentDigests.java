@@ -11,8 +11,7 @@ import java.util.stream.Stream;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.model.TableDigests.Digest;
-import reprise.postgres.analysis.catalog.Table;
-import reprise.postgres.analysis.generated.LargeObjects;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.connection.Database;
 
 /** Digests a database's contents on the server, alike on every version. */
@@ -29,7 +28,7 @@ public final class ContentDigests {
   public static final Digest EMPTY = new Digest(0, 0);
 
   /** The name of the digest of all large objects. */
-  public static final String LARGE = LargeObjects.TABLE;
+  public static final String LARGE = Table.LARGE_OBJECTS;
 
   private static final String ROW = "ROW(r.*)::text";
   private static final String VALID_ROW =

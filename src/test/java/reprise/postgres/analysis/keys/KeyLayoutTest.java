@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.walk.ValueType;
+import reprise.postgres.analysis.tables.ValueType;
 
 class KeyLayoutTest {
   private final SplittableRandom random = new SplittableRandom(1);

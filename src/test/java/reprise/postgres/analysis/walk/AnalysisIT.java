@@ -16,13 +16,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import reprise.host.PostgresServer;
 import reprise.model.Json;
 import reprise.postgres.analysis.catalog.Catalog;
-import reprise.postgres.analysis.catalog.Schema;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.generated.WritingTransaction;
+import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.raw.Exchange;
@@ -344,7 +344,7 @@ final class AnalysisIT {
           """)
   void columnsInDoubt(String sql, String columns) {
     long note = schema.table("job").mask(List.of("note"));
-    Predicate<Footprint.Cells> isTainted =
+    Predicate<Cells> isTainted =
         cells -> cells.rows().table().equals("job") && (cells.columns() & note) != 0;
     assertThat(
             footprint(schema, sql)

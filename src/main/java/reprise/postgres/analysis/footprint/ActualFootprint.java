@@ -1,0 +1,244 @@
+package reprise.postgres.analysis.footprint;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Touch;
+import reprise.postgres.analysis.actual.RowsWritten;
+import reprise.postgres.analysis.actual.Search;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.Effects.Access;
+import reprise.postgres.analysis.effects.Effects.Mode;
+import reprise.postgres.analysis.generated.WritingTransaction;
+import reprise.postgres.analysis.tables.Cells;
+import reprise.postgres.analysis.tables.SameNamedTables;
+import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Selection.Reach;
+import reprise.postgres.analysis.tables.Table;
+
+/**
+ * What an execution touched in production, from its arguments, result and row changes. Its {@link
+ * Footprint} has the same lists for all that it may touch, if it meets other rows than it did.
+ *
+ * <p>Only these have value objects, so compare their reads only with writes from here.
+ */
+public final class ActualFootprint {
+  public final List<Touch> reads = new ArrayList<>(2);
+
+  /** The locks that it took. A row that it waited for and then passed over is only exposed. */
+  public final List<Touch> needs = new ArrayList<>(0);
+
+  /** Where it looked for rows to lock, as far as that is exposed. */
+  public final List<Touch> sought = new ArrayList<>(0);
+
+  public final List<Touch> releases = new ArrayList<>(0);
+  public final List<Touch> deferred = new ArrayList<>(0);
+  public final List<Cells> exposed = new ArrayList<>(1);
+  public final List<Cells> exposedUnseen = new ArrayList<>(0);
+  public final List<Cells> changes = new ArrayList<>(0);
+
+  /** The tables that it reads by value, where its text confines it to a range of keys. */
+  public final List<Cells> beyondKeys = new ArrayList<>(0);
+
+  public final Locks locks;
+  final RowsWritten written;
+  public final Search search;
+  final Footprint footprint;
+  private final Effects effects;
+  private final WritingTransaction writer;
+  private final List<String> searchPath;
+  private final List<ActualWrites> writes = new ArrayList<>(0);
+
+  public ActualFootprint(Footprint footprint, WritingTransaction writer) {
+    this.footprint = footprint;
+    this.writer = writer;
+    effects = footprint.effects;
+    searchPath =
+        writer.searchPath == null ? List.of() : writer.searchPath.follow(effects, footprint.call);
+    locks = new Locks(footprint, reads, needs, releases, deferred);
+    written = new RowsWritten(effects, footprint.call, writer);
+    search = new Search(footprint.call, written);
+  }
+
+  /**
+   * {@code bound} are the rows that its text allows. The flags say which lists its reads are in.
+   */
+  public void add(Access access, List<Touch> bound, boolean isExposed, boolean isUnseen) {
+    if (access.table().namesakes == null) {
+      follow(access, bound, isExposed, isUnseen);
+    } else {
+      inSchema(
+          schemaOf(access, access.table().namesakes),
+          () -> follow(access, bound, isExposed, isUnseen));
+    }
+  }
+
+  /** Adds touches of one of some {@link SameNamedTables}, or with null of any. */
+  void inSchema(@Nullable String schema, Runnable add) {
+    List<List<Touch>> touches = List.of(reads, needs, sought, releases, deferred);
+    List<List<Cells>> cells = List.of(exposed, exposedUnseen, changes);
+    int[] touchesBefore = touches.stream().mapToInt(List::size).toArray();
+    int[] cellsBefore = cells.stream().mapToInt(List::size).toArray();
+    add.run();
+    for (int i = 0; i < touches.size(); i++) {
+      SameNamedTables.place(touches.get(i), touchesBefore[i], schema);
+    }
+    for (int i = 0; i < cells.size(); i++) {
+      SameNamedTables.placeCells(cells.get(i), cellsBefore[i], schema);
+    }
+  }
+
+  private @Nullable String schemaOf(Access access, SameNamedTables tables) {
+    String named = effects.schemas.get(access);
+    String schema =
+        named == null ? null : tables.among(named.isEmpty() ? searchPath : List.of(named));
+    return schema == null
+            && access.own()
+            && access.changes() != 0
+            && footprint.call.outcome.rowCount() > 0
+        ? written.onlySchema(access.table(), tables)
+        : schema;
+  }
+
+  private void follow(Access access, List<Touch> bound, boolean isExposed, boolean isUnseen) {
+    Selection selection = footprint.call.outcome.failed() ? null : effects.selections.get(access);
+    boolean named = Touch.areRows(bound);
+    List<Touch> rows = selection == null || named ? bound : byKey(access, selection, bound);
+    ActualWrites own = access.changes() == 0 ? null : writesTo(access.table());
+    List<Touch> searched = rows;
+    if (own != null && !named && own.takesTrueRows()) {
+      if (access.mode() != Mode.INSERT
+          && (selection == null || selection.reach() != Reach.WRITTEN)) {
+        searched = search(access, selection, rows);
+      }
+    } else if (access.movesRows()) {
+      searched = bound;
+      take(access, bound);
+    } else if (selection == null || Touch.areRows(rows)) {
+      take(access, rows);
+    } else if (access.mode() == Mode.READ) {
+      searched = search(access, selection, rows);
+    } else if (selection.reach() == Reach.NONE && written.areKnown()) {
+      int first = reads.size();
+      search(access, selection, rows);
+      deferred.addAll(
+          effects.writing.defersChecks ? reads.subList(first, reads.size()) : List.of());
+    } else {
+      List<Touch> shown = shown(access, selection);
+      searched =
+          shown != null ? search(access, selection, rows) : candidates(access, selection, rows);
+      take(access, shown != null ? shown : searched);
+    }
+    if (own != null) {
+      own.takeUniqueValues(access);
+    }
+    // An insert that passed over no row saw none.
+    if (isExposed && !(access.mode() == Mode.INSERT && own != null && own.passedNone())) {
+      for (Touch read : searched) {
+        exposed.add(new Cells(read, access.exposed()));
+        if (isUnseen) {
+          exposedUnseen.add(exposed.getLast());
+        }
+      }
+    }
+  }
+
+  /** Whether it is known to have changed a row. */
+  public boolean showsChanges() {
+    return written.hasAny();
+  }
+
+  /** Follows the last access. */
+  public void finish() {
+    writes.forEach(ActualWrites::finish);
+    if (writer.returnedRows != null) {
+      writer.returnedRows.note(effects, footprint.call, writer);
+    }
+    if (!releases.isEmpty()) {
+      List.of(reads, needs, releases).forEach(ActualFootprint::dropDuplicates);
+    }
+  }
+
+  /** Locks the rows, and counts them as changed if the access is a write. */
+  void take(Access access, List<Touch> rows) {
+    for (Touch read : rows) {
+      locks.add(access, read);
+      if (access.changes() != 0) {
+        changes.add(new Cells(Footprint.written(read), access.changes()));
+      }
+    }
+  }
+
+  private ActualWrites writesTo(Table table) {
+    for (ActualWrites each : writes) {
+      if (each.table == table) {
+        return each;
+      }
+    }
+    writes.add(new ActualWrites(this, table, writer));
+    return writes.getLast();
+  }
+
+  private List<Touch> byKey(Access access, Selection selection, List<Touch> bound) {
+    List<Touch> rows = search.byKey(access.table(), selection.columns());
+    return rows != null && (bound.getFirst().isWholeTable() || Touch.areRows(rows)) ? rows : bound;
+  }
+
+  /** Reads those of the rows that meet its conditions, and gives the objects of their changes. */
+  private List<Touch> search(Access access, @Nullable Selection selection, List<Touch> rows) {
+    Table table = access.table();
+    long decisive = Search.decisive(effects, access);
+    // Another condition may fail on a row that has another value.
+    List<Touch> values =
+        selection == null
+                || table.valueLines().isEmpty()
+                || Touch.areRows(rows)
+                || footprint.mayMeetBadRow()
+            ? null
+            : search.byValue(table, selection.columns(), decisive);
+    if (values == null) {
+      rows.forEach(it -> read(access, Locks.narrowed(table, decisive, it)));
+      return rows;
+    }
+    if (!rows.getFirst().isWholeTable()) {
+      beyondKeys.add(new Cells(Touch.wholeTable(Touch.Mode.READ, table.name), decisive));
+    }
+    values.forEach(it -> read(access, it));
+    return values;
+  }
+
+  /** A foreign key seeks under a snapshot of its own, once it has waited. */
+  private void read(Access access, Touch read) {
+    reads.add(read);
+    if (access.mode() != Mode.READ) {
+      (access.exposed() == 0 ? needs : sought).add(read);
+    }
+  }
+
+  /** The rows in its result, if those are just the ones that it locked. */
+  private @Nullable List<Touch> shown(Access access, Selection selection) {
+    return selection.reach() == Reach.SHOWN && access.table().traced != null
+        ? footprint.values.shownRows(access.table())
+        : null;
+  }
+
+  /** A {@link Claim} knows better where locked rows are skipped. */
+  private List<Touch> candidates(Access access, Selection selection, List<Touch> rows) {
+    List<Touch> found =
+        selection.candidates().isEmpty()
+                || access.mode() == Mode.INSERT
+                || effects.locking.skipping.contains(access.table())
+            ? null
+            : search.candidates(access.table(), selection);
+    return found == null ? rows : found;
+  }
+
+  private static void dropDuplicates(List<Touch> touches) {
+    if (touches.size() > 1) {
+      var distinct = new LinkedHashSet<>(touches);
+      touches.clear();
+      touches.addAll(distinct);
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package reprise.postgres.analysis.tables;
+
+import static reprise.postgres.analysis.keys.ValueNumbers.ABSENT;
+import static reprise.postgres.analysis.keys.ValueNumbers.UNKNOWN;
+
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Hashes;
+import reprise.postgres.analysis.catalog.Catalog.Column;
+import reprise.postgres.analysis.keys.ValueNumbers;
+import reprise.postgres.changes.logical.RowChange;
+import reprise.postgres.changes.logical.SpillingMap;
+
+/**
+ * What some columns of a table's rows held before each update or delete, which a row change does
+ * not say. It takes the changes backward, so that a row which is only inserted costs nothing. The
+ * base is read only once a change needs it.
+ */
+public final class OldValues implements ChangeSink {
+  /** A row or a part of one, by 128 bits of a hash. Two that collided would lose an edge. */
+  private record Id(long hash, long rest) {
+    static final Id NONE = new Id(0, 0);
+
+    static Id next(LongIterator numbers) {
+      return new Id(numbers.nextLong(), numbers.nextLong());
+    }
+
+    void addTo(LongList out) {
+      out.add(hash);
+      out.add(rest);
+    }
+
+    boolean exists() {
+      return hash != 0 || rest != 0;
+    }
+
+    Id part(long number) {
+      return new Id(Hashes.of(hash, number), rest + number);
+    }
+
+    long in(SpillingMap map, long absent) {
+      return map.get(hash, rest, absent);
+    }
+
+    void put(SpillingMap map, long value) {
+      map.put(hash, rest, value);
+    }
+  }
+
+  private static final Hasher128 HASHER = Hashing.xxh3_128();
+
+  public final boolean hasBase;
+  private final TracedRows tracing;
+  private final Table table;
+  private final List<String> key;
+  private final List<Column> columns;
+
+  /** By row, the position of its earliest change so far, or 0 if that is an insert. */
+  private final SpillingMap earliest = new SpillingMap();
+
+  /** By cell, what that change left. */
+  private final SpillingMap left = new SpillingMap();
+
+  /** By cell and position, what a change found, if it left something else. */
+  private final SpillingMap found = new SpillingMap();
+
+  /** By cell, for the rows whose earliest change is no insert. */
+  private final SpillingMap inBase = new SpillingMap();
+
+  private final Once base = new Once(this::readBase);
+  private volatile boolean lostTrack;
+
+  public OldValues(TracedRows tracing, Table table, List<String> key, List<Column> columns) {
+    this.tracing = tracing;
+    this.table = table;
+    this.key = key;
+    this.columns = columns;
+    hasBase = tracing.hasBase(table);
+  }
+
+  /** One of the {@link ValueNumbers}. It is absent if only the base has it, and cannot be read. */
+  long before(RowChange change, Column column) {
+    Id row = row(change.table(), name -> cell(name, change.before(), change.after()));
+    if (!row.exists() || !columns.contains(column) || !tracing.readChanges() || lostTrack) {
+      return UNKNOWN;
+    }
+    Id cell = row.part(column.number());
+    if (row.in(earliest, 0) == change.position()) {
+      return base.succeeded() ? cell.in(inBase, ABSENT) : ABSENT;
+    }
+    long other = cell.part(change.position()).in(found, ABSENT);
+    return other == ABSENT ? ValueNumbers.ofCell(column, change.after()) : other;
+  }
+
+  /**
+   * Gives the new row, the old row, the position and the new values. Either row may be {@link
+   * Id#NONE}.
+   */
+  @Override
+  public void extract(RowChange change, LongList out) {
+    boolean hasNew = change.kind() != RowChange.Kind.DELETE;
+    boolean hasOld = change.kind() != RowChange.Kind.INSERT;
+    Id newRow =
+        hasNew ? row(change.table(), name -> cell(name, change.after(), change.before())) : Id.NONE;
+    Id oldRow =
+        hasOld ? row(change.table(), name -> cell(name, change.before(), change.after())) : Id.NONE;
+    if (hasNew != newRow.exists() || hasOld != oldRow.exists()) {
+      lostTrack = true;
+      return;
+    }
+    newRow.addTo(out);
+    oldRow.addTo(out);
+    out.add(change.position());
+    columns.forEach(it -> out.add(ValueNumbers.ofCell(it, change.after())));
+  }
+
+  @Override
+  public void take(LongIterator extracted) {
+    Id newRow = Id.next(extracted);
+    Id oldRow = Id.next(extracted);
+    long position = extracted.nextLong();
+    long next = newRow.exists() ? newRow.in(earliest, 0) : 0;
+    if (next != 0) {
+      newRow.put(earliest, 0);
+    }
+    if (oldRow.exists()) {
+      oldRow.put(earliest, position);
+    }
+    for (Column column : columns) {
+      long value = extracted.nextLong();
+      Id cell = newRow.part(column.number());
+      if (next != 0 && value != cell.in(left, ABSENT)) {
+        cell.part(next).put(found, value);
+      }
+      if (oldRow.exists()) {
+        oldRow.part(column.number()).put(left, value);
+      }
+    }
+  }
+
+  private boolean readBase() {
+    var names = new ArrayList<>(key);
+    columns.forEach(it -> names.add(it.name()));
+    return tracing.readBase(
+        table,
+        names,
+        (root, cells) -> {
+          Id row = row(root, name -> cells[key.indexOf(name)]);
+          if (row.in(earliest, 0) != 0) {
+            for (int i = 0; i < columns.size(); i++) {
+              row.part(columns.get(i).number())
+                  .put(inBase, ValueNumbers.ofCell(columns.get(i), cells[key.size() + i]));
+            }
+          }
+        });
+  }
+
+  /** By its key, or none if a part of it is missing. A key covers all partitions. */
+  private Id row(String relation, Function<String, @Nullable String> cells) {
+    HashStream128 hash = HASHER.hashStream().putString(table.isPartitioned() ? "" : relation);
+    for (String name : key) {
+      String value = cells.apply(name);
+      if (value == null) {
+        return Id.NONE;
+      }
+      hash.putString(value);
+    }
+    HashValue128 bits = hash.get();
+    return new Id(bits.getMostSignificantBits(), bits.getLeastSignificantBits());
+  }
+
+  private static @Nullable String cell(
+      String name, Map<String, @Nullable String> row, Map<String, @Nullable String> otherwise) {
+    String value = row.get(name);
+    return value != null ? value : otherwise.get(name);
+  }
+}

@@ -1,0 +1,61 @@
+package reprise.postgres.analysis.tables;
+
+import java.util.List;
+import java.util.Map;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.keys.KeyValues;
+import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.keys.ValueNumbers;
+import reprise.postgres.raw.Exchange;
+
+/**
+ * How an access chooses its rows, in terms that an execution's arguments and the capture's rows can
+ * give values.
+ *
+ * @param columns those that its conditions confine to some values
+ * @param candidates confine the primary key so that together they hold every row that it may lock,
+ *     at any time. None if that is not known.
+ */
+public record Selection(
+    Reach reach,
+    Map<Catalog.Column, Choice> columns,
+    List<Map<Catalog.Column, Choice>> candidates) {
+  public static final Selection WRITTEN = new Selection(Reach.WRITTEN, Map.of(), List.of());
+
+  /** Which rows it comes to, if it succeeds. */
+  public enum Reach {
+    /** Any that meet its conditions. */
+    MATCHING,
+    /** The same, and it locks only those that the statement's result shows. */
+    SHOWN,
+    /** It looks for rows that meet its conditions, and finds none. */
+    NONE,
+    /** Only those that it writes, as an insert does. */
+    WRITTEN,
+    /** Those too that have an insert's unique values, and that it leaves as they are. */
+    CONFLICTING
+  }
+
+  /** Some values. */
+  public sealed interface Choice {}
+
+  public record Listed(List<RowReach.Value> values) implements Choice {}
+
+  public record Elements(RowReach.Value array) implements Choice {}
+
+  /** A column's values in the old or the new rows that the statement wrote. */
+  public record Changed(Table table, Catalog.Column column, boolean old) implements Choice {}
+
+  /** {@code keys} are the values of the look-up's columns. */
+  public record LookedUp(Lookup lookup, List<Choice> keys) implements Choice {}
+
+  /** Asks what values a column ever has in the rows with given values of others. */
+  public record Lookup(Table table, List<Catalog.Column> by, Catalog.Column wanted) {}
+
+  /** The one of the {@link ValueNumbers} that the arguments give the column in all its rows. */
+  public long onlyValue(Catalog.Column column, Exchange call) {
+    return columns.get(column) instanceof Listed(var values) && values.size() == 1
+        ? ValueNumbers.of(values.getFirst(), KeyValues.Family.of(column).orElseThrow(), call)
+        : ValueNumbers.UNKNOWN;
+  }
+}

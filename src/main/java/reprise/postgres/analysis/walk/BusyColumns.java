@@ -1,0 +1,65 @@
+package reprise.postgres.analysis.walk;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.tables.Table;
+
+/**
+ * Finds the columns that a capture's common statements update, in the tables where others read only
+ * the rest. Any choice of them orders correctly, so rare statements need not be looked at.
+ */
+final class BusyColumns {
+  private static final int MAX_COUNTED = 20_000;
+  private static final int MAX_ANALYZED = 1000;
+
+  private final Map<String, Integer> counts = new HashMap<>();
+
+  /** Passes the text on. */
+  String count(String statement) {
+    if (counts.size() < MAX_COUNTED || counts.containsKey(statement)) {
+      counts.merge(statement, 1, Integer::sum);
+    }
+    return statement;
+  }
+
+  void mark(Schema schema) {
+    Comparator<String> byCount = Comparator.comparing(counts::get);
+    List<Effects> common =
+        counts.keySet().stream()
+            .sorted(byCount.reversed().thenComparing(Comparator.naturalOrder()))
+            .limit(MAX_ANALYZED)
+            .toList()
+            .parallelStream()
+            .map(schema::effects)
+            .toList();
+    schema.common = common;
+    List<Effects.Access> accesses =
+        common.stream()
+            .flatMap(it -> it.accesses.stream())
+            .filter(it -> schema.hasTable(it.table().name))
+            .toList();
+    var updated = new HashMap<Table, Long>();
+    for (Effects.Access access : accesses) {
+      if ((access.changes() & access.table().identityMask()) == 0) {
+        updated.merge(access.table(), access.changes(), (a, b) -> a | b);
+      }
+    }
+    for (Effects.Access access : accesses) {
+      long busy = updated.getOrDefault(access.table(), 0L);
+      boolean reads = access.mode() == Effects.Mode.READ || access.mode() == Effects.Mode.SHARE;
+      boolean searches = access.changes() != 0 && access.exposed() != 0 && !namesItsRows(access);
+      if ((reads && (access.uses() & busy) == 0) || (searches && (access.exposed() & busy) == 0)) {
+        access.table().setBusyColumns(busy);
+      }
+    }
+  }
+
+  private static boolean namesItsRows(Effects.Access access) {
+    return access.rows() instanceof RowReach.Keys(var keys)
+        && keys.getFirst().stream().noneMatch(RowReach.Unknown.class::isInstance);
+  }
+}
