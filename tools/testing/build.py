@@ -11,6 +11,8 @@ from .suite import Kind, code_of
 TARGET = Path("target")
 CLASS_PATH = TARGET / "test-classpath"
 BUILT = TARGET / "tests-built"
+LAUNCHER = TARGET / "launcher"
+COMMAND_SERVER = TARGET / "command-server"
 MAVEN = ["mvn", "-q", "-B", "-Pquick"]
 
 
@@ -38,7 +40,14 @@ def prepare(tests):
         begun.rename(BUILT)
     elif any(test.kind is Kind.CASE for test in tests):
         side_by_side(launcher)
-    side_by_side(*(["tools/old-release", commit] for commit in old_releases(tests)))
+    if any(test.kind is Kind.CASE for test in tests):
+        side_by_side(command_server(), *(["tools/old-release", commit] for commit in old_releases(tests)))
+
+
+def command_server():
+    """The command that compiles it, which spares cases the build of all tests."""
+    sources = [f"src/test/java/reprise/cli/{name}.java" for name in ("CommandServer", "Leftovers", "StaticCollections")]
+    return ["javac", "-J-XX:TieredStopAtLevel=1", "-proc:none", "-d", str(COMMAND_SERVER), "-cp", str(LAUNCHER / "reprise.jar"), *sources]
 
 
 def old_releases(tests):
@@ -49,11 +58,10 @@ def old_releases(tests):
 
 def give_to_launcher(stamp):
     """Saves the launcher the same build. LauncherIT tests its own."""
-    home = TARGET / "launcher"
-    shutil.rmtree(home, ignore_errors=True)
-    shutil.copytree(TARGET / "lib", home / "lib")
-    shutil.copy(TARGET / "reprise.jar", home)
-    shutil.copy2(stamp, home / "built")
+    shutil.rmtree(LAUNCHER, ignore_errors=True)
+    shutil.copytree(TARGET / "lib", LAUNCHER / "lib")
+    shutil.copy(TARGET / "reprise.jar", LAUNCHER)
+    shutil.copy2(stamp, LAUNCHER / "built")
 
 
 @functools.cache

@@ -11,7 +11,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from . import build, changes, durations, execution, machine, pool, scheduler, suite
+from . import build, changes, durations, execution, machine, pool, scheduler, suite, warm
 
 RUNS = Path("target/test-runs")
 LAST_RESULTS = RUNS / "last/results.tsv"
@@ -29,8 +29,9 @@ def options():
     choice("--save-durations", action="store_true", help="order the queue by the last run's times from now on")
     add("--controls", action="store_true", help="run cases without their triggers, so that each must pass (default: all that have one)")
     add("--list", action="store_true", help="print the queue, and run nothing")
-    # Shows whether a failure comes from an earlier case's cluster. Off, since it doubles most cases' time. See journal/test-time.md.
-    add("--cold", action="store_true", help="give every case a new cluster")
+    # Shows whether a failure comes from an earlier case's cluster or JVM. Off, since most cases then take several times as long.
+    # Turn it on for a case that fails only among others. See journal/warm-commands.md.
+    add("--cold", action="store_true", help="give every case a new cluster, and every command a new JVM")
     # Saves up to 45% of the cases' processor time. Off, since cases are to run with users' flags. Turn it on for a quick
     # look at many cases. See journal/test-time.md.
     add("--quick-compiler", action="store_true", help="run the cases' commands and nodes without the optimising compiler")
@@ -80,8 +81,11 @@ def run(given, tests):
     folder = new_run_folder(tests)
     cores = scheduler.Cores(os.sched_getaffinity(0), machine.available_gb(), given.load)
     say(f"Built in {time.monotonic() - start:.0f} s. Running {len(tests)} on {len(cores.all)} cores, with logs in {folder}.")
-    clusters = pool.Pool(folder / "pool.log")
-    execute = execution.Executor(given, folder, clusters, say)
+    quick = ("REPRISE_JAVA_OPTIONS", "REPRISE_NODE_JAVA_OPTIONS") * given.quick_compiler
+    environment = {**os.environ, **dict.fromkeys(quick, "-XX:TieredStopAtLevel=1")}
+    commands = warm.Commands(environment, folder / "warm.log")
+    clusters = pool.Pool(environment, commands, folder / "pool.log")
+    execute = execution.Executor(given, folder, clusters, commands, say)
     counts, failures = Counter(), []
     try:
         with (folder / LAST_RESULTS.name).open("w", buffering=1) as results:
@@ -99,12 +103,15 @@ def run(given, tests):
                 print(test.name, outcome, f"{result.seconds:.1f}", f"{result.cpu_seconds:.1f}", sep="\t", file=results)
         clusters.close()
     finally:
+        commands.close()
         for process in list(machine.Supervised.running):
             os.kill(process.pid, signal.SIGTERM)
     for line in failures:
         say(f"FAILED {line}")
-    cpu_seconds = execute.cpu_seconds.total() + sum(clusters.cpu_seconds)
-    say(f"It took {clock(start)}, and {cpu_seconds:.0f} s of processor time. The pool started {len(clusters.cpu_seconds)} clusters.")
+    shared_seconds = sum(clusters.cpu_seconds) + commands.cpu_seconds.total()
+    say(f"It took {clock(start)}, and {execute.cpu_seconds.total() + shared_seconds:.0f} s of processor time.")
+    say(f"The pool started {len(clusters.cpu_seconds)} clusters, and used {shared_seconds:.0f} s of that.")
+    say("{0[warm]} commands ran in {0[JVMs]} warm JVMs, and {0[cold]} were not fit for one.".format(commands.counts))
     say(f"{counts['known']} known issues, {counts['skipped']} skipped")
     say(f"{counts['passed']} passed, {counts['failed']} failed")
     return 1 if failures else 0

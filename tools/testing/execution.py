@@ -6,7 +6,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from . import build, machine, pool
+from . import build, machine, pool, warm
 from .suite import Kind
 from .supervise import TIMED_OUT
 
@@ -83,8 +83,8 @@ def judge_class(code, lines):
 
 
 class Executor:
-    def __init__(self, options, logs, clusters, say):
-        self.options, self.logs, self.clusters, self.say = options, logs, clusters, say
+    def __init__(self, options, logs, clusters, commands, say):
+        self.options, self.logs, self.clusters, self.commands, self.say = options, logs, clusters, commands, say
         self.cpu_seconds = Counter()
 
     def log_of(self, test):
@@ -99,6 +99,7 @@ class Executor:
             result = judge(*self.run(test, cores, [test.path]))
         else:
             result = judge_class(*self.run(test, cores, build.junit_command(test, self.options.properties)))
+        self.cpu_seconds[test] += self.commands.cpu_seconds.pop(test.name, 0)
         result.seconds, result.cpu_seconds = time.monotonic() - start, self.cpu_seconds[test]
         return result
 
@@ -114,12 +115,12 @@ class Executor:
 
     def run_case(self, test, cores):
         command = ["env", "CONTROL=1" if self.options.controls else "--unset=CONTROL"]
-        if self.options.quick_compiler:
-            command += [f"{name}=-XX:TieredStopAtLevel=1" for name in ("REPRISE_JAVA_OPTIONS", "REPRISE_NODE_JAVA_OPTIONS")]
+        if not self.options.cold and warm.may_serve(test):
+            command += self.commands.variables(test.name)
         command += ["bash", test.path]
         if self.options.cold or not pool.can_lease(test):
             with machine.claim_ports() as claim:
-                return self.run(test, cores, command, pool.case_environment(claim))
+                return self.run(test, cores, command, self.clusters.case_environment(claim))
         cluster, code = self.clusters.lease(cores), None
         try:
             with self.log_of(test).open("a") as log:

@@ -1,4 +1,5 @@
 """This machine's cores, memory, ports and processes."""
+import contextlib
 import os
 import random
 import re
@@ -40,6 +41,21 @@ def claim_ports():
 
 def core_list(cores):
     return ",".join(map(str, sorted(cores)))
+
+
+def move(pid, cores):
+    """Pins every thread of the process, also those that start meanwhile."""
+    moved = set()
+    while threads := set(os.listdir(f"/proc/{pid}/task")) - moved:
+        for thread in threads:
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), cores)
+        moved |= threads
+
+
+def cpu_seconds(pid):
+    """Of a process, and of its children that have ended."""
+    return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
 class Supervised(subprocess.Popen):

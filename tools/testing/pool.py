@@ -1,5 +1,4 @@
 """Running clusters that cases lease, one case at a time. Each case still has new PostgreSQL servers."""
-import os
 import re
 import subprocess
 import threading
@@ -26,17 +25,13 @@ def can_lease(test):
     return bool(STARTS_A_CLUSTER.search(code)) and not NEEDS_ITS_OWN.search(code)
 
 
-def case_environment(claim):
-    return {**os.environ, "CASES_LIB": str(suite.CASES.resolve() / "lib.sh"), "PORT": str(claim.getsockname()[1] + 1)}
-
-
 class Cluster:
-    def __init__(self, cores, log):
+    def __init__(self, pool, cores, log):
         self.claim = machine.claim_ports()
-        self.environment = case_environment(self.claim)
+        self.environment = pool.case_environment(self.claim)
         self.users = []
         self.keeper = machine.Supervised(
-            ["bash", suite.CASES / "_pooled-cluster.sh"], cores, 0,
+            ["env", *pool.commands.variables("the pool"), "bash", suite.CASES / "_pooled-cluster.sh"], cores, 0,
             env=self.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, bufsize=1,
         )
         self.environment["CASES_LEASE"] = self.keeper.stdout.readline().strip()
@@ -56,18 +51,21 @@ class Cluster:
 
 
 class Pool:
-    def __init__(self, log: Path):
-        self.log = log
+    def __init__(self, environment, commands, log: Path):
+        self.environment, self.commands, self.log = environment, commands, log
         self.lock = threading.Lock()
         self.idle = []
         self.cpu_seconds = []
+
+    def case_environment(self, claim):
+        return {**self.environment, "CASES_LIB": str(suite.CASES.resolve() / "lib.sh"), "PORT": str(claim.getsockname()[1] + 1)}
 
     def lease(self, cores):
         with self.lock:
             cluster = self.idle.pop() if self.idle else None
         if cluster is None:
             with self.log.open("a") as log:
-                cluster = Cluster(cores, log)
+                cluster = Cluster(self, cores, log)
         if not cluster.ask("move_to", machine.core_list(cores)):
             self.discard(cluster)
             raise OSError(f"the pool's cluster does not run: see {self.log}")

@@ -57,6 +57,11 @@ def helpers_of(case):
     return found[1:]
 
 
+def text_of(case):
+    """A case and its helpers, with the comments that declare their needs."""
+    return "".join(file.read_text() for file in [case, *helpers_of(case)])
+
+
 def code_of(case):
     """A case without its comment lines, with its helpers' top-level commands and those of their functions that it reaches."""
     code, functions = [case.read_text()], {}
@@ -81,8 +86,7 @@ def cases():
         if path.is_dir() or path == CASES / "lib.sh" or any(part.startswith("_") for part in path.parts):
             continue
         if path.suffix == ".sh":
-            text = "".join(file.read_text() for file in [path, *helpers_of(path)])
-            yield declared(str(path.relative_to(CASES).with_suffix("")), Kind.CASE, path, text)
+            yield declared(str(path.relative_to(CASES).with_suffix("")), Kind.CASE, path, text_of(path))
         elif path.suffix != ".open" or not path.with_suffix(".sh").exists():
             raise BadInput(f"{path} is no case (NAME.sh), marker of a case (NAME.open) or helper (_NAME)")
 

@@ -51,15 +51,24 @@ public final class Main {
   boolean version;
 
   public static void main(String[] arguments) {
+    prepareProcess();
+    Interrupts.exit(run(arguments));
+  }
+
+  static void prepareProcess() {
     SafeText.guardStandardError();
     Logging.forCommand();
     Names.neverCache();
+  }
+
+  /** Returns the exit code. An error that it throws ends the process. */
+  static int run(String[] arguments) {
     // Left to itself the JVM would exit with 1, which means that regressions were found.
     Thread.currentThread()
         .setUncaughtExceptionHandler(
             (_, error) ->
                 Interrupts.exit(Output.print(Output.replyTo(error), wantsJson(arguments))));
-    Interrupts.exit(execute(arguments));
+    return execute(arguments);
   }
 
   /** Returns the exit code. */
