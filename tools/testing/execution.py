@@ -13,8 +13,6 @@ from .supervise import TIMED_OUT
 CASE_LIMIT_SECONDS = 400
 # Classes have limits of their own for each step. This one only ends a run that hangs.
 OTHER_LIMIT_SECONDS = 2 * 3600
-# From four cores on, a JVM starts a second thread for the optimising compiler, whose work a short command never uses.
-CORES_FOR_COMMANDS = 3
 # Some bugs show in only every other run, so a few passes do not show that one is gone.
 PASSES_OF_A_FIXED_BUG = 12
 
@@ -121,12 +119,12 @@ class Executor:
         if self.options.cold or not pool.can_lease(test):
             with machine.claim_ports() as claim:
                 return self.run(test, cores, command, self.clusters.case_environment(claim))
-        cluster, code = self.clusters.lease(cores), None
+        cluster, code = self.clusters.lease(test, cores), None
         try:
             with self.log_of(test).open("a") as log:
                 print("Its cluster is leased, after:", *cluster.users or ["no other case"], file=log)
             cluster.users.append(test.name)
-            code, lines = self.run(test, cores[:max(test.cores, CORES_FOR_COMMANDS)], command, cluster.environment)
+            code, lines = self.run(test, cores, command, cluster.environment)
             if code == 0 and not cluster.ask("all_alive"):
                 code, lines = 1, [f"a node of its cluster has died: see {self.clusters.log}"]
             return code, lines

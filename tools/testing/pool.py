@@ -1,4 +1,5 @@
 """Running clusters that cases lease, one case at a time. Each case still has new PostgreSQL servers."""
+import os
 import re
 import subprocess
 import threading
@@ -6,32 +7,47 @@ from pathlib import Path
 
 from . import machine, suite
 
-# Whatever reaches the nodes themselves, their files or ports, or how they are started.
+# Whatever reaches the nodes themselves, their files or ports, or how they are started. Gateways also remember a pooler,
+# and a production that has gone down, and recorders remember what a killed command had reserved.
 NEEDS_ITS_OWN = re.compile(
-    r"""\b(up|down|drain|status|node|heap|all_running|store|old_release|kill|trap|ulimit|faketime)\b | \bexport\ [A-Z]
-      | \b(pg_ctl|start_server|before_start|before_finish|after_finish|PORT|GATEWAYS|REPRISE_\w+)\b
-      | \b(DIRECT|SERVER|OLD|PP|TP|W|PATH|REPRISE)= | \bcluster\ +["'$\w]
+    r"""\b(up|down|drain|node|heap|all_running|store|old_release|trap|ulimit|faketime|unshare|nft|GATEWAYS|REPRISE_\w+)\b
+      | (\br|REPRISE"?)\ status\b | \bexport\ (?!DIRECT\b|PATH=)[A-Z] | \bPORT\b(?!\ \+\ 9\d)
+      | \b(SERVER|OLD|PP|TP|W|REPRISE)= | \bDIRECT=(?!\$DIRECT\ ) | \bPATH=(?!\$P18:) | \bcluster\ +["'$\w]
+      | \b(pg_ctl|start_server)\b.*\b(production|standby)\b | \bkill\ -[1-9A-Z] | \$REPRISE(?s:.*)\bkill\b | \bkill\b(?s:.*)\$REPRISE
       | /cluster\b | /proc/ | \bgrep\ -\w*r | \b(find|du)\ ["$-]""",
     re.X,
 )
+# Common set-ups other than the usual one. A cluster serves only cases with the same ones, and _pooled-cluster.sh has them by name.
+VARIANTS = {
+    "ADMIN_ON_PRODUCTION": 'cluster "${DIRECT/postgres@/admin@}"',
+    "ADMIN_ON_TEST": "SERVER=${SERVER/postgres@/admin@}",
+    "NEWER_PRODUCTION": "OLD=$P18",
+}
 STARTS_A_CLUSTER = re.compile(r"\b(cluster|capture)\b")
-MOST_IDLE = 4
 
 
 def can_lease(test):
-    if test.kind is not suite.Kind.CASE or test.exclusive or "\n# Cluster: cold" in test.path.read_text():
+    if test.kind is not suite.Kind.CASE or test.exclusive or "\n# Cluster: cold" in suite.text_of(test.path):
         return False
-    code = suite.code_of(test.path).replace("set-up", "")
+    code = suite.code_of(test.path)
+    for harmless in ("set-up", *VARIANTS.values()):
+        code = code.replace(harmless, "cluster;" * harmless.startswith("cluster"))
     return bool(STARTS_A_CLUSTER.search(code)) and not NEEDS_ITS_OWN.search(code)
 
 
+def variants_of(test):
+    code = suite.code_of(test.path)
+    return [name for name, words in VARIANTS.items() if words in code]
+
+
 class Cluster:
-    def __init__(self, pool, cores, log):
+    def __init__(self, pool, variants, cores, log):
+        self.variants = variants
         self.claim = machine.claim_ports()
         self.environment = pool.case_environment(self.claim)
         self.users = []
         self.keeper = machine.Supervised(
-            ["env", *pool.commands.variables("the pool"), "bash", suite.CASES / "_pooled-cluster.sh"], cores, 0,
+            ["env", *(f"{it}=1" for it in variants), *pool.commands.variables("the pool"), "bash", suite.CASES / "_pooled-cluster.sh"], cores, 0,
             env=self.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, bufsize=1,
         )
         self.environment["CASES_LEASE"] = self.keeper.stdout.readline().strip()
@@ -55,17 +71,20 @@ class Pool:
         self.environment, self.commands, self.log = environment, commands, log
         self.lock = threading.Lock()
         self.idle = []
+        self.most_idle = 3 + len(os.sched_getaffinity(0)) // 3
         self.cpu_seconds = []
 
     def case_environment(self, claim):
         return {**self.environment, "CASES_LIB": str(suite.CASES.resolve() / "lib.sh"), "PORT": str(claim.getsockname()[1] + 1)}
 
-    def lease(self, cores):
+    def lease(self, test, cores):
+        variants = variants_of(test)
         with self.lock:
-            cluster = self.idle.pop() if self.idle else None
+            cluster = next((it for it in reversed(self.idle) if it.variants == variants), None)
+            self.idle = [it for it in self.idle if it is not cluster]
         if cluster is None:
             with self.log.open("a") as log:
-                cluster = Cluster(self, cores, log)
+                cluster = Cluster(self, variants, cores, log)
         if not cluster.ask("move_to", machine.core_list(cores)):
             self.discard(cluster)
             raise OSError(f"the pool's cluster does not run: see {self.log}")
@@ -75,9 +94,10 @@ class Pool:
         """Keeps it only if it is as empty as a new one."""
         if cluster.ask("empty"):
             with self.lock:
-                if len(self.idle) < MOST_IDLE:
-                    self.idle.append(cluster)
+                self.idle.append(cluster)
+                if len(self.idle) <= self.most_idle:
                     return
+                cluster = self.idle.pop(0)
         self.discard(cluster)
 
     def discard(self, cluster):

@@ -1,6 +1,7 @@
 package reprise.cli;
 
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,14 +16,16 @@ import java.util.stream.Stream;
 
 /** What a command has left for its process's end to stop: connections, files, programs, threads. */
 final class Leftovers {
-  private static final Pattern SPACES = Pattern.compile(" +");
-  private static final Pattern JVMS_OWN = Pattern.compile("/dev/u?random|/proc/.*|.*\\.jar|.*/modules");
-  private static final int INODE = 9;
+  private static final Pattern JVMS_OWN = Pattern.compile("anon_inode:.*|/dev/u?random|/proc/.*|.*\\.jar|.*/modules");
   private static final int LOOKS = 10;
 
-  private final Set<String> openAtFirst = open();
+  private final Set<String> openAtFirst;
 
-  Leftovers() throws IOException {}
+  Leftovers() throws IOException {
+    // The JDK keeps a socket of its own from its first one on.
+    SocketChannel.open().close();
+    openAtFirst = open();
+  }
 
   /** Empty if there are none. A connection may close a moment after its command has returned. */
   String lasting() throws IOException, ReflectiveOperationException {
@@ -38,17 +41,18 @@ final class Leftovers {
     var left = new ArrayList<String>();
     Set<String> open = open();
     open.removeAll(openAtFirst);
-    open.stream().filter(it -> it.startsWith("/") && !JVMS_OWN.matcher(it).matches()).forEach(left::add);
-    try (var tables = Files.newDirectoryStream(Path.of("/proc/self/net"), "tcp*")) {
-      for (Path table : tables) {
-        for (String line : Files.readAllLines(table)) {
-          if (open.contains("socket:[" + SPACES.split(line.strip(), -1)[INODE] + "]")) {
-            left.add("a connection");
+    open.stream().filter(it -> !JVMS_OWN.matcher(it).matches()).forEach(left::add);
+    try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        try {
+          if (!Files.readString(thread.resolve("children")).isBlank()) {
+            left.add("a program");
           }
+        } catch (IOException _) {
+          // The thread has just ended.
         }
       }
     }
-    ProcessHandle.current().children().forEach(it -> left.add(it.info().command().orElse("a program")));
     threadsIn(containers("ThreadContainers", "root", null))
         .filter(thread -> !thread.equals(Thread.currentThread()))
         .flatMap(thread -> Stream.of(thread.getStackTrace()).map(String::valueOf).filter(it -> it.startsWith("reprise.")).limit(1))

@@ -50,6 +50,7 @@ final class LockGuard implements AutoCloseable {
   private final ServerUrl url;
   private final ServerUrl readers;
   private final String name;
+  private final Thread limiter;
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
 
   /** Returns once the guard is running. It fails once a reader's lock wait outlasts patience. */
@@ -59,6 +60,8 @@ final class LockGuard implements AutoCloseable {
             + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     database = new Database(url.withApplication(name + " waits"));
     this.url = url;
+    var waits = new LockWaits(database, name + " reads ", patience);
+    limiter = Thread.ofVirtual().unstarted(() -> limitWaits(waits));
     Thread.ofPlatform().daemon().name("lock-guard").start(this::run);
     try {
       boolean maySet = database.text("SHOW is_superuser").equals("on") && !database.isPooled();
@@ -71,8 +74,7 @@ final class LockGuard implements AutoCloseable {
       close();
       throw error;
     }
-    Thread.startVirtualThread(
-        () -> limitWaits(new LockWaits(database, name + " reads ", patience)));
+    limiter.start();
   }
 
   /** For sessions that may block others for this long before they are ended. */
@@ -109,6 +111,7 @@ final class LockGuard implements AutoCloseable {
   @Override
   public void close() {
     database.close();
+    LockSupport.unpark(limiter);
   }
 
   private void run() {
