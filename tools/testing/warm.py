@@ -25,6 +25,8 @@ COMMANDS = set("adopt capture check clean compare down drain explain mismatches 
 FOR_THE_LAUNCHER = re.compile(r"^-$|/dev/|/proc/|://.*:.*@|password=", re.S)
 # What the launcher, the C library or a JVM reads as it starts.
 READ_AT_THE_START = re.compile(r"LD_|MALLOC_|FAKETIME|_?JAVA_|JDK_|CLASSPATH$|LC_|LANG|TZ$|HOME$|TMPDIR$|REPRISE_(JAVA_OPTIONS|LOG)$")
+JOB = re.compile(r"^.*? &(?= |$)", re.M)
+PLAIN_CLIENT = re.compile(r"""[ ({]*(\w+=\S+ |timeout \d+ )*(q|psql|sessions|"\$PY"|\S*pgbench"?) (?!.*\b(r|start|stop|expect) )""")
 OPENINGS = ["--add-opens=java.base/java.util=ALL-UNNAMED", "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED"]
 # Commands leave idle threads and their hooks for Ctrl-C behind.
 MOST_RESIDENT_KB = 2 << 20
@@ -32,8 +34,11 @@ MOST_THREADS = 300
 
 
 def may_serve(test):
-    """A case that measures time measures a user's commands."""
-    return not test.exclusive and "\n# Commands: cold" not in suite.text_of(test.path)
+    """A case that measures time, or that may run a command in the background, needs a user's timing."""
+    if test.exclusive or "\n# Commands: cold" in suite.text_of(test.path):
+        return False
+    code = suite.code_of(test.path).replace("\\\n", " ")
+    return all(map(PLAIN_CLIENT.match, JOB.findall(code)))
 
 
 def environment_of(process):
@@ -110,6 +115,7 @@ class Commands(socketserver.ThreadingUnixStreamServer):
     def __init__(self, environment, log):
         self.folder = tempfile.mkdtemp(prefix="reprise-warm")
         super().__init__(f"{self.folder}/socket", None)
+        os.symlink(Path(__file__).resolve().with_name("warm-reprise"), f"{self.folder}/reprise")
         self.environment, self.log = environment, log
         self.usual = circumstances(Path("/proc/self"), environment)
         self.most_idle = len(os.sched_getaffinity(0)) + 2
@@ -121,7 +127,7 @@ class Commands(socketserver.ThreadingUnixStreamServer):
 
     def variables(self, name):
         """With these, lib.sh sends its commands here, and their processor time counts under that name."""
-        return [f"CASES_WARM={self.server_address}", f"CASES_NAME={name}"]
+        return [f"CASES_WARM={self.folder}", f"CASES_NAME={name}"]
 
     def finish_request(self, caller, _):
         pid = struct.unpack("3i", caller.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
