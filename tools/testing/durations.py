@@ -1,4 +1,4 @@
-"""How long tests took, which orders the queue."""
+"""Each test's seconds, which order the queue, and its processor seconds."""
 from pathlib import Path
 
 from . import pool
@@ -15,7 +15,7 @@ def rows(file):
 
 
 def read():
-    return {name: int(seconds) for name, seconds in rows(FILE)}
+    return {name: int(seconds) for name, seconds, *_ in rows(FILE)}
 
 
 def estimate(known, test):
@@ -26,5 +26,6 @@ def estimate(known, test):
 
 def save(results, tests):
     """Takes in the times of a run's results, and forgets tests that are gone."""
-    known = read() | {name: round(float(seconds)) for name, outcome, seconds, _ in rows(results) if outcome != "FAILED"}
-    FILE.write_text("".join(f"{name}\t{known[name]}\n" for name in sorted(known.keys() & {test.name for test in tests})))
+    known = {name: times for name, *times in rows(FILE)}
+    known |= {name: [str(round(float(it))) for it in times] for name, outcome, *times in rows(results) if outcome != "FAILED"}
+    FILE.write_text("".join("\t".join([name, *known[name]]) + "\n" for name in sorted(known.keys() & {test.name for test in tests})))

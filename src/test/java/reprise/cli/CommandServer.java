@@ -16,8 +16,8 @@ import reprise.model.Json;
 
 /**
  * Runs the cases' commands one after another, each with its caller's outputs and variables. Each
- * line of input is a {@link Request}. Its answer is a line with the exit code, and with whatever the
- * command has left behind. {@code tools/testing/warm.py} starts it.
+ * line of input is a {@link Request}. Its answer is a line with the exit code, and with whatever
+ * the command has left behind. {@code tools/testing/warm.py} starts it.
  */
 public final class CommandServer {
   record Request(long pid, List<String> arguments, Map<String, String> environment) {}

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /** What a command has left for its process's end to stop: connections, files, programs, threads. */
 final class Leftovers {
-  private static final Pattern JVMS_OWN = Pattern.compile("anon_inode:.*|/dev/u?random|/proc/.*|.*\\.jar|.*/modules");
+  private static final Pattern JVMS_OWN =
+      Pattern.compile("anon_inode:.*|/dev/u?random|/proc/.*|.*\\.jar|.*/modules");
   private static final int LOOKS = 10;
 
   private final Set<String> openAtFirst;
@@ -55,15 +56,22 @@ final class Leftovers {
     }
     threadsIn(containers("ThreadContainers", "root", null))
         .filter(thread -> !thread.equals(Thread.currentThread()))
-        .flatMap(thread -> Stream.of(thread.getStackTrace()).map(String::valueOf).filter(it -> it.startsWith("reprise.")).limit(1))
+        .flatMap(
+            thread ->
+                Stream.of(thread.getStackTrace())
+                    .map(String::valueOf)
+                    .filter(it -> it.startsWith("reprise."))
+                    .limit(1))
         .forEach(left::add);
     return left;
   }
 
   /** Java lists virtual threads in no public way. */
   private static Stream<Thread> threadsIn(Object container) throws ReflectiveOperationException {
-    var threads = ((Stream<?>) containers("ThreadContainer", "threads", container)).map(Thread.class::cast);
-    for (Object child : ((Stream<?>) containers("ThreadContainer", "children", container)).toList()) {
+    var threads =
+        ((Stream<?>) containers("ThreadContainer", "threads", container)).map(Thread.class::cast);
+    for (Object child :
+        ((Stream<?>) containers("ThreadContainer", "children", container)).toList()) {
       threads = Stream.concat(threads, threadsIn(child));
     }
     return threads;
