@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .suite import Kind, code_of
@@ -29,6 +30,13 @@ def side_by_side(*commands):
 
 
 def prepare(tests):
+    with ThreadPoolExecutor() as background:
+        releases = background.submit(side_by_side, *(["tools/old-release", commit] for commit in old_releases(tests)))
+        this_release(tests)
+        releases.result()
+
+
+def this_release(tests):
     launcher = ["./reprise", "--version"]
     if any(test.kind in (Kind.UNIT, Kind.INTEGRATION) for test in tests) and is_stale():
         begun = TARGET / "tests-building"
@@ -41,7 +49,7 @@ def prepare(tests):
     elif any(test.kind is Kind.CASE for test in tests):
         side_by_side(launcher)
     if any(test.kind is Kind.CASE for test in tests):
-        side_by_side(command_server(), *(["tools/old-release", commit] for commit in old_releases(tests)))
+        side_by_side(command_server())
 
 
 def command_server():
