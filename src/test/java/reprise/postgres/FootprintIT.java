@@ -349,6 +349,7 @@ class FootprintIT {
                 plain.signatures(),
                 plain.stableBuiltins(),
                 List.of(),
+                List.of(),
                 List.of()));
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     call.statement = Statement.plain("SELECT FROM part WHERE sku = 'a'");

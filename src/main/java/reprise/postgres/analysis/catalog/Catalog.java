@@ -24,6 +24,8 @@ import reprise.postgres.sql.text.Tokens;
  * @param indexes none in a capture before format 5
  * @param signatures none in a capture before format 10, which has no {@code stableBuiltins} either
  * @param tableCode none in a capture before format 11, which has no {@code routineTypes} either
+ * @param exactFields the names that some row types with floats have for fields, and none for a
+ *     field that holds floats. None in a capture before format 13.
  */
 public record Catalog(
     String user,
@@ -39,7 +41,8 @@ public record Catalog(
     List<Signatures.Signature> signatures,
     List<String> stableBuiltins,
     List<TableCode> tableCode,
-    List<RoutineTypes> routineTypes) {
+    List<RoutineTypes> routineTypes,
+    List<String> exactFields) {
   /** Lower OIDs are the same on every server. */
   public static final int FIRST_USER_OID = 16_384;
 
@@ -49,6 +52,7 @@ public record Catalog(
     stableBuiltins = Objects.requireNonNullElse(stableBuiltins, List.of());
     tableCode = Objects.requireNonNullElse(tableCode, List.of());
     routineTypes = Objects.requireNonNullElse(routineTypes, List.of());
+    exactFields = Objects.requireNonNullElse(exactFields, List.of());
   }
 
   /**
@@ -126,6 +130,9 @@ public record Catalog(
    * @param derived true if it is computed from other columns
    * @param checked true if its type has a domain's check. Captures before format 6 do not say.
    * @param always true if it is an identity that is GENERATED ALWAYS. Those before 10 do not say.
+   * @param scale that of a {@code numeric} or the width of a {@code char}, and 0 for an {@code
+   *     interval} that is rounded. Null if it has no such modifier, or before format 13.
+   * @param holdsFloats true if its type has floats in it. Captures before format 13 do not say.
    */
   public record Column(
       String name,
@@ -135,8 +142,11 @@ public record Catalog(
       String fill,
       boolean derived,
       Boolean checked,
-      Boolean always) {
+      Boolean always,
+      @Nullable Integer scale,
+      Boolean holdsFloats) {
     public Column {
+      holdsFloats = Objects.requireNonNullElse(holdsFloats, false);
       checked = Objects.requireNonNullElse(checked, false);
       always = Objects.requireNonNullElse(always, false);
       fill = PasswordMask.maskIfOutgoing(fill);
@@ -347,12 +357,19 @@ public record Catalog(
   public record TableCode(String table, String routine, boolean onlySampled) {}
 
   /**
-   * What a routine's types decide. One that returns no set and takes no float has none.
+   * What a routine's types decide. One that returns no set and takes no float or {@code numeric}
+   * has none.
    *
    * @param floats the parameters that hold floats, by name and as {@code $1}, and such fields of
    *     the others, as {@code row.field}
+   * @param decimals likewise, those that are {@code numeric}. None in a capture before format 13.
    */
-  public record RoutineTypes(String name, boolean returnsSet, List<String> floats) {}
+  public record RoutineTypes(
+      String name, boolean returnsSet, List<String> floats, List<String> decimals) {
+    public RoutineTypes {
+      decimals = Objects.requireNonNullElse(decimals, List.of());
+    }
+  }
 
   /** One of the database's own types. {@code scalar} is false if its binary form holds OIDs. */
   public record Type(long oid, String qualified, boolean scalar) {}
@@ -395,7 +412,8 @@ public record Catalog(
         union(signatures, later.signatures),
         stableBuiltins,
         union(tableCode, later.tableCode),
-        union(routineTypes, later.routineTypes));
+        union(routineTypes, later.routineTypes),
+        exactFields.stream().filter(Set.copyOf(later.exactFields)::contains).toList());
   }
 
   /** Its routines, and its relations that have no parent. */
@@ -426,7 +444,8 @@ public record Catalog(
             List.of(),
             List.of(),
             moreCode,
-            moreTypes));
+            moreTypes,
+            exactFields));
   }
 
   /**

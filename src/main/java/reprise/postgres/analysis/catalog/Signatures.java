@@ -2,8 +2,10 @@ package reprise.postgres.analysis.catalog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The functions and operators that a name may mean, as far as their types matter. */
 public final class Signatures {
@@ -16,7 +18,7 @@ public final class Signatures {
    *
    * @param optional how many of the last parameters have defaults
    * @param own false for a built-in one
-   * @param deterministic as in {@link Catalog.Column}, for its result
+   * @param deterministic as in {@link Catalog.Column}, for its result. So are the next two.
    */
   public record Signature(
       String name,
@@ -25,7 +27,13 @@ public final class Signatures {
       boolean variadic,
       long result,
       boolean own,
-      boolean deterministic) {
+      boolean deterministic,
+      @Nullable Integer scale,
+      Boolean holdsFloats) {
+    public Signature {
+      holdsFloats = Objects.requireNonNullElse(holdsFloats, false);
+    }
+
     public boolean givesFloat() {
       return FLOATS.contains(result);
     }
@@ -45,8 +53,9 @@ public final class Signatures {
   }
 
   /**
-   * All that take so many arguments, if any of that name may give a float or a value that is not
-   * deterministic, or if the name is both a built-in's and one of the database's own.
+   * All that take so many arguments, if any of that name may give floats, a value that is not
+   * deterministic, or a row or a {@code numeric} of the database's own, or if the name is both a
+   * built-in's and one of the database's own.
    */
   public List<Signature> of(String name, int arguments) {
     List<Signature> all = byName.get(name);

@@ -2,9 +2,11 @@ package reprise.postgres.analysis.effects;
 
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.Table;
 
 /** What one piece of the database's code does, with all that it calls. */
@@ -36,6 +38,12 @@ public final class CodeEffects {
   /** As {@link ResultShape#sums}. */
   public boolean sums;
 
+  /** As {@link ResultShape#scales}. */
+  public final Set<Scale> scales = new HashSet<>(0);
+
+  /** The most digits that its {@code numeric} parameters may have, if it is to round no total. */
+  public int passable = Integer.MAX_VALUE;
+
   /** Whether it may fail on several rows, of which their order picks one. */
   public boolean mayMeetBadRows;
 
@@ -60,6 +68,8 @@ public final class CodeEffects {
       raisesNotices |= inner.raisesNotices;
       mayMeetBadRows |= inner.mayMeetBadRows;
       sums |= inner.sums;
+      scales.addAll(inner.scales);
+      passable = Math.min(passable, inner.passable);
     }
   }
 

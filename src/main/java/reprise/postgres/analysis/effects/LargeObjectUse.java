@@ -1,8 +1,11 @@
 package reprise.postgres.analysis.effects;
 
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.text.NewLargeObject;
 import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
 
 /** What a statement may do to large objects. */
 public final class LargeObjectUse {
@@ -22,6 +25,15 @@ public final class LargeObjectUse {
   public boolean hasDescriptors;
   public int makingCalls;
   private int calls;
+
+  public MadeObjects made = MadeObjects.UNSEEN;
+
+  /** Takes the client's own statement, once all of it has been followed. */
+  public void place(@Nullable Command own, Verb verb) {
+    if (makingCalls > 0 && own != null && verb != Verb.COPY) {
+      made = MadeObjects.of(own);
+    }
+  }
 
   /** Takes a call of a built-in function, and tells whether that is one on large objects. */
   public boolean call(String name) {

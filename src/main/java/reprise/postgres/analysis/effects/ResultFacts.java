@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.tables.ValueType;
 
@@ -91,8 +93,13 @@ public record ResultFacts(
   /** The type of a column that is not listed, or of a whole row. */
   public ValueType anyType() {
     ValueType any = ValueType.PLAIN.with(ValueType.Trait.VARIES);
-    any = complete ? any : any.with(ValueType.Trait.UNTYPED);
-    return new ValueType(0, columns.values().stream().reduce(any, ValueType::or).traits());
+    any = complete ? any : any.with(ValueType.Trait.UNTYPED).with(Scale.UNKNOWN);
+    return ValueType.holding(Stream.concat(Stream.of(any), columns.values().stream()).toList());
+  }
+
+  /** The type of its one column, or else of a whole row. */
+  public ValueType valueType() {
+    return columns.size() == 1 ? columns.firstEntry().getValue() : anyType();
   }
 
   /** With other names for its first columns. */

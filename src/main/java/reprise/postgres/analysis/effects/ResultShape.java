@@ -1,7 +1,10 @@
 package reprise.postgres.analysis.effects;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.Table;
 
 /** What a statement's text decides about the rows that it returns. */
@@ -30,6 +33,9 @@ public final class ResultShape {
 
   /** Some of those have unknown types. Otherwise only a parameter can make them floats. */
   public boolean sumsUntyped;
+
+  /** It depends on the order of rows in an execution whose arguments make one of these mixed. */
+  public final Set<Scale> scales = new HashSet<>(0);
 
   /** It may call a routine of the database's own that has the name of sum, round or the like. */
   public boolean overloadsSums;

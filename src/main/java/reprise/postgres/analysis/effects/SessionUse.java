@@ -14,6 +14,12 @@ public final class SessionUse {
 
   public boolean readsUser;
 
+  /** Its result may have the name of its temporary schema, with the number of its slot. */
+  public boolean mayNameTemporarySchema;
+
+  /** It lists the schemas of its search path, which may have that one. */
+  public boolean listsSchemas;
+
   /** It exports its snapshot, which the server refuses under a savepoint. */
   public boolean exportsSnapshot;
 

@@ -13,6 +13,7 @@ public final class SideEffects {
     addWrites(inner, to);
     to.session.changes |= inner.session.changes;
     to.session.readsSettings |= inner.session.readsSettings;
+    to.session.listsSchemas |= inner.session.listsSchemas;
     to.session.readsUser |= inner.session.readsUser;
     to.generation.asksBeforeDrawing.addAll(inner.generation.asksBeforeDrawing);
     to.generation.peeksAtSequences |= inner.generation.peeksAtSequences;

@@ -23,8 +23,17 @@ public final class TimeUse {
   /** It may cast any text that it reads to a time. */
   public boolean castsAnyText;
 
+  /** It may take a time out of any document that it reads. */
+  public boolean unpacksAnyText;
+
+  /** It makes a time of some text that may be a part of any of its arguments or constants. */
+  public boolean readsTextAsTime;
+
   /** It has a constant with a word such as {@code now}. */
   public boolean hasTimeWord;
+
+  /** One of its constants is a document with such a word as a value. */
+  public boolean hasTimeField;
 
   /** Its constants that are parts of such a word. */
   public final Set<String> timeWordParts = new HashSet<>(0);
@@ -45,6 +54,7 @@ public final class TimeUse {
   public void noteText(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     hasTimeWord |= CopiedTimes.isIn(bytes);
+    hasTimeField |= CopiedTimes.isInDocument(bytes);
     String part = TimeWordParts.of(bytes);
     if (!part.isEmpty()) {
       timeWordParts.add(part);

@@ -28,6 +28,7 @@ import reprise.postgres.analysis.keys.RelativeTimes;
 import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.analysis.tables.SameNamedTables;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.Selection;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.walk.Schema;
@@ -204,7 +205,8 @@ public final class Footprint {
     }
     executionInDoubt = !doubts.isEmpty();
     doubts.addAll(effects.doubts);
-    if (effects.result.sums && effects.result.maySumFloats(call.statement)) {
+    if ((effects.result.sums && effects.result.maySumFloats(call.statement))
+        || mixes(effects.result.scales)) {
       doubts.add(Doubt.ARBITRARY);
     }
   }
@@ -337,6 +339,10 @@ public final class Footprint {
         || call.arguments.stream().anyMatch(it -> it != null && CopiedTimes.isIn(it));
   }
 
+  private boolean mixes(Set<Scale> scales) {
+    return !scales.isEmpty() && scales.stream().anyMatch(it -> it.isMixed(call));
+  }
+
   /** Whether another of its rows may give another error. */
   private boolean mayFailOtherwise() {
     String state = call.outcome.sqlState();
@@ -390,6 +396,7 @@ public final class Footprint {
       CodeEffects part, Predicate<List<Cells>> isTainted, Set<Doubt> ignored) {
     return !ignored.containsAll(part.doubts)
         || (part.sums && effects.result.maySumFloats(call.statement))
+        || mixes(part.scales)
         || isTainted.test(
             part.accesses.stream()
                 .flatMap(
@@ -518,6 +525,18 @@ public final class Footprint {
         && (anyArgument(Footprint::isServerSetting)
             || effects.command.text().contains("_timeout"))) {
       doubts.add(Doubt.SERVER_STATE);
+    }
+    if ((effects.session.listsSchemas && effects.changesRows())
+        || (effects.session.mayNameTemporarySchema
+            && new String(call.outcome.sample(), ISO_8859_1).contains("pg_temp_"))) {
+      doubts.add(Doubt.SERVER_STATE);
+    }
+    if (effects.times.readsTextAsTime
+        && (effects.times.hasTimeField
+            || (effects.verb == Verb.COPY && CopyData.decode(call.copyData).relativeTime())
+            || call.arguments.stream()
+                .anyMatch(it -> it != null && CopiedTimes.isInDocument(it)))) {
+      doubts.add(Doubt.VOLATILE);
     }
     if (call.is(Exchange.Flag.BLANKED) || effects.reachesOutside(call.arguments)) {
       doubts.add(Doubt.UNREPLAYED);

@@ -126,7 +126,7 @@ public final class StoredTimes {
         return true;
       }
     }
-    return effects.times.castsAnyText
+    return (effects.times.castsAnyText || effects.times.unpacksAnyText)
         ? readsWord.getAsBoolean()
         : !effects.times.castColumns.isEmpty()
             && effects.times.castColumns.entrySet().stream()

@@ -17,6 +17,7 @@ import reprise.pgwire.Fields;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.LargeObjectUse;
+import reprise.postgres.analysis.effects.MadeObjects;
 import reprise.postgres.analysis.effects.OwnWrite;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.tables.Table;
@@ -45,11 +46,14 @@ public final class LargeObjects {
     if (effects.largeObjects.makingCalls == 0 || call.outcome.failed()) {
       return true;
     }
+    List<Integer> places = effects.largeObjects.made.places();
     List<String> oids =
-        NewLargeObject.FUNCTIONS.contains(
-                effects.command.name(NewLargeObject.loneCallIn(effects.command)))
-            ? result(call).stream().mapToObj(Long::toString).toList()
-            : storedOids(effects, call, writer);
+        places.isEmpty()
+            ? storedOids(effects, call, writer)
+            : places.stream()
+                .flatMapToLong(place -> result(call, place).stream())
+                .mapToObj(Long::toString)
+                .toList();
     boolean known =
         oids.size() == effects.largeObjects.makingCalls
             && oids.size() == NewLargeObject.callsIn(effects.command);
@@ -76,27 +80,29 @@ public final class LargeObjects {
               .mapToLong(it -> Long.parseLong(it.values().getFirst()))
               .findAny());
     } else if (function.equals("lo_open")) {
-      result(call).ifPresent(it -> descriptors.put(it, object(argument)));
+      result(call, 0).ifPresent(it -> descriptors.put(it, object(argument)));
     } else if (effects.largeObjects.hasDescriptors) {
       descriptors.clear();
     }
     return LargeObjectUse.BY_OID.contains(function) ? object(argument) : ALL;
   }
 
-  /** What its own write put into its table's one column for OIDs. */
+  /** What its own write put into the columns that get them, or into its table's one for OIDs. */
   private static List<String> storedOids(
       Effects effects, Exchange call, WritingTransaction writer) {
     OwnWrite write = effects.ownWrite;
     if (write == null || (call.outcome.rowCount() > 1 && !effects.writing.fixedOrder)) {
       return List.of();
     }
+    MadeObjects made = effects.largeObjects.made;
     List<String> columns =
         write.table.all(Catalog.Relation::columns).stream()
-            .filter(it -> it.type() == OID)
+            .filter(it -> made.isStored() ? made.isStoredIn(it, write.table) : it.type() == OID)
             .map(Catalog.Column::name)
             .distinct()
             .toList();
-    return columns.size() != 1
+    // One row's values are computed in the order of its table's columns.
+    return columns.size() > (made.isStored() && call.outcome.rowCount() == 1 ? made.count() : 1)
         ? List.of()
         : write.changes(call, writer.changes(call)).orElse(List.of()).stream()
             // An upsert's update may keep the row's old object.
@@ -104,7 +110,9 @@ public final class LargeObjects {
                 it ->
                     it.kind() == RowChange.Kind.INSERT
                         || effects.count(write.table, Effects.Mode.INSERT) == 0)
-            .flatMap(it -> Stream.ofNullable(it.after().get(columns.getFirst())))
+            .flatMap(
+                it -> columns.stream().flatMap(name -> Stream.ofNullable(it.after().get(name))))
+            .filter(it -> it.matches("-?\\d{1,10}"))
             .toList();
   }
 
@@ -128,12 +136,18 @@ public final class LargeObjects {
         : KeyValues.ofText(KeyValues.Family.INTEGER, new String(value, UTF_8).replace("'", ""));
   }
 
-  private static OptionalLong result(Exchange call) {
-    return call.outcome.failed() || call.outcome.rowCount() != 1
-        ? OptionalLong.empty()
-        : number(
-            Fields.values(new ByteReader(call.outcome.sample())).getFirst(),
-            Statement.isBinary(call.statement.resultFormats(), 0));
+  private static OptionalLong result(Exchange call, int place) {
+    if (call.outcome.failed()
+        || call.outcome.rowCount() != 1
+        || call.outcome.sample().length == 0) {
+      return OptionalLong.empty();
+    }
+    var row = Fields.values(new ByteReader(call.outcome.sample()));
+    List<Integer> types = call.statement.columnTypes();
+    boolean isText = place < types.size() && KeyValues.Family.TEXT.has(types.get(place));
+    return number(
+        place < row.size() ? row.get(place) : null,
+        !isText && Statement.isBinary(call.statement.resultFormats(), place));
   }
 
   private static Touch object(OptionalLong oid) {

@@ -15,6 +15,7 @@ import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.RepeatedWrite;
 import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Command;
@@ -64,6 +65,12 @@ public final class Analysis {
 
   /** Whether it reaches code that calls itself. */
   boolean recurses;
+
+  /**
+   * Whether it has come to rows or elements that are put in an order on purpose. A join or a select
+   * list keeps that order within each of its other rows.
+   */
+  boolean ordersRows;
 
   /** False for an execution in which code is known to have changed no definition. */
   public boolean followsDefinitions = true;
@@ -153,6 +160,7 @@ public final class Analysis {
     if (effects.versions != null && effects.versions.areChecked() && !effects.result.oneRow) {
       effects.doubts.add(Doubt.SERVER_STATE);
     }
+    effects.largeObjects.place(own, effects.verb);
     effects.ownWrite = OwnWriteFinder.of(schema, own, effects);
     if (own != null && knownCalls.isEmpty()) {
       effects.callSites =
@@ -262,6 +270,15 @@ public final class Analysis {
     trace.overwrites = true;
   }
 
+  /** Whether a sum has no more digits than those, if its routine's caller passes few enough. */
+  boolean addsExactly(Scale sum, int digits) {
+    int passable = sum.passableWithin(digits);
+    if (passable >= 0) {
+      trace.passable = Math.min(trace.passable, passable);
+    }
+    return passable >= 0;
+  }
+
   /** Follows code that gets the same arguments for each row, and so overwrites with the same. */
   CodeEffects withSameArguments(Supplier<CodeEffects> follow) {
     boolean before = trace.overwrites;
@@ -317,6 +334,8 @@ public final class Analysis {
     effects.doubts.clear();
     ended.sums |= effects.result.sums;
     effects.result.sums = false;
+    ended.scales.addAll(effects.result.scales);
+    effects.result.scales.clear();
     trace = new CodeEffects();
     return ended;
   }
@@ -326,6 +345,7 @@ public final class Analysis {
     trace = earlier;
     effects.doubts.addAll(earlier.doubts);
     effects.result.sums |= earlier.sums;
+    effects.result.scales.addAll(earlier.scales);
   }
 
   int nextNumber() {

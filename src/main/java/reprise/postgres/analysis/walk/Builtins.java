@@ -10,6 +10,7 @@ import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.Generation;
 import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.raw.Hints;
+import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.Repeatable;
 import reprise.postgres.sql.text.Tokens;
@@ -35,6 +36,8 @@ public final class Builtins {
               + " hashoidextended hash_array hash_array_extended hash_record hash_record_extended"
               + " array_send record_send regclasssend regtypesend");
 
+  private static final Set<String> NAME_SCHEMAS =
+      Tokens.words("current_schema current_schemas pg_get_serial_sequence pg_typeof regclass");
   private static final Set<String> USER =
       Tokens.words("user current_user session_user current_role");
   private static final Pattern ASKS_ABOUT_USER =
@@ -66,7 +69,9 @@ public final class Builtins {
   private static final Pattern MAKE_TEXT =
       Pattern.compile("lower|upper|concat.*|to_char|format|md5|[blr]?trim|substr.*|left|right");
   private static final Set<String> MAKE_INTEGERS =
-      Tokens.words("count length rank dense_rank row_number");
+      Tokens.words(
+          "count length rank dense_rank row_number cardinality array_length array_ndims"
+              + " array_lower array_upper generate_subscripts npoints");
   private static final Set<String> FIX_SCALE = Tokens.words("round trunc floor ceil ceiling sign");
   private static final Set<String> SESSION_SETTINGS =
       Tokens.words("application_name search_path timezone");
@@ -116,10 +121,20 @@ public final class Builtins {
   }
 
   /** The type that a function gives, as far as that matters. */
-  ValueType resultType(String name, List<Term> arguments) {
+  ValueType resultType(String name, List<Term> arguments, Scope scope) {
+    ValueType type = Overloads.of(schema, name, arguments).held(typeOf(name, arguments));
+    if (TextAsTime.declaresAny(name, arguments, Code.FLOAT_TYPES)) {
+      type = type.with(ValueType.Trait.FLOAT);
+    }
+    return MAKE_INTEGERS.contains(name) || type.oid() == 25
+        ? type
+        : type.with(Scales.ofCall(name, arguments, scope));
+  }
+
+  private ValueType typeOf(String name, List<Term> arguments) {
     ValueType type = Term.typeFrom(arguments);
     if (PICK_ONE.contains(name)) {
-      return arguments.stream().map(Term::type).reduce(ValueType.PLAIN, ValueType::or);
+      return ValueType.either(arguments.stream().map(Term::type).toList());
     } else if (MAKE_LOOSE.contains(name) && type.is(ValueType.Trait.VARIES)) {
       return type.with(ValueType.Trait.LOOSE);
     } else if (CLOCKS.contains(name)) {
@@ -165,6 +180,8 @@ public final class Builtins {
     effects.session.readsSettings |= name.equals("current_setting");
     effects.session.exportsSnapshot |= name.equals("pg_export_snapshot");
     effects.session.joinsSettingName |= name.equals("current_setting") && isJoined(arguments);
+    effects.session.mayNameTemporarySchema |= NAME_SCHEMAS.contains(name);
+    effects.session.listsSchemas |= name.equals("current_schemas");
     effects.session.readsUser |= USER.contains(name) || ASKS_ABOUT_USER.matcher(name).matches();
     if (!schema.routines(name).isEmpty() && Repeatable.REPLACED.contains(name)) {
       // The search path decides which is meant, and a replay always gives the server's.
@@ -196,7 +213,9 @@ public final class Builtins {
     } else if (RUNS_QUERIES.matcher(name).matches()) {
       effects.code.opaque = true;
       effects.doubts.add(Doubt.SERVER_STATE);
-    } else if (name.equals("set_config") && arguments.size() > 1 && isNull(arguments.get(1))) {
+    } else if (name.equals("set_config")
+        && arguments.size() > 1
+        && isKeyword(arguments.get(1), "null")) {
       // It resets the setting, and gives its default.
       call("current_setting", arguments);
     } else if (!HARMLESS.contains(name)) {
@@ -215,6 +234,9 @@ public final class Builtins {
         || SYSTEM_COLUMNS.contains(name)
         || name.startsWith("pg_")
         || name.startsWith("to_reg")
+        // It shows the session's temporary schema, which has the number of its slot in its name.
+        || (name.equals("current_schemas")
+            && !arguments.stream().allMatch(it -> isKeyword(it, "false")))
         || (name.equals("current_setting") && isServerSetting(string(arguments, 0)))) {
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (schema.volatileBuiltins.contains(name)
@@ -271,8 +293,8 @@ public final class Builtins {
         .add(sequence);
   }
 
-  private static boolean isNull(Expr value) {
-    return uncast(value) instanceof Expr.Constant(String source) && source.equalsIgnoreCase("null");
+  private static boolean isKeyword(Expr value, String word) {
+    return uncast(value) instanceof Expr.Constant(String source) && source.equalsIgnoreCase(word);
   }
 
   /** Most built-in settings describe the server, and only a custom one has a dot. */

@@ -3,10 +3,12 @@ package reprise.postgres.analysis.walk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Expr;
@@ -20,7 +22,7 @@ record Calls(Analysis analysis) {
     String name = call.name();
     if (analysis.knows(call, scope)) {
       return Term.fixed(
-          call, name + analysis.nextNumber(), analysis.builtins.resultType(name, List.of()));
+          call, name + analysis.nextNumber(), analysis.builtins.resultType(name, List.of(), scope));
     }
     List<Expr> followed = new HarmlessNondeterminism(analysis.schema).arguments(call);
     if (name.equals("pg_notify") && !followed.isEmpty()) {
@@ -54,8 +56,14 @@ record Calls(Analysis analysis) {
 
     var operands = new ArrayList<>(arguments);
     operands.addAll(order);
-    ValueType type = analysis.builtins.resultType(name, operands);
-    type = analysis.schema.routines(name).isEmpty() ? type : type.with(Trait.UNTYPED);
+    ValueType type = analysis.builtins.resultType(name, operands, scope);
+    if (!analysis.schema.routines(name).isEmpty()) {
+      type = ofRoutine(name, arguments, type, code, scope);
+    }
+    analysis.terms.texts.call(name, arguments);
+    analysis.ordersRows |=
+        (Builtins.returnsRows(name) && (type.is(Trait.ROUTINE) || type.is(Trait.QUERY)))
+            || (!order.isEmpty() && name.matches("(array|jsonb?)_agg") && scope.context.nested());
     if (Overloads.of(analysis.schema, name, operands).mayGiveLooseValues()
         && mayPassOnLooseValues(name, code)) {
       type = type.with(Trait.LOOSE);
@@ -92,12 +100,51 @@ record Calls(Analysis analysis) {
   /** A field of a row, which may be a call of a function that takes the row. */
   Term field(Expr expr, String name, Term row, Scope scope) {
     run(name, true, scope);
-    ValueType type = Term.typeFrom(List.of(row)).with(Trait.UNTYPED);
+    ValueType type = fieldType(Term.typeFrom(List.of(row)), name).with(Trait.UNTYPED);
     Term term = Term.of(expr, "." + name, List.of(row), type);
     if (!analysis.schema.routines(name).isEmpty()) {
       BadRowFinder.mayFail(term, scope);
     }
     return term;
+  }
+
+  /** Leaves out the floats in a row's other fields. */
+  ValueType fieldType(ValueType row, String field) {
+    return row.is(Trait.FLOAT_FIELDS) && analysis.schema.catalog().exactFields().contains(field)
+        ? row.without(Trait.FLOAT_FIELDS)
+        : row;
+  }
+
+  /** The type of a call that may mean one of the database's own routines. */
+  private ValueType ofRoutine(
+      String name, List<Term> arguments, ValueType builtin, CodeEffects code, Scope scope) {
+    List<String> decimals = analysis.schema.decimalParameters(name);
+    // An argument that is given by its name may be in any place.
+    Scale passed =
+        Scale.either(
+            IntStream.range(0, arguments.size())
+                .filter(
+                    i ->
+                        decimals.contains("$" + (i + 1))
+                            || (!decimals.isEmpty() && arguments.get(i).type().scale().isDecimal()))
+                .mapToObj(i -> Scale.ofCast(ValueType.NUMERIC, "", arguments.get(i).type()))
+                .toList());
+    if (!decimals.isEmpty() && code.passable != Integer.MAX_VALUE) {
+      if (!analysis.addsExactly(passed, code.passable)) {
+        analysis.noteOverwrite();
+        scope.levels().forEach(level -> level.callsInOrder = true);
+      } else if (!scope.context.nested()
+          && scope.levels().stream().anyMatch(it -> it.bits() != 0)) {
+        analysis.choices.assume(passed.beyond(code.passable));
+      }
+    }
+    var overloads = Overloads.of(analysis.schema, name, arguments);
+    Scale own = overloads.scale(analysis.routines.resultScale(name).called(passed));
+    boolean mayBeBuiltin = overloads.candidates().stream().anyMatch(it -> !it.own());
+    return builtin
+        .with(Trait.UNTYPED)
+        .with(Trait.ROUTINE)
+        .with(mayBeBuiltin && !overloads.mayMeanOwn() ? builtin.scale() : own);
   }
 
   /** Follows the database's own operators that a symbol may mean, and tells if there are any. */
@@ -138,7 +185,7 @@ record Calls(Analysis analysis) {
     }
   }
 
-  /** What a routine computes from exact values looks the same whenever it is equal, or nearly. */
+  /** Apart from its {@link Scale}, what a routine computes from exact values has one look. */
   private boolean mayPassOnLooseValues(String name, CodeEffects code) {
     return analysis.schema.routines(name).stream().noneMatch(Catalog.Routine::isAggregate)
         && code.reads().stream()

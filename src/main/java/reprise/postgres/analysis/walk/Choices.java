@@ -9,6 +9,7 @@ import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Expr;
@@ -55,7 +56,10 @@ public record Choices(Effects effects, Schema schema) {
     ValueType type = Term.typeFrom(arguments);
     return schema.routines(name).isEmpty()
         && (ORDERLESS.matcher(name).matches()
-            || (name.matches("sum|avg|min|max") && !isLoose(type) && !type.is(Trait.UNTYPED)));
+            || (name.matches("sum|avg|min|max")
+                && !isLoose(type)
+                && !type.is(Trait.UNTYPED)
+                && (name.matches("sum|avg") || !type.scale().mayMix())));
   }
 
   void openUnless(boolean settled) {
@@ -89,14 +93,14 @@ public record Choices(Effects effects, Schema schema) {
     if (PICK_ONE.contains(name)
         || name.startsWith("range_")
         || (call.distinct() && !name.equals("count"))) {
-      openUnless(!isLoose(type) || inOrder.getAsBoolean());
+      picksAmongEqual(type, inOrder);
     }
     if (SUMS.matcher(name).matches()) {
       // The sum of floating-point numbers depends on their order.
       effects.result.sums |= type.is(Trait.UNTYPED) || type.is(Trait.ARGUMENT);
       effects.result.sumsUntyped |= type.is(Trait.UNTYPED);
       boolean rounds =
-          type.is(Trait.FLOAT)
+          type.holdsFloats()
               || SUM_AS_FLOATS.matcher(name).matches()
               || Overloads.of(schema, name, values).mayMeanOwn();
       openUnless(!rounds || settled.getAsBoolean());
@@ -137,15 +141,36 @@ public record Choices(Effects effects, Schema schema) {
 
   /** Of values that are equal and look different, merging keeps whichever comes first. */
   void merge(List<Term> merged, Scope scope) {
-    if (merged.stream().anyMatch(it -> isLoose(it.type()))) {
-      var ties = Proofs.afterGrouping(scope, merged);
-      openUnless(ties.hasOneOrder() || ties.looksAlike(merged));
+    for (Term value : merged) {
+      picksAmongEqual(
+          value.type(),
+          () -> {
+            var ties = Proofs.afterGrouping(scope, merged);
+            return ties.hasOneOrder() || ties.looksAlike(List.of(value));
+          });
+    }
+  }
+
+  /** Notes that any one of some equal values of a type is kept, unless it is settled which. */
+  void picksAmongEqual(ValueType type, BooleanSupplier settled) {
+    if ((isLoose(type) || type.scale().mayMix()) && !settled.getAsBoolean()) {
+      openUnless(!isLoose(type));
+      assume(type.scale());
+    }
+  }
+
+  /** Puts the executions in doubt in which a scale is mixed. */
+  void assume(Scale scale) {
+    if (scale.isConstant()) {
+      openUnless(!scale.isMixed(null));
+    } else if (scale.mayMix()) {
+      effects.result.scales.add(scale);
     }
   }
 
   /** Whether equal values may look different, as a float's 0 and -0 do. */
-  boolean isLoose(ValueType type) {
-    return type.is(Trait.LOOSE) || type.is(Trait.FLOAT);
+  private static boolean isLoose(ValueType type) {
+    return type.is(Trait.LOOSE) || (type.holdsFloats() && !type.isShape());
   }
 
   static boolean isGrouped(Scope scope) {

@@ -74,14 +74,15 @@ public final class FloatVariables {
         names.add(variable);
       }
     } else if (type.hasAny(Code.FLOAT_TYPES)
+        || ValueType.SHAPES.contains(last)
         || Overloads.of(schema, "::" + last, List.of()).giveOnlyFloats()) {
       names.add(variable);
     } else if (schema.hasTable(last)) {
       addFields(variable, ResultFacts.of(schema.table(last)));
     } else if (last.equals("record")) {
       records.add(variable);
-    } else if (schema.catalog().types().stream()
-        .anyMatch(it -> !it.scalar() && Tokens.of(it.qualified()).lastName().equals(last))) {
+    } else if (schema.isComposite(last)
+        || Overloads.of(schema, "::" + last, List.of()).held(ValueType.PLAIN).holdsFloats()) {
       // The catalog does not list a composite type's fields.
       names.add(variable);
     }

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Expr;
@@ -44,7 +46,7 @@ public record Names(Analysis analysis) {
       return parts.size() == 1 ? whole : analysis.calls.field(name, column, whole, scope);
     }
     if (found != null) {
-      return found;
+      return found.withType(analysis.calls.fieldType(found.type(), column));
     }
     // It may be the name that the server gives a subquery's column with no label.
     scope.levels().forEach(level -> level.sources.forEach(Source::useAnyPlace));
@@ -113,13 +115,24 @@ public record Names(Analysis analysis) {
         first.expr(), first.id(), List.of(), Term.sourcesOf(meant), first.field(), type);
   }
 
-  private static Term variable(Expr.Name name, Scope scope) {
+  private Term variable(Expr.Name name, Scope scope) {
+    Table firing = scope.context.triggeredBy();
+    if (firing != null
+        && name.parts().equals(List.of("tg_table_schema"))
+        && analysis.schema.mayBeTransient(firing.name)) {
+      // A temporary schema has the number of its session's slot in its name.
+      analysis.effects.doubts.add(Doubt.SERVER_STATE);
+    }
+    if (firing != null && name.parts().equals(List.of("tg_argv"))) {
+      firing.all(Catalog.Relation::triggers).stream()
+          .filter(it -> it.routine().equals(scope.context.dynamic().routine()))
+          .flatMap(it -> it.argv().stream())
+          .forEach(analysis.terms::noteString);
+    }
     boolean isTableId = name.parts().equals(List.of("tg_relid"));
     return Term.fixed(
         name,
         name.toString(),
-        isTableId
-            ? VARIABLE.with(Trait.OBJECT_ID)
-            : scope.context.floats().typeOf(name.parts(), VARIABLE));
+        isTableId ? VARIABLE.with(Trait.OBJECT_ID) : scope.context.typeOf(name.parts(), VARIABLE));
   }
 }

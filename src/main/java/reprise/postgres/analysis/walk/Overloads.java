@@ -2,6 +2,7 @@ package reprise.postgres.analysis.walk;
 
 import java.util.List;
 import reprise.postgres.analysis.catalog.Signatures.Signature;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Expr;
@@ -18,7 +19,10 @@ record Overloads(List<Signature> candidates, List<Term> arguments) {
   /** The type that a cast gives. One to a domain has its base type's traits. */
   static ValueType ofCast(Schema schema, Expr.Cast cast, ValueType from) {
     var target = of(schema, "::" + cast.type(), List.of());
-    ValueType type = target.result(from.as(cast));
+    ValueType type = target.held(target.result(from.as(cast)));
+    if (!target.candidates.isEmpty()) {
+      type = type.with(target.scale(Scale.ofCast(ValueType.NUMERIC, "", from)));
+    }
     return target.mayGiveLooseValues() && !from.isInteger() ? type.with(Trait.LOOSE) : type;
   }
 
@@ -40,6 +44,35 @@ record Overloads(List<Signature> candidates, List<Term> arguments) {
       return type;
     }
     return type.with(others.stream().anyMatch(this::fits) ? Trait.UNTYPED : Trait.FLOAT);
+  }
+
+  /** Adds to that whether its result may have floats in it. */
+  ValueType held(ValueType type) {
+    List<Signature> holding =
+        candidates.stream().filter(it -> it.holdsFloats() && !it.givesFloat()).toList();
+    if (holding.stream().noneMatch(Signature::own) && holding.size() < candidates.size()) {
+      return type;
+    }
+    return holding.stream()
+        .map(it -> ValueType.of(it.result()).is(Trait.FLOAT) ? Trait.FLOAT : Trait.FLOAT_FIELDS)
+        .reduce(type, ValueType::with, ValueType::or);
+  }
+
+  /** That of the result of the database's own, which is {@code computed} if no type fixes it. */
+  Scale scale(Scale computed) {
+    return Scale.either(
+        candidates.stream().filter(Signature::own).map(it -> scale(it, computed)).toList());
+  }
+
+  private static Scale scale(Signature it, Scale computed) {
+    Integer fixed = it.scale();
+    ValueType result = ValueType.of(it.result());
+    if (it.result() == ValueType.NUMERIC) {
+      return fixed == null ? computed.asDecimal() : Scale.of(fixed);
+    }
+    return result.isInteger() || result.isText()
+        ? Scale.WHOLE
+        : Scale.from(List.of(computed, Scale.UNKNOWN));
   }
 
   /** Whether one of the database's own may give values that are equal and look different. */

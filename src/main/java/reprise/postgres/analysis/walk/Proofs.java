@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.effects.ResultFacts;
-import reprise.postgres.analysis.tables.ValueType.Trait;
+import reprise.postgres.analysis.tables.ValueType;
 
 /**
  * What can be proved of the rows of one level that are equal in some expressions. A key fixes its
@@ -92,29 +92,40 @@ final class Proofs {
 
   private boolean looksAlike(Term value) {
     return (value.sources() & openBits) == 0
-        || (equal.contains(value.id()) && !value.is(Trait.LOOSE) && !value.is(Trait.FLOAT))
+        || (equal.contains(value.id()) && hasOneLook(value.type()))
         || (!ofSets && !value.operands().isEmpty() && looksAlike(value.operands()));
+  }
+
+  private boolean hasOneLook(ValueType type) {
+    if (!type.hasOneLook()) {
+      return false;
+    }
+    scope.assumed.add(type.scale());
+    return true;
   }
 
   private boolean isFixed(Source source, List<Term> items) {
     long unknown = bitsOf(open);
+    Set<String> sorted =
+        items.stream()
+            .map(Term::field)
+            .filter(Objects::nonNull)
+            .filter(field -> field.source() == source)
+            .map(Term.Field::column)
+            .collect(Collectors.toSet());
     return source.isFixedBy(
             source.constraints.stream()
                 .filter(it -> it.operator().equals("=") && it.values().size() == 1)
                 .filter(it -> (it.values().getFirst().sources() & unknown) == 0)
                 .map(Source.Constraint::column)
                 .collect(Collectors.toSet()),
-            items.stream()
-                .map(Term::field)
-                .filter(Objects::nonNull)
-                .filter(field -> field.source() == source)
-                .map(Term.Field::column)
-                .collect(Collectors.toSet()))
+            sorted)
+        && source.isPresentAlike(unknown, sorted)
         // A lateral subquery has one such row for each row of what it depends on.
         && (source.rows.correlated() & unknown & ~source.bit) == 0;
   }
 
-  private static long bitsOf(List<Source> sources) {
+  static long bitsOf(List<Source> sources) {
     return sources.stream().mapToLong(source -> source.bit).reduce(0, (a, b) -> a | b);
   }
 }

@@ -143,16 +143,17 @@ public record Queries(Analysis analysis) {
   }
 
   private ResultFacts values(Command.Values values, Scope scope) {
-    var types = new ArrayList<ValueType>();
+    var cells = new ArrayList<List<ValueType>>();
     for (List<Expr> row : values.rows()) {
       List<Term> terms = analysis.terms.all(row, scope);
       for (int i = 0; i < terms.size(); i++) {
-        if (i == types.size()) {
-          types.add(ValueType.PLAIN);
+        if (i == cells.size()) {
+          cells.add(new ArrayList<>());
         }
-        types.set(i, types.get(i).or(terms.get(i).type()));
+        cells.get(i).add(terms.get(i).type());
       }
     }
+    List<ValueType> types = cells.stream().map(ValueType::either).toList();
     List<String> names =
         IntStream.rangeClosed(1, types.size()).mapToObj(i -> "column" + i).toList();
     List<String> key = values.rows().size() == 1 ? List.of() : null;
@@ -188,7 +189,7 @@ public record Queries(Analysis analysis) {
               listed ? left.order().then(right.order()) : open ? Order.OPEN : Order.UNKNOWN, null)
           .with(aligned && first != null && second != null ? first.append(second) : null);
     }
-    analysis.choices.openUnless(!analysis.choices.isLoose(rows.anyType()));
+    analysis.choices.picksAmongEqual(rows.anyType(), () -> false);
     return rows;
   }
 
@@ -229,6 +230,9 @@ public record Queries(Analysis analysis) {
     if (shown.complete) {
       analysis.selections.joins.noteResult(query, scope, shown.terms);
     }
+    analysis.ordersRows |=
+        !sorted.isEmpty() && distinctOn.isEmpty() && !analysis.isOwn(query) && !mayTakeOne(query);
+    scope.assumed.forEach(analysis.choices::assume);
     ResultParts found = parts.finish();
     if (analysis.isOwn(query)) {
       analysis.effects.result.leavesNoChoice =
@@ -247,6 +251,12 @@ public record Queries(Analysis analysis) {
         .with(select.distinct() || scope.sets != null ? null : found);
   }
 
+  /** Whether its ORDER BY may only be there to pick a row. A client's LIMIT is a parameter. */
+  private static boolean mayTakeOne(Query query) {
+    return query.limits().stream()
+        .anyMatch(it -> it instanceof Expr.Parameter || it.equals(new Expr.Constant("1")));
+  }
+
   /** Whether its select list is computed in one order of rows, which a window's sort may alter. */
   private static boolean showsInOneOrder(Proofs ties, Scope scope) {
     return scope.sortsOfWindows.isEmpty() ? ties.hasOneOrder() : ties.isOneRow();
@@ -263,7 +273,7 @@ public record Queries(Analysis analysis) {
     return sorted;
   }
 
-  private static Order order(
+  private Order order(
       Select select,
       SelectList shown,
       List<Term> sorted,
@@ -285,7 +295,17 @@ public record Queries(Analysis analysis) {
       return Order.UNKNOWN;
     }
     Order rows = grouped || select.distinct() ? Order.OPEN : orderOfSources(scope);
-    return rows == Order.FIXED ? Order.UNKNOWN : rows;
+    boolean inParts =
+        !select.distinct()
+            && (analysis.ordersRows
+                || analysis.schema.returnsSet(scope.context.dynamic().routine()))
+            && ((scope.sets != null && scope.sets != Order.OPEN)
+                || (!grouped && scope.sources.stream().anyMatch(Queries::hasOrder)));
+    return rows == Order.FIXED || inParts ? Order.UNKNOWN : rows;
+  }
+
+  private static boolean hasOrder(Source source) {
+    return source.rows.order() != Order.OPEN && !source.rows.isOneRow();
   }
 
   /** The shown columns that tell its rows apart, if the one likely choice of them does. */

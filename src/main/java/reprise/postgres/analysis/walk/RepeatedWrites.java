@@ -17,6 +17,7 @@ import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.RepeatedWrite;
 import reprise.postgres.analysis.effects.RepeatedWrite.Kind;
 import reprise.postgres.analysis.effects.RepeatedWrite.Value;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.walk.Scope.Mention;
@@ -28,7 +29,7 @@ final class RepeatedWrites {
   /** An item of SET, with the names that its value has. */
   private record Assigned(Command.Assignment item, Term value, List<Mention> names) {}
 
-  private final Schema schema;
+  private final Analysis analysis;
   private final Scope scope;
   private final List<Mention> mentions = new ArrayList<>();
   private final IdentityHashMap<Expr, List<Mention>> ofInserted = new IdentityHashMap<>();
@@ -37,13 +38,16 @@ final class RepeatedWrites {
   private int taken;
 
   /** What the write equates some columns of its rows with. */
+  private final Map<String, Expr> equated = new HashMap<>();
+
+  /** Those of them that look the same in all runs that meet one row. */
   private final Map<String, Expr> pins = new HashMap<>();
 
   /** What an upsert's {@code excluded} row has. */
   private final Map<String, Value> proposed = new HashMap<>();
 
-  RepeatedWrites(Schema schema, Scope scope) {
-    this.schema = schema;
+  RepeatedWrites(Analysis analysis, Scope scope) {
+    this.analysis = analysis;
     this.scope = scope;
     scope.mentions = mentions;
   }
@@ -71,7 +75,7 @@ final class RepeatedWrites {
       if (it.operator().equals("=")
           && it.values().size() == 1
           && (it.values().getFirst().sources() & scope.bits()) == 0) {
-        pins.put(it.column(), written(it.values().getFirst()));
+        equate(table, it.column(), written(it.values().getFirst()));
       }
     }
     boolean deletes = change.kind() == Command.Change.Kind.DELETE;
@@ -110,12 +114,14 @@ final class RepeatedWrites {
     Set<String> keys = sharedByKeys(insertion);
     boolean fails = insertion.insert.onConflict() == Command.OnConflict.FAIL;
     List<Mention> all = ofInserted.values().stream().flatMap(List::stream).toList();
+    Table table = insertion.table;
+    equated.clear();
     pins.clear();
     proposed.clear();
     given.forEach(
         (column, value) -> {
           if (keys.contains(column)) {
-            pins.put(column, value);
+            equate(table, column, value);
           }
         });
     // From a star on, and in a query, a value may come from any of the names.
@@ -125,7 +131,7 @@ final class RepeatedWrites {
       Expr value = given.get(column);
       String spelling = value == null ? column : spelling(value);
       boolean settled =
-          keys.contains(column)
+          (keys.contains(column) && table.typeOf(column).hasOneLook())
               || value instanceof Expr.Constant
               || ((value != null && !insertion.isFromQuery())
                   ? isSettled(spelling, ofInserted.getOrDefault(value, all))
@@ -133,7 +139,6 @@ final class RepeatedWrites {
       proposed.put(
           column, new Value(settled ? spelling : null, value == null ? null : signed(value, 1)));
     }
-    Table table = insertion.table;
     return new RepeatedWrite(
         table,
         fails
@@ -141,7 +146,7 @@ final class RepeatedWrites {
             : insertion.insert.onConflict() == Command.OnConflict.SKIP
                 ? Kind.SKIPPING_INSERT
                 : Kind.UPSERT,
-        owner(fails ? given : pins),
+        owner(table, fails ? given : equated),
         (table.keyMask() | table.uniqueMask()) & ~table.mask(madeUp(insertion)),
         false,
         !insertion.insert.returning().targets().isEmpty(),
@@ -195,7 +200,7 @@ final class RepeatedWrites {
     return new RepeatedWrite(
         table,
         kind,
-        owner(pins),
+        owner(table, equated),
         tested,
         chosen,
         !returning.targets().isEmpty(),
@@ -204,9 +209,7 @@ final class RepeatedWrites {
         Set.of());
   }
 
-  /**
-   * Null unless it only adds to its column, and no trigger or constraint sees the sums on the way.
-   */
+  /** Null unless it only adds to its column, and nothing rounds or sees the sums on the way. */
   private @Nullable String added(Assigned it, Source target, Table table, boolean settled) {
     String column = it.item.columns().getFirst();
     Expr left = it.item.value();
@@ -223,13 +226,33 @@ final class RepeatedWrites {
             && it.names.getFirst().written().equals(left)
             && !isProposed(left)
             && new Term.Field(target, column).equals(it.names.getFirst().meant().field())
-            && !it.value.is(ValueType.Trait.FLOAT)
-            && !it.value.is(ValueType.Trait.TIME)
+            && !it.value.type().holdsFloats()
             && (settled
-                || ((new Triggers(schema, table).used() | table.constrainedMask())
+                || ((new Triggers(analysis.schema, table).used() | table.constrainedMask())
                         & table.mask(List.of(column)))
-                    == 0);
+                    == 0)
+            && table.all(Catalog.Relation::columns).stream()
+                .filter(each -> each.name().equals(column))
+                .allMatch(each -> addsExactly(each, it.value.type().scale()));
     return adds ? String.join(" ", amounts) : null;
+  }
+
+  /**
+   * Whether the column takes such a sum as it is. A half is rounded away from zero, and so by the
+   * sign of the total so far. The plus and minus of other types, such as ranges, do not commute.
+   */
+  private boolean addsExactly(Catalog.Column column, Scale sum) {
+    ValueType type = ValueType.of(column.type());
+    Integer scale = column.scale();
+    if (type.isInteger()) {
+      return analysis.addsExactly(sum, 0);
+    } else if (type.oid() == ValueType.NUMERIC) {
+      return scale == null ? !column.deterministic() : analysis.addsExactly(sum, scale);
+    }
+    // A definition in the capture gives no type, and the catalog at its end does.
+    return type.oid() == 0
+        || type.oid() == ValueType.MONEY
+        || (type.oid() == ValueType.INTERVAL && scale == null);
   }
 
   private String signed(Expr amount, int sign) {
@@ -298,14 +321,14 @@ final class RepeatedWrites {
         .reduce(0, (a, b) -> a | b);
   }
 
-  private RepeatedWrite.@Nullable Owner owner(Map<String, Expr> equal) {
+  private RepeatedWrite.@Nullable Owner owner(Table table, Map<String, Expr> equal) {
     Table firing = scope.context.triggeredBy();
     for (List<String> key : firing == null ? List.<List<String>>of() : firing.uniqueKeys()) {
       Map<String, String> holders = new TreeMap<>();
       equal.forEach(
           (column, value) -> {
             String field = fieldOfRow(value);
-            if (field != null && key.contains(field)) {
+            if (field != null && key.contains(field) && keepsApart(table.typeOf(column), value)) {
               holders.putIfAbsent(field, column);
             }
           });
@@ -314,6 +337,36 @@ final class RepeatedWrites {
       }
     }
     return null;
+  }
+
+  private void equate(Table table, String column, Expr value) {
+    ValueType type = table.typeOf(column);
+    equated.put(column, value);
+    if (type.hasOneLook() && typeInRow(value).hasOneLook() && keepsApart(type, value)) {
+      pins.put(column, value);
+    }
+  }
+
+  /**
+   * Whether values that differ in the trigger's row also do in a column of that type. Two texts may
+   * be one {@code citext}, and two times one date.
+   */
+  private boolean keepsApart(ValueType column, Expr value) {
+    ValueType given = typeInRow(value);
+    if (given.oid() == 0 || column.oid() == 0 || given.isInteger()) {
+      return true;
+    }
+    return column.hasOneLook()
+        ? (column.isText() && column.oid() != ValueType.CHAR)
+            || (column.oid() == given.oid() && given.scale().fitsIn(column.scale()))
+        : column.oid() == given.oid() && !(column.isText() && given.hasOneLook());
+  }
+
+  /** Its OID is 0 unless the value is a column of NEW or OLD. */
+  private ValueType typeInRow(Expr value) {
+    Table firing = scope.context.triggeredBy();
+    String field = fieldOfRow(value);
+    return firing == null || field == null ? ValueType.PLAIN : firing.typeOf(field);
   }
 
   /** The column of NEW or OLD that a value is, or null. */

@@ -15,11 +15,13 @@ import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
 import reprise.postgres.analysis.effects.ResultFacts.Order;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.window.DynamicSql;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
+import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.Outside;
 import reprise.postgres.sql.text.Repeatable;
 import reprise.postgres.sql.text.Tokens;
@@ -28,12 +30,15 @@ import reprise.postgres.sql.text.Tokens;
 public final class Routines {
   private static final CodeEffects NOTHING = new CodeEffects();
   private static final Set<String> ROW_COUNTS = Tokens.words("found row_count");
+  private static final Set<Code.Use> RETURNING =
+      Set.of(Code.Use.RESULT, Code.Use.RETURN, Code.Use.RETURN_NEXT);
 
   private final Analysis analysis;
   private final Effects effects;
   private final Schema schema;
   private final Map<List<Object>, CodeEffects> traces = new HashMap<>();
   private final Map<Table, Long> usedByPolicies = new HashMap<>();
+  private final Map<String, Scale> resultScales = new HashMap<>();
   private boolean onlyFindsColumns;
 
   Routines(Analysis analysis) {
@@ -60,6 +65,11 @@ public final class Routines {
                     .map(it -> follow(it, triggeredBy))
                     .reduce(Order::then)
                     .orElseThrow()));
+  }
+
+  /** That of the values which the routines of that name return, once they have been followed. */
+  Scale resultScale(String name) {
+    return resultScales.getOrDefault(name, Scale.UNKNOWN);
   }
 
   void block(Command.Block block) {
@@ -216,6 +226,7 @@ public final class Routines {
       effects.doubts.add(Doubt.VOLATILE);
     }
     // Its arguments decide such a one's rows, as they do a built-in's.
+    analysis.ordersRows |= !immutable && schema.returnsSet(name);
     return immutable && schema.returnsSet(name) ? Order.FIXED : Order.UNKNOWN;
   }
 
@@ -244,7 +255,7 @@ public final class Routines {
     }
     var order = new Order[1];
     var context = Scope.Context.of(schema, code, routine, floats, triggeredBy);
-    CodeEffects trace = analysis.trace(() -> order[0] = steps(code, context, firstRow));
+    CodeEffects trace = analysis.trace(() -> order[0] = steps(code, context, firstRow, routine));
     if (!trace.writes.isEmpty()) {
       analysis.noteWatching(Tokens.of(text).hasAny(ROW_COUNTS), code.catches());
     }
@@ -261,14 +272,20 @@ public final class Routines {
     return order[0];
   }
 
-  private Order steps(Code code, Scope.Context context, boolean firstRow) {
+  private Order steps(Code code, Scope.Context context, boolean firstRow, String routine) {
     var results = new ArrayList<Order>();
+    var returned = new ArrayList<Scale>();
     for (Code.Step step : code.steps()) {
       ResultFacts rows =
           step.command() instanceof Command.Dynamic dynamic
               ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
               : analysis.run(step.command(), new Scope(context), Locking.NONE);
       context.floats().assign(step.targets(), rows);
+      context.decimals().assign(step.targets(), rows);
+      analysis.terms.texts.assign(step, rows, code, context);
+      if (RETURNING.contains(step.use()) && !rows.columns().isEmpty()) {
+        returned.add(rows.valueType().scale());
+      }
       Order order = rows.order();
       boolean hasRows = WriteCommands.returnsRows(step.command());
       switch (step.use()) {
@@ -284,10 +301,26 @@ public final class Routines {
         case RETURN_NEXT -> results.add(order == Order.FIXED ? order : Order.UNKNOWN);
         case NONE, RETURN -> {}
       }
+      analysis.ordersRows |= schema.returnsSet(routine) && ordersRows(step, rows, results.size());
+    }
+    if (!routine.isEmpty()) {
+      returned.addAll(context.decimals().ofOutputs(schema.decimalParameters(routine)));
+      Scale scale = returned.isEmpty() ? Scale.UNKNOWN : Scale.either(returned);
+      resultScales.merge(routine, scale, (a, b) -> Scale.either(List.of(a, b)));
     }
     return results.stream().allMatch(Order.FIXED::equals)
         ? Order.FIXED
         : results.size() == 1 ? results.getFirst() : Order.UNKNOWN;
+  }
+
+  /** Whether a step of a routine that has that many results so far gives rows in some order. */
+  private static boolean ordersRows(Code.Step step, ResultFacts rows, int results) {
+    boolean one =
+        rows.isOneRow()
+            || (step.command() instanceof Command.Query it
+                && it.limits().equals(List.of(new Expr.Constant("1"))));
+    return step.use() == Code.Use.RETURN_NEXT
+        || (step.use() == Code.Use.RESULT && (results > 1 || !(one || rows.order() == Order.OPEN)));
   }
 
   private void noteText(String code) {
@@ -313,6 +346,8 @@ public final class Routines {
       // The doubt covers the order too.
       return ResultFacts.unlisted(Order.FIXED);
     }
+    // A quoted value gets the type of its place.
+    effects.times.readsTextAsTime |= !(dynamic.text() instanceof Expr.Constant);
     // No stand-in reaches into a string.
     if (!Repeatable.rewrite(command).equals(command)) {
       effects.doubts.add(Doubt.VOLATILE);

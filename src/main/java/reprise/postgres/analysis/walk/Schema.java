@@ -24,6 +24,7 @@ import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Parser;
+import reprise.postgres.sql.text.Tokens;
 import reprise.runtime.Caches;
 import reprise.sqltext.SqlShape;
 
@@ -295,6 +296,19 @@ public final class Schema {
     return routineTypes.getOrDefault(name, List.of()).stream()
         .flatMap(it -> it.floats().stream())
         .toList();
+  }
+
+  /** Likewise, their {@link Catalog.RoutineTypes#decimals}. */
+  public List<String> decimalParameters(String name) {
+    return routineTypes.getOrDefault(name, List.of()).stream()
+        .flatMap(it -> it.decimals().stream())
+        .toList();
+  }
+
+  /** Whether one of the database's own types that hold other values has the name. */
+  public boolean isComposite(String type) {
+    return catalog.types().stream()
+        .anyMatch(it -> !it.scalar() && Tokens.of(it.qualified()).lastName().equals(type));
   }
 
   /** Whether some table has the routine among its {@link Catalog.TableCode}. */

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.effects.BadRows;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.window.DynamicSql;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Expr;
@@ -29,11 +31,18 @@ public final class Scope {
       @Nullable Table triggeredBy,
       Set<String> variables,
       FloatVariables floats,
+      DecimalVariables decimals,
       DynamicSql dynamic) {
     public static final Context CLIENT = new Context(false, null, Set.of());
 
     public Context(boolean nested, @Nullable Table triggeredBy, Set<String> variables) {
-      this(nested, triggeredBy, variables, FloatVariables.NONE, DynamicSql.OUTSIDE_CODE);
+      this(
+          nested,
+          triggeredBy,
+          variables,
+          FloatVariables.NONE,
+          DecimalVariables.NONE,
+          DynamicSql.OUTSIDE_CODE);
     }
 
     /**
@@ -51,12 +60,18 @@ public final class Scope {
           triggeredBy,
           code.variables(),
           new FloatVariables(schema, code, floats, triggeredBy),
+          new DecimalVariables(schema, code, routine, triggeredBy),
           DynamicSql.in(code, routine, triggeredBy));
     }
 
     /** For one who makes sources of its variables. */
     public Context withoutVariables() {
-      return new Context(nested, triggeredBy, Set.of(), floats, dynamic);
+      return new Context(nested, triggeredBy, Set.of(), floats, decimals, dynamic);
+    }
+
+    /** The type of a variable or a parameter, given what is known of it otherwise. */
+    ValueType typeOf(List<String> name, ValueType known) {
+      return floats.typeOf(name, known).with(ValueType.Trait.STORED).with(decimals.of(name));
     }
   }
 
@@ -132,6 +147,9 @@ public final class Scope {
 
   /** What volatile routines read that it calls. They see what their statement has written. */
   final List<Effects.Access> readByCalls = new ArrayList<>(0);
+
+  /** The scales that its proofs took as unmixed, which an execution's arguments may belie. */
+  final List<Scale> assumed = new ArrayList<>(0);
 
   final BadRows.Risk risk = new BadRows.Risk();
 

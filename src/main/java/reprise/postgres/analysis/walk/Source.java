@@ -56,6 +56,12 @@ public final class Source {
   /** The subquery that it is, as long as its columns keep their names. */
   @Nullable Command query;
 
+  /** The bits of the sources whose rows decide whether an outer join shows nulls in its place. */
+  private long deciders;
+
+  /** How many of its constraints hold only where it is shown. */
+  private int conditional;
+
   private final int number;
 
   /** Whether its names for the table's columns are the catalog's. */
@@ -81,6 +87,23 @@ public final class Source {
       query = null;
       useAnyPlace();
     }
+  }
+
+  /** Notes an outer join that may show nulls for it, once that has given it its constraints. */
+  void mayBeAbsent(long decidedBy) {
+    deciders |= decidedBy;
+    conditional = constraints.size();
+  }
+
+  /**
+   * Whether rows that differ only in the {@code open} sources, and are equal in some of its
+   * columns, all have a row of it or all have nulls. No constraint holds for a null.
+   */
+  boolean isPresentAlike(long open, Collection<String> sorted) {
+    return (deciders & open) == 0
+        || constraints.size() > conditional
+        || constraints.stream().anyMatch(it -> sorted.contains(it.column()))
+        || (table != null && !table.hasKind("v") && sorted.stream().anyMatch(this::isKey));
   }
 
   void useAnyPlace() {
@@ -113,13 +136,14 @@ public final class Source {
   /** A column. One that is not listed stands for anything that depends on the whole row. */
   Term term(String column) {
     ValueType type = rows.columns().get(column);
+    ValueType known = type == null ? rows.anyType() : type.with(ValueType.Trait.VARIES);
     return new Term(
         new Expr.Name(List.of(column), false),
         Hashes.of(number, Hashes.of(column)),
         List.of(),
         bit,
         type == null ? null : new Term.Field(this, column),
-        type == null ? rows.anyType() : type.with(ValueType.Trait.VARIES));
+        table == null ? known : known.with(ValueType.Trait.STORED));
   }
 
   /** The primary key, if its rows are objects of their own. */

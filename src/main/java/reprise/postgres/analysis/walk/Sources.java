@@ -2,6 +2,7 @@ package reprise.postgres.analysis.walk;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -11,6 +12,8 @@ import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
 import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
+import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
@@ -181,13 +184,28 @@ public record Sources(Analysis analysis) {
             || order == ResultFacts.Order.FIXED);
     var rows =
         new ResultFacts(
-            ResultFacts.columns(List.of(""), List.of(Term.typeFrom(calls))),
+            columns(item, calls),
             false,
             order == null ? ResultFacts.Order.FIXED : order,
             order == null ? List.of() : null,
             analysis.schema.routines(name).isEmpty(),
             correlated);
     return add(name, item.alias(), null, rows, false, scope);
+  }
+
+  /** Those that the item defines, behind one with no name that stands for any other. */
+  private SequencedMap<String, ValueType> columns(From.Functions item, List<Term> calls) {
+    ValueType any = Term.typeFrom(calls);
+    var columns = ResultFacts.columns(List.of(""), List.of(any));
+    for (From.Column column : item.columns()) {
+      ValueType type =
+          Overloads.ofCast(analysis.schema, column.type(), any.with(Trait.VARIES).as(25));
+      columns.put(column.name(), type);
+      if (type.is(Trait.TIME)) {
+        calls.forEach(analysis.terms.texts::unpack);
+      }
+    }
+    return columns;
   }
 
   private List<Source> join(From.Join join, Scope scope, Locking locking) {
@@ -197,14 +215,25 @@ public record Sources(Analysis analysis) {
     both.addAll(right);
     List<Source> constrained = confined(join.kind(), left, right);
     Expr on = join.on();
+    long tested = Proofs.bitsOf(both);
     if (on != null) {
-      Conditions.constrain(
-          seeingOnly(both, scope, () -> analysis.terms.test(on, scope)), constrained);
+      Term condition = seeingOnly(both, scope, () -> analysis.terms.test(on, scope));
+      Conditions.constrain(condition, constrained);
+      tested = condition.sources();
     }
     join.using().forEach(column -> using(column, left, right, constrained, scope));
     if (join.natural()) {
       analysis.calls.operator("=", scope);
       both.forEach(source -> source.use("*", true));
+    }
+    if (join.kind() == From.Join.Kind.FULL) {
+      both.forEach(source -> source.mayBeAbsent(Proofs.bitsOf(both)));
+    } else if (join.kind() != From.Join.Kind.INNER) {
+      long deciders =
+          constrained.stream()
+              .mapToLong(it -> it.rows.correlated())
+              .reduce(tested, (a, b) -> a | b);
+      constrained.forEach(source -> source.mayBeAbsent(deciders & ~Proofs.bitsOf(constrained)));
     }
     if (!join.alias().name().isEmpty()) {
       both.forEach(source -> source.hideBehind(join.alias()));

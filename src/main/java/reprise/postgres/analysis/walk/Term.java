@@ -42,6 +42,10 @@ public record Term(
     return new Term(expr, id, List.of(), sources | rows, null, type);
   }
 
+  Term withType(ValueType other) {
+    return new Term(expr, id, operands, sources, field, other);
+  }
+
   /** The symbol of its operator, or empty. */
   public String symbol() {
     return expr instanceof Expr.Operator operator ? operator.symbol() : "";

@@ -7,6 +7,7 @@ import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultFacts;
 import reprise.postgres.analysis.keys.RelativeTimes;
+import reprise.postgres.analysis.tables.Scale;
 import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.tables.ValueType.Trait;
 import reprise.postgres.sql.parse.Command;
@@ -36,11 +37,13 @@ public final class Terms {
   private final Analysis analysis;
   private final Effects effects;
   private final Names names;
+  final TextAsTime texts;
 
   Terms(Analysis analysis) {
     this.analysis = analysis;
     effects = analysis.effects;
     names = new Names(analysis);
+    texts = new TextAsTime(effects, analysis.schema);
   }
 
   public List<Term> all(List<Expr> expressions, Scope scope) {
@@ -86,10 +89,13 @@ public final class Terms {
       return Term.fixed(
           parameter,
           spelling,
-          scope.context.floats().typeOf(List.of(spelling), ValueType.PLAIN.with(Trait.VARIES)));
+          scope.context.typeOf(List.of(spelling), ValueType.PLAIN.with(Trait.VARIES)));
     }
     effects.parameter(parameter.number()).uses().note();
-    return Term.fixed(parameter, spelling, ValueType.PLAIN.with(Trait.ARGUMENT));
+    return Term.fixed(
+        parameter,
+        spelling,
+        ValueType.PLAIN.with(Trait.ARGUMENT).with(Scale.ofArgument(parameter.number() - 1)));
   }
 
   private void noteType(Term value, ValueType type, Scope scope) {
@@ -143,14 +149,20 @@ public final class Terms {
     }
   }
 
-  private Term constant(Expr.Constant constant) {
-    if (constant.isString() && RelativeTimes.isAlone(constant.source())) {
+  /** Takes a constant or a trigger's argument, which may become a time. */
+  void noteString(String text) {
+    if (RelativeTimes.isAlone(text)) {
       effects.doubts.add(Doubt.VOLATILE);
     }
+    effects.times.noteText(text);
+  }
+
+  private Term constant(Expr.Constant constant) {
     if (constant.isString()) {
-      effects.times.noteText(constant.source());
+      noteString(constant.source());
     }
-    return Term.fixed(constant, constant.source(), ValueType.PLAIN);
+    return Term.fixed(
+        constant, constant.source(), ValueType.PLAIN.with(Scale.ofConstant(constant.source())));
   }
 
   /** A generated column may be computed as it is read. */
@@ -169,38 +181,14 @@ public final class Terms {
     analysis.routines.call("::" + cast.type());
     analysis.routines.call("::" + cast.spelling());
     convert(operand, type, scope);
-    if (type.is(Trait.TIME) && !type.is(Trait.UNTYPED) && mayBeText(operand)) {
-      castToTime(operand);
-    }
+    texts.cast(operand, type);
+    effects.session.mayNameTemporarySchema |= type.is(Trait.OBJECT_ID);
     Term term = Term.of(cast, cast.spelling(), List.of(operand), type);
     new ConcatenationFinder(effects.concatenations).note(term, scope, analysis.schema);
     if (!type.isText()) {
       BadRowFinder.mayFail(term, scope);
     }
     return term;
-  }
-
-  private static boolean mayBeText(Term value) {
-    return value.type().isText() || !value.is(Trait.TIME) || value.is(Trait.UNTYPED);
-  }
-
-  /** Notes the stored text that a value comes from. */
-  private void castToTime(Term value) {
-    new ConcatenationFinder(effects.concatenations).noteCastToTime(value, analysis.schema);
-    if (value.field() instanceof Term.Field(Source source, String column)
-        && source.table != null
-        && !source.table.hasKind("v")) {
-      effects.times.castColumns.merge(
-          source.table, source.table.maskOrAll(List.of(column)), (a, b) -> a | b);
-    } else if (value.operands().isEmpty()) {
-      effects.times.castsAnyText |= value.is(Trait.VARIES) || value.is(Trait.QUERY);
-    } else {
-      // A routine may read the text itself.
-      effects.times.castsAnyText |=
-          value.expr() instanceof Expr.Call call
-              && !analysis.schema.routines(call.name()).isEmpty();
-      value.operands().forEach(this::castToTime);
-    }
   }
 
   private Term operator(Expr.Operator operator, Scope scope) {
@@ -215,7 +203,10 @@ public final class Terms {
     if (PASSES_TYPE.matcher(symbol).matches()) {
       noteComparison(operands, scope);
     }
-    ValueType type = Term.typeFrom(operands);
+    ValueType type = Term.typeFrom(operands).with(Scales.ofOperator(symbol, operands));
+    if (symbol.equals("#=") && operands.size() == 2) {
+      texts.unpack(operands.getLast());
+    }
     if (type.is(Trait.TIME)) {
       boolean zoned = operands.stream().map(Term::type).allMatch(Terms::mayBeZoned);
       operands.forEach(operand -> asTime(operand, zoned, scope));
@@ -251,8 +242,7 @@ public final class Terms {
   private Term subquery(Expr.Subquery subquery, Scope scope) {
     ResultFacts rows = analysis.run(subquery.query(), scope, Command.Locking.NONE);
     analysis.columnNames.note(subquery, rows);
-    ValueType type =
-        rows.columns().size() == 1 ? rows.columns().firstEntry().getValue() : rows.anyType();
+    ValueType type = rows.valueType();
     switch (subquery.kind()) {
       case ONE_VALUE -> {
         if (!rows.isOneRow()) {

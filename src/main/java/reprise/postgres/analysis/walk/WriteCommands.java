@@ -50,7 +50,7 @@ final class WriteCommands {
     effects = analysis.effects;
     writes = analysis.writes;
     scope = outer.inner();
-    repeated = new RepeatedWrites(analysis.schema, scope);
+    repeated = new RepeatedWrites(analysis, scope);
     own =
         analysis.isOwn(command)
             && with.queries().stream().allMatch(it -> it.query() instanceof Command.Query);

@@ -173,7 +173,8 @@ public final class WindowCatalog {
       }
       routines.add(routine(routine));
       routineTypes.add(
-          new Catalog.RoutineTypes(routine.name(), routine.returnsSet(), routine.floats()));
+          new Catalog.RoutineTypes(
+              routine.name(), routine.returnsSet(), routine.floats(), routine.decimals()));
       readBody(routines.getLast());
     }
     tableCode.note(definition);
@@ -244,7 +245,7 @@ public final class WindowCatalog {
   }
 
   static Catalog.Column column(String name, String fill, boolean derived) {
-    return new Catalog.Column(name, 0, 0, true, fill, derived, false, false);
+    return new Catalog.Column(name, 0, 0, true, fill, derived, false, false, null, false);
   }
 
   private static <C, T> List<T> clauses(

@@ -45,7 +45,7 @@ public sealed interface Clause {
 
   /**
    * {@code volatility} is i, s or v. {@code parameters} has their names, among other words, and
-   * {@code floats} the names and numbers of those that are declared as floats.
+   * {@code floats} and {@code decimals} the names and numbers of those that are declared so.
    */
   record Routine(
       String name,
@@ -54,6 +54,7 @@ public sealed interface Clause {
       boolean returnsSet,
       String body,
       List<String> parameters,
-      List<String> floats)
+      List<String> floats,
+      List<String> decimals)
       implements Clause {}
 }

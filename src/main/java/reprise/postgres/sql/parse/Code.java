@@ -27,6 +27,8 @@ public record Code(
   /** The words that name the floating-point types. */
   public static final Set<String> FLOAT_TYPES = Tokens.words("real double float float4 float8");
 
+  public static final Set<String> DECIMAL_TYPES = Tokens.words("numeric decimal dec");
+
   Code(List<Step> steps, List<Expr> leaves) {
     this(steps, false, Set.of(), leaves, Set.of(), List.of());
   }

@@ -251,19 +251,27 @@ final class DefinitionTrees {
         IntStream.range(head.find(0, Set.of("(")), head.size()).mapToObj(head::name).toList();
     clauses.add(
         new Clause.Routine(
-            name, language, volatility, returnsSet, code.toString(), parameters, floats(head)));
+            name,
+            language,
+            volatility,
+            returnsSet,
+            code.toString(),
+            parameters,
+            ofTypes(head, Code.FLOAT_TYPES),
+            ofTypes(head, Code.DECIMAL_TYPES)));
   }
 
-  private static List<String> floats(Tokens head) {
+  /** The names and numbers of the parameters that have those types. */
+  private static List<String> ofTypes(Tokens head, Set<String> types) {
     List<Tokens> parameters = head.inside(head.find(0, Set.of("("))).split(",");
-    var floats = new ArrayList<String>();
+    var found = new ArrayList<String>();
     for (int i = 0; i < parameters.size(); i++) {
       Tokens parameter = parameters.get(i);
-      int type = parameter.find(0, Code.FLOAT_TYPES);
+      int type = parameter.find(0, types);
       if (type < parameter.size()) {
-        floats.addAll(List.of("$" + (i + 1), parameter.name(type - 1)));
+        found.addAll(List.of("$" + (i + 1), parameter.name(type - 1)));
       }
     }
-    return floats;
+    return found;
   }
 }

@@ -169,7 +169,7 @@ final class ExprTrees {
         : cast(constant(node.sconst()), node.data_type());
   }
 
-  private static Expr cast(Expr operand, Data_typeContext type) {
+  static Expr.Cast cast(Expr operand, Data_typeContext type) {
     Predefined_typeContext base = type.predefined_type();
     String name =
         base.schema_qualified_name_nontype() == null

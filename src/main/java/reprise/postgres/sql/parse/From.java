@@ -19,8 +19,12 @@ public sealed interface From {
 
   record Derived(Command query, Alias alias, boolean lateral) implements From {}
 
-  /** One function, or those of a ROWS FROM. */
-  record Functions(List<Expr> calls, boolean numbered, Alias alias) implements From {}
+  /** One function, or those of a ROWS FROM. {@code columns} are those that it defines. */
+  record Functions(List<Expr> calls, boolean numbered, Alias alias, List<Column> columns)
+      implements From {}
+
+  /** A column of a function that returns records. {@code type} is a cast of null. */
+  record Column(String name, Expr.Cast type) {}
 
   record Join(
       Kind kind,

@@ -10,6 +10,7 @@ import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.After_opsContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.Data_statementContext;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.From_function_column_defContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.From_itemContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.From_primaryContext;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.From_rows_with_aliasContext;
@@ -247,8 +248,18 @@ final class QueryTrees {
   }
 
   private From functions(ParserRuleContext node, boolean numbered) {
+    var columns = new ArrayList<From.Column>();
+    for (var list : node.getRuleContexts(From_function_column_defContext.class)) {
+      for (int i = 0; i < list.column_alias.size(); i++) {
+        Expr.Cast type = ExprTrees.cast(new Expr.Constant("null"), list.data_type(i));
+        columns.add(new From.Column(Nodes.name(list.column_alias.get(i)), type));
+      }
+    }
     return new From.Functions(
-        expressions.all(node.getRuleContexts(Function_callContext.class)), numbered, alias(node));
+        expressions.all(node.getRuleContexts(Function_callContext.class)),
+        numbered,
+        alias(node),
+        columns);
   }
 
   /** Reads the names that are a node's own children. */
@@ -266,7 +277,7 @@ final class QueryTrees {
       case From.Join it ->
           new From.Join(it.kind(), it.left(), it.right(), it.on(), it.using(), it.natural(), alias);
       case From.Relation it -> new From.Relation(it.schema(), it.name(), alias, it.sampled());
-      case From.Functions it -> new From.Functions(it.calls(), it.numbered(), alias);
+      case From.Functions it -> new From.Functions(it.calls(), it.numbered(), alias, it.columns());
     };
   }
 }

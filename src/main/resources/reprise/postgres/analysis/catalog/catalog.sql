@@ -39,30 +39,63 @@ WITH RECURSIVE spaces AS (
   -- Whether a type's equal values look the same, and whether they do under a scale or a length. Java judges
   -- floats, jsonb, and the types that hold others.
   SELECT t.oid AS based, b.oid AS base, coalesce(modifier, -1) AS modifier,
-    b.oid IN ('numeric'::regtype, 'bpchar'::regtype) AS needs_modifier,
+    b.oid IN ('numeric'::regtype, 'bpchar'::regtype) AS needs_modifier, b.typtype = 'c' AS is_row,
     CASE WHEN b.oid < 16384 THEN b.typname NOT IN ('numeric', 'bpchar', 'interval')
       ELSE b.typtype IN ('e', 'c') OR b.typelem <> 0
         OR b.typname IN ('hstore', 'ltree', 'geometry', 'geography', 'vector', 'halfvec', 'sparsevec') END AS alike
   FROM pg_type t LEFT JOIN domains ON type = t.oid JOIN pg_type b ON b.oid = coalesce(base, t.oid)
   WHERE b.typtype <> 'd'
+), held_types AS MATERIALIZED (
+  SELECT oid AS holder, held FROM pg_type, unnest(ARRAY[typbasetype, typelem]) AS held WHERE held <> 0
+  UNION ALL SELECT rngtypid, rngsubtype FROM pg_range
+  UNION ALL SELECT oid, unnest(ARRAY(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0))
+    FROM pg_type WHERE oid >= 16384 AND typrelid <> 0
+), found_holders (depth, holders) AS (
+  -- The floats and the geometric types, and then all types that have one of those in them. These sets are
+  -- the keys of JSON objects, since stale statistics would make a join of them quadratic.
+  SELECT 0, jsonb_object_agg(oid, true) FROM pg_type WHERE oid IN (700, 701) OR oid < 16384 AND typcategory = 'G'
+  UNION ALL
+  SELECT depth + 1, holders || more FROM found_holders, LATERAL (SELECT jsonb_object_agg(holder, true) AS more
+    FROM held_types WHERE jsonb_exists(holders, held::text) AND NOT jsonb_exists(holders, holder::text)) next
+  WHERE more IS NOT NULL
+), float_holders AS (
+  SELECT holders FROM found_holders ORDER BY depth DESC LIMIT 1
+), kinds AS (
+  SELECT jsonb_object_agg(based, CASE WHEN is_row THEN 'row' ELSE 'decimal' END) FROM bases WHERE is_row OR base IN (1231, 1700)
+), fields AS (
+  -- Those of row types and of routines' results.
+  SELECT attname::text AS field, jsonb_exists((TABLE float_holders), atttypid::text) AS is_float, true AS beside_float
+  FROM pg_type t, LATERAL (SELECT attname, atttypid FROM pg_attribute
+    WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped OFFSET 0) a
+  WHERE jsonb_exists((TABLE float_holders), t.oid::text)
+  UNION ALL
+  SELECT field, jsonb_exists((TABLE float_holders), held::text), bool_or(jsonb_exists((TABLE float_holders), held::text)) OVER (PARTITION BY oid)
+  FROM pg_proc, unnest(proargnames, proallargtypes, proargmodes) AS outputs (field, held, mode)
+  WHERE oid >= 16384 AND mode IN ('o', 'b', 't')
 ), callables AS (
   SELECT proname::text AS name, proargtypes::oid[] AS types, pronargdefaults AS optional,
-    provariadic <> 0 AS "variadic", prorettype AS result, oid >= 16384 AS own
+    provariadic <> 0 AS "variadic", prorettype AS result, oid >= 16384 AS own,
+    jsonb_exists_any((TABLE float_holders), (prorettype || ARRAY(SELECT held FROM unnest(proallargtypes, proargmodes) AS outputs (held, mode)
+      WHERE mode IN ('o', 'b', 't')))::text[]) AS holds_floats
   FROM pg_proc
   WHERE (oid < 16384 OR pronamespace IN (SELECT oid FROM spaces))
     AND 'internal'::regtype <> ALL (proargtypes::oid[])
   UNION
-  SELECT oprname, array_remove(ARRAY[oprleft, oprright], 0::oid), 0, false, oprresult, oid >= 16384
+  SELECT oprname, array_remove(ARRAY[oprleft, oprright], 0::oid), 0, false, oprresult, oid >= 16384, false
   FROM pg_operator WHERE oprresult <> 'bool'::regtype
   UNION
-  SELECT '::' || typname, '{}', 0, false, oid, true FROM pg_type
-  WHERE typnamespace IN (SELECT oid FROM spaces) AND typtype IN ('b', 'd', 'r', 'm') AND typelem = 0
+  SELECT '::' || typname, '{}', 0, false, oid, true, jsonb_exists((TABLE float_holders), oid::text) FROM pg_type
+  WHERE typnamespace IN (SELECT oid FROM spaces) AND typelem = 0
+    AND (typtype IN ('b', 'd', 'r', 'm') OR jsonb_exists((TABLE float_holders), oid::text) AND NOT (SELECT relispartition FROM pg_class WHERE oid = typrelid))
 ), signatures AS (
-  SELECT DISTINCT name, types::bigint[] AS parameters, optional, "variadic", result, own, deterministic FROM (
-    SELECT *, bool_or(result IN (700, 701) OR own AND (NOT deterministic OR result = 3802)) OVER same
+  SELECT DISTINCT name, types::bigint[] AS parameters, optional, "variadic", result, own, deterministic,
+    scale, holds_floats FROM (
+    SELECT *, bool_or(result IN (700, 701) OR holds_floats
+        OR own AND (NOT deterministic OR result IN (1231, 1700, 2249, 2283, 3802, 5077) OR is_row)) OVER same
       OR bool_or(own) OVER same AND NOT bool_and(own) OVER same AS matters
     FROM (SELECT name, types, optional, "variadic", coalesce(base, result)::bigint AS result, own,
-        coalesce(alike OR needs_modifier AND modifier >= 0, true) AS deterministic
+        coalesce(alike OR needs_modifier AND modifier >= 0, true) AS deterministic, holds_floats, is_row,
+        CASE WHEN base = 1700 AND modifier >= 0 THEN (((modifier - 4) & 2047) # 1024) - 1024 END AS scale
       FROM callables LEFT JOIN bases ON based = result) typed
     WINDOW same AS (PARTITION BY name)) judged
   WHERE matters
@@ -71,6 +104,11 @@ WITH RECURSIVE spaces AS (
     base AS type,
     coalesce(o.collisdeterministic, true)
       AND (alike OR needs_modifier AND greatest(atttypmod, modifier) >= 0) AS deterministic,
+    CASE WHEN greatest(atttypmod, modifier) < 0 THEN NULL
+      WHEN base = 'numeric'::regtype THEN (((greatest(atttypmod, modifier) - 4) & 2047) # 1024) - 1024
+      WHEN base = 'bpchar'::regtype THEN greatest(atttypmod, modifier) - 4
+      WHEN base = 'interval'::regtype THEN 0 END AS scale,
+    jsonb_exists((TABLE float_holders), base::text) AS holds_floats,
     CASE WHEN attidentity <> ''
       THEN format('nextval(%L)', pg_get_serial_sequence(attrelid::regclass::text, attname))
       ELSE coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(t.typdefaultbin, 0), '') END AS fill
@@ -84,7 +122,8 @@ WITH RECURSIVE spaces AS (
 ), column_lists AS (
   SELECT attrelid AS listed, json_agg(json_build_object('name', attname, 'number', attnum,
       'type', type::bigint, 'deterministic', deterministic, 'fill', fill,
-      'derived', attgenerated <> '', 'checked', checks IS NOT NULL, 'always', attidentity = 'a') ORDER BY attnum) AS column_list,
+      'derived', attgenerated <> '', 'checked', checks IS NOT NULL, 'always', attidentity = 'a',
+      'scale', scale, 'holds_floats', holds_floats) ORDER BY attnum) AS column_list,
     string_agg(DISTINCT casts, ';') AS column_casts, string_agg(DISTINCT checks, ';') AS column_checks
   FROM columns GROUP BY 1
 ), ancestor_lists AS (
@@ -212,19 +251,20 @@ WITH RECURSIVE spaces AS (
     SELECT host, only_sampled, '::' || typname FROM computing
       JOIN pg_type t ON (t.tableoid, t.oid) = (refclassid, refobjid) AND typtype = 'd'
   ) AS code (host, only_sampled, routine) JOIN pg_class c ON c.oid = host JOIN spaces s ON s.oid = relnamespace
-), floats AS (
-  SELECT based AS float_type FROM bases WHERE base IN (700, 701, 1021, 1022)
 ), routine_types AS (
   SELECT * FROM (
-    SELECT proname AS name, proretset AS returns_set, ARRAY(
-      SELECT word || field FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames)
+    SELECT proname AS name, proretset AS returns_set, floats, decimals
+    FROM pg_proc JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang, LATERAL (
+      SELECT coalesce(array_agg(word || field ORDER BY word, field) FILTER (WHERE jsonb_exists((TABLE float_holders), held::text)
+          AND (field <> '' OR (TABLE kinds) ->> held::text IS DISTINCT FROM 'row')), '{}') AS floats,
+        coalesce(array_agg(word || field ORDER BY word, field) FILTER (WHERE (TABLE kinds) ->> held::text = 'decimal'), '{}') AS decimals
+      FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames)
           WITH ORDINALITY AS parameters (type, parameter, place),
         LATERAL (VALUES (parameter), ('$' || place::text)) AS words (word),
         LATERAL (SELECT '', type UNION ALL SELECT '.' || attname, atttypid
           FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE t.oid = type AND type >= 16384) AS fields (field, held)
-      WHERE word <> '' AND held IN (TABLE floats) AND lanname IN ('sql', 'plpgsql') ORDER BY 1) AS floats
-    FROM pg_proc JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang) typed
-  WHERE returns_set OR floats <> '{}'
+      WHERE word <> '' AND lanname IN ('sql', 'plpgsql')) AS named) typed
+  WHERE returns_set OR floats <> '{}' OR decimals <> '{}'
 ), types AS (
   SELECT t.oid::bigint AS oid, format('%I.%I', nspname, t.typname) AS qualified,
          t.typtype <> 'c' AND t.typelem = 0 AS scalar
@@ -249,6 +289,7 @@ SELECT json_build_object(
   'indexes', (SELECT coalesce(json_agg(indexes), '[]') FROM indexes),
   'table_code', (SELECT coalesce(json_agg(table_code ORDER BY table_code), '[]') FROM table_code),
   'routine_types', (SELECT coalesce(json_agg(routine_types ORDER BY routine_types), '[]') FROM routine_types),
+  'exact_fields', ARRAY(SELECT field FROM fields WHERE beside_float GROUP BY 1 HAVING NOT bool_or(is_float) ORDER BY 1),
   'types', (SELECT coalesce(json_agg(types ORDER BY oid), '[]') FROM types),
   'event_triggers', ARRAY(SELECT proname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
     WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$'),

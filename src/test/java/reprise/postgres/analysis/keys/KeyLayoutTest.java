@@ -59,6 +59,8 @@ class KeyLayoutTest {
   private static KeyLayout layout(int size) {
     return new KeyLayout(
         Collections.nCopies(
-            size, new Catalog.Column("c", 1, ValueType.BIGINT, true, "", false, false, false)));
+            size,
+            new Catalog.Column(
+                "c", 1, ValueType.BIGINT, true, "", false, false, false, null, false)));
   }
 }

@@ -60,6 +60,39 @@ final class DoubtRulesIT {
       CREATE FUNCTION by_field(l leg) RETURNS text LANGUAGE sql AS 'SELECT sum(n * l.km)::text FROM parcel';
       CREATE FUNCTION by_count(l leg) RETURNS text LANGUAGE sql AS 'SELECT sum(n * l.stops)::text FROM parcel';
       CREATE FUNCTION by_array(s share[], f real[]) RETURNS text LANGUAGE sql AS 'SELECT sum(f[n])::text FROM parcel';
+      CREATE TYPE trip AS (first leg, legs leg[], seats int); CREATE TYPE stay AS (nights int, due timestamptz);
+      CREATE TABLE invoice (id int PRIMARY KEY, n int, price numeric(9, 2), off numeric(9, 2), rate numeric(9, 3),
+        doc jsonb, kg float8[], way path, leg leg, trip trip, parts share[], counts int[], note text);
+      CREATE TABLE till (id int PRIMARY KEY, n int, total numeric(12, 2), free numeric, tens numeric(9, -1),
+        pay money, wait interval, whole interval(0), open int4multirange);
+      CREATE FUNCTION net(d numeric) RETURNS numeric LANGUAGE sql AS 'SELECT coalesce(d, 0)';
+      CREATE FUNCTION taxed(d numeric) RETURNS numeric LANGUAGE sql AS 'SELECT d * 1.2';
+      CREATE FUNCTION capped(d numeric) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN IF d > 5 THEN RETURN 5; END IF; RETURN d; END';
+      CREATE FUNCTION points(d numeric) RETURNS int LANGUAGE sql AS 'SELECT d * 0.1';
+      CREATE FUNCTION credit(who int, d numeric) RETURNS void LANGUAGE sql AS 'UPDATE till SET total = total + d WHERE id = who';
+      CREATE FUNCTION legs() RETURNS SETOF leg STABLE LANGUAGE sql AS 'SELECT (leg).* FROM invoice';
+      CREATE FUNCTION loads() RETURNS TABLE (tons float8, crates int) STABLE LANGUAGE sql AS 'SELECT kg[1], n FROM invoice';
+      CREATE FUNCTION spot(int) RETURNS point LANGUAGE sql AS 'SELECT point($1, 1)';
+      CREATE FUNCTION by_point(p point) RETURNS text LANGUAGE sql AS 'SELECT sum(n * p[0])::text FROM parcel';
+      CREATE FUNCTION due_of(body jsonb) RETURNS timestamptz LANGUAGE plpgsql AS $$BEGIN RETURN body ->> 'due'; END$$;
+      CREATE FUNCTION save(body jsonb) RETURNS void LANGUAGE plpgsql
+        AS $$DECLARE t timestamptz := body ->> 'due'; BEGIN UPDATE parcel SET due = t WHERE id = 1; END$$;
+      CREATE FUNCTION label(body jsonb) RETURNS void LANGUAGE plpgsql
+        AS $$DECLARE t text := body ->> 'due'; BEGIN UPDATE parcel SET note = t WHERE id = 1; END$$;
+      CREATE FUNCTION stops(int) RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM parcel WHERE route = $1 ORDER BY id';
+      CREATE FUNCTION stop_list(int) RETURNS int[] STABLE LANGUAGE sql AS 'SELECT ARRAY[$1, 2]';
+      CREATE FUNCTION steps(int) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN NEXT 1; RETURN NEXT 2; END';
+      CREATE FUNCTION load_of(int) RETURNS TABLE (n bigint) STABLE LANGUAGE sql AS 'SELECT count(*) FROM parcel WHERE route = $1';
+      CREATE FUNCTION counts(text) RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT unnest(counts) FROM invoice WHERE note = $1';
+      CREATE TABLE seen_as (mail email UNIQUE, n int, shown text); CREATE TABLE seen_at (day date UNIQUE, first timestamptz);
+      CREATE TABLE weights (kg numeric UNIQUE); CREATE TABLE tolls (toll numeric(9, 1) UNIQUE, first numeric);
+      CREATE TABLE early (due timestamptz); CREATE TABLE late (due timestamptz); CREATE TABLE later (due timestamptz);
+      CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.due := TG_ARGV[0]; RETURN NEW; END';
+      CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN json_populate_record(NEW, TG_ARGV[0]::json); END';
+      CREATE TRIGGER stamp BEFORE INSERT ON early FOR EACH ROW EXECUTE FUNCTION stamp('2024-01-01');
+      CREATE TRIGGER stamp BEFORE INSERT ON late FOR EACH ROW EXECUTE FUNCTION stamp(now);
+      CREATE TRIGGER fill BEFORE INSERT ON later FOR EACH ROW EXECUTE FUNCTION fill('{"due": "tomorrow"}');
+      CREATE VIEW by_note AS SELECT id, route FROM parcel ORDER BY note;
       """;
 
   private static Catalog catalog;
@@ -168,6 +201,106 @@ final class DoubtRulesIT {
           doubt | UPDATE route r SET n = x.n FROM json_to_recordset('[{"id":1},{"id":1}]') x (id int, n int) WHERE r.id = x.id
           exact | UPDATE route r SET n = x.n FROM json_to_recordset('[{"id":1},{"id":2}]') x (id int, n int) WHERE r.id = x.id
           doubt | UPDATE route r SET n = x.n FROM (TABLE parcel ORDER BY id) x WHERE r.id = x.route
+          doubt | SELECT coalesce(off, 0), count(*) FROM invoice GROUP BY 1
+          exact | SELECT coalesce(off, 0.00), count(*) FROM invoice GROUP BY 1
+          exact | SELECT DISTINCT coalesce(off, '0.00'), coalesce(off, price), nullif(off, 0), coalesce(off, NULL) FROM invoice
+          doubt | SELECT DISTINCT coalesce(off, rate) FROM invoice
+          doubt | SELECT DISTINCT coalesce(n, 0.0) FROM invoice
+          exact | SELECT DISTINCT coalesce(n, 0), coalesce(note, '0.0'), CASE WHEN n > 1 THEN '1.0' ELSE '1' END FROM invoice
+          doubt | SELECT min(greatest(off, 0)) FROM invoice
+          doubt | SELECT max(CASE WHEN off IS NULL THEN 0 ELSE off END) FROM invoice
+          doubt | SELECT max(CASE n WHEN 1 THEN price * 0.9 ELSE price END) FROM invoice
+          exact | SELECT max(CASE rate WHEN 1.5 THEN price * 2 WHEN 2 THEN -price END) FROM invoice
+          doubt | SELECT max(coalesce(off, 0) * n) FROM invoice
+          exact | SELECT max(price - coalesce(off, 0)), max(round(coalesce(off, 0), 2)), max(coalesce(off, 0)::numeric(9, 2)) FROM invoice
+          exact | SELECT coalesce(max(off), 0), sum(coalesce(off, 0)), count(DISTINCT coalesce(off, 0)), max(n / 100.0) FROM invoice
+          exact | SELECT DISTINCT coalesce(off, 0)::text, coalesce(off, 0) > 1, coalesce(concat(price, 'p'), '-') FROM invoice
+          doubt | SELECT DISTINCT round(price, n) FROM invoice
+          exact | SELECT DISTINCT coalesce(round(rate, 2), off) FROM invoice
+          doubt | SELECT DISTINCT coalesce(round(rate, 1), off) FROM invoice
+          doubt | SELECT max((price * 2) / (rate + 1)) FROM invoice
+          doubt | SELECT price FROM invoice UNION SELECT rate FROM invoice
+          exact | SELECT id, price FROM invoice UNION SELECT n, off FROM invoice
+          doubt | SELECT max(v) FROM (SELECT price AS v FROM invoice UNION ALL SELECT n FROM invoice) s
+          doubt | SELECT max(v) FROM (SELECT lag(price, 1, 0) OVER (ORDER BY id) AS v FROM invoice) s
+          doubt | SELECT max(v) FROM (SELECT coalesce(sum(price), 0) AS v FROM invoice GROUP BY n) s
+          doubt | SELECT max(v) FROM invoice, LATERAL (VALUES (price), (0)) s (v)
+          doubt | SELECT array_agg(coalesce(off, 0) ORDER BY coalesce(off, 0)) FROM invoice
+          doubt | SELECT array_agg(v ORDER BY v) FROM (SELECT coalesce(n, 0.0) AS v FROM invoice) s
+          exact | SELECT array_agg(v ORDER BY v) FROM (SELECT coalesce(n, 0) AS v FROM invoice) s
+          doubt | SELECT DISTINCT coalesce(code, 'x') FROM parcel
+          doubt | SELECT DISTINCT coalesce(toll, 0) FROM parcel
+          exact | SELECT DISTINCT coalesce(toll, 0::toll), coalesce(extract(year FROM due), 0) FROM parcel
+          doubt | SELECT max(net(off)) FROM invoice
+          exact | SELECT max(net(n)), max(taxed(off)), max(points(coalesce(off, 0))) FROM invoice
+          doubt | SELECT max(taxed(coalesce(off, 0))) FROM invoice
+          doubt | SELECT max(capped(off)) FROM invoice
+          exact | SELECT credit(n, price), credit(n, 0.05) FROM invoice
+          doubt | SELECT credit(n, rate) FROM invoice
+          doubt | SELECT credit(d => rate, who => n) FROM invoice
+          doubt | SELECT credit(n, 0.005) FROM invoice
+          exact | SELECT credit(1, 0.005)
+          doubt | SELECT sum(at[0]) FROM parcel
+          doubt | SELECT sum(lower(band)) FROM parcel
+          doubt | SELECT sum(kg[1]) FROM invoice
+          doubt | SELECT sum(parts[1]) FROM invoice
+          doubt | SELECT sum(v) FROM (SELECT unnest(kg) AS v FROM invoice) s
+          doubt | SELECT avg(v) FROM invoice, unnest(kg) v
+          doubt | SELECT sum((leg).km)::text FROM invoice
+          doubt | SELECT sum((trip).legs[1].km)::text FROM invoice
+          doubt | SELECT sum(km)::text FROM invoice, unnest((trip).legs)
+          doubt | SELECT sum((point(n, price))[1]) FROM invoice
+          doubt | SELECT sum((note::point)[1]) FROM invoice
+          doubt | SELECT sum((note::leg).km)::text FROM invoice
+          doubt | SELECT sum((spot(n))[0])::text FROM invoice
+          doubt | SELECT by_point(NULL)
+          doubt | SELECT sum(km)::text FROM legs()
+          doubt | SELECT sum(tons)::text FROM loads()
+          doubt | SELECT sum(a)::text FROM loads() x (a, b)
+          doubt | SELECT sum(v)::text FROM invoice, jsonb_to_record(doc) x (v float8, w int)
+          doubt | SELECT sum(km)::text FROM invoice, jsonb_populate_record(NULL::leg, doc)
+          doubt | SELECT sum(v)::text FROM invoice, xmltable('/a' PASSING (note::xml) COLUMNS v float8)
+          exact | SELECT sum(w)::text FROM invoice, jsonb_to_record(doc) x (v float8, w int)
+          exact | SELECT sum(crates)::text, sum(stops)::text FROM loads(), legs()
+          exact | SELECT sum((leg).stops), sum((trip).seats), sum(counts[1]), sum(cardinality(kg)), sum(npoints(way)) FROM invoice
+          doubt | SELECT array_agg(r.n) FROM parcel p LEFT JOIN route r ON r.id = p.route AND r.id = 1
+          doubt | SELECT array_agg(r.n) FROM route r RIGHT JOIN parcel p ON r.id = 1 AND p.n > 0
+          doubt | SELECT array_agg(t.n) FROM parcel p LEFT JOIN tag t ON t.name = 'a' AND t.n = p.n
+          doubt | SELECT array_agg(s.top) FROM parcel p LEFT JOIN (SELECT max(n) AS top FROM route) s ON s.top = p.n
+          doubt | SELECT array_agg(t.n) FROM parcel p LEFT JOIN (route r JOIN tag t ON t.id = 1) ON r.id = p.route
+          doubt | SELECT array_agg(t.n) FROM parcel p LEFT JOIN route r ON r.id = 1 AND p.n > 0 LEFT JOIN tag t ON t.id = r.other
+          doubt | SELECT array_agg(r.n) FROM parcel p LEFT JOIN (SELECT * FROM route WHERE id = 1) r USING (n)
+          doubt | SELECT array_agg(a) FROM (SELECT 1 AS a) x FULL JOIN (SELECT 2 AS b) y ON a = b
+          exact | SELECT array_agg(r.n) FROM parcel p LEFT JOIN route r ON r.id = 1
+          exact | SELECT array_agg(r.n) FROM parcel p LEFT JOIN route r ON r.id = p.route WHERE r.id = 1
+          exact | SELECT array_agg(r.n ORDER BY p.id) FROM parcel p LEFT JOIN route r ON r.id = p.route AND r.id = 1
+          exact | SELECT array_agg(r.n ORDER BY r.id) FROM parcel p LEFT JOIN route r ON r.id = p.route
+          exact | SELECT array_agg(r.n ORDER BY p.id, r.id) FROM parcel p FULL JOIN route r ON r.id = p.route
+          doubt | UPDATE parcel SET due = b.due FROM (SELECT '{"due":"now()"}'::json AS j) p, LATERAL json_to_record(p.j) b (due timestamptz) WHERE id = 1
+          exact | UPDATE parcel SET due = b.due FROM (SELECT '{"note":"leaves today"}'::json AS j) p, LATERAL json_to_record(p.j) b (due timestamptz) WHERE id = 1
+          exact | SELECT * FROM json_to_record('{"note":"today"}') b (note text)
+          doubt | SELECT * FROM json_to_recordset('[{"due":"tomorrow 10:00"}]') AS (due date)
+          doubt | SELECT ('{"due":"now"}'::jsonb ->> 'due')::timestamptz
+          exact | SELECT '{"due":"now"}'::jsonb ->> 'due'
+          doubt | SELECT (e ->> 'due')::date FROM jsonb_array_elements('[{"due":"Today"}]') e
+          doubt | SELECT * FROM json_populate_record(NULL::stay, '{"due":"now"}'::json)
+          doubt | SELECT ('due=>now'::hstore -> 'due')::date
+          doubt | SELECT v::date FROM unnest('{2024-01-01,first,today}'::text[]) v
+          doubt | SELECT * FROM xmltable('/a' PASSING ('<a><due>now</due></a>') COLUMNS due timestamptz)
+          doubt | SELECT date('{"due":"now"}'::json ->> 'due')
+          doubt | DO $$BEGIN EXECUTE format('UPDATE parcel SET due = %L WHERE id = 1', '{"due":"now"}'::json ->> 'due'); END$$
+          doubt | SELECT due_of('{"due":"now"}')
+          doubt | SELECT save('{"due":"now"}')
+          exact | SELECT save('{"due":"2024-01-01"}'), label('{}')
+          exact | SELECT label('{"due":"now"}')
+          doubt | DO $$BEGIN PERFORM * FROM json_to_record('{"due":"now"}') b (due date); END$$
+          exact | INSERT INTO early DEFAULT VALUES
+          doubt | INSERT INTO late DEFAULT VALUES
+          doubt | INSERT INTO later DEFAULT VALUES
+          doubt | SELECT current_schemas(true)
+          doubt | SELECT unnest(current_schemas(1 = 1))
+          exact | SELECT current_schemas(false), current_schema
+          doubt | UPDATE parcel SET note = current_schemas(false) WHERE id = 1
           """)
   void statements(String expected, String sql) {
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
@@ -177,6 +310,37 @@ final class DoubtRulesIT {
     var writer = new WritingTransaction(SurvivingRows.none(schema), 0, false, List.of());
     var footprint = new Footprint(schema, schema.effects(call.statement.text()), call, writer);
     assertThat(footprint.doubts.isEmpty() ? "exact" : "doubt").as(sql).isEqualTo(expected);
+  }
+
+  /** An open order of rows is not compared. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          compared | SELECT stops(id) FROM route
+          compared | SELECT stops(id) FROM route GROUP BY id
+          compared | SELECT steps(id) FROM route
+          compared | SELECT counts('a')
+          compared | SELECT s FROM route, stops(id) s
+          compared | SELECT s FROM route LEFT JOIN LATERAL (SELECT stops(id)) x (s) ON true
+          compared | SELECT * FROM (SELECT stops(id) FROM route) x
+          compared | SELECT unnest(stop_list(id)) FROM route
+          compared | SELECT s FROM route, unnest(stop_list(id)) s
+          compared | SELECT p.id FROM route r, LATERAL (SELECT id FROM parcel WHERE route = r.id ORDER BY note) p
+          compared | SELECT v.id FROM route r JOIN by_note v ON v.route = r.id
+          open     | SELECT DISTINCT stops(id) FROM route
+          open     | SELECT s, count(*) FROM route, stops(id) s GROUP BY s
+          open     | SELECT ids() FROM route
+          open     | SELECT * FROM route, load_of(id)
+          open     | SELECT unnest(counts) FROM invoice
+          open     | SELECT e FROM invoice, jsonb_array_elements(doc) e
+          open     | SELECT * FROM route JOIN (VALUES (1), (2)) v (n) USING (n)
+          open     | SELECT * FROM route r, LATERAL (SELECT id FROM parcel WHERE route = r.id ORDER BY id LIMIT 1) p
+          """)
+  void orders(String expected, String sql) {
+    Effects effects = schema.effects(Template.of(sql).statement().text());
+    assertThat(effects.leavesOrderOpen() ? "open" : "compared").as(sql).isEqualTo(expected);
   }
 
   /** Each is the body of a trigger that fires after each row of an update. */
@@ -230,6 +394,41 @@ final class DoubtRulesIT {
           any order | DELETE FROM log WHERE route = OLD.id; INSERT INTO log VALUES (NEW.id, NEW.n);
           any order | DELETE FROM log WHERE route = NEW.route; INSERT INTO log SELECT route, sum(n) FROM parcel WHERE route = NEW.route GROUP BY 1;
           one order | MERGE INTO route USING (SELECT NEW.route AS id) s ON s.id = route.id WHEN MATCHED THEN UPDATE SET n = NEW.n;
+          any order | UPDATE till SET total = total + NEW.toll * NEW.n - coalesce(OLD.toll, 0), n = n + NEW.n / 2;
+          one order | UPDATE till SET total = total + NEW.kg;
+          one order | UPDATE till SET total = total + NEW.toll * 0.5;
+          one order | UPDATE till SET total = total + NEW.toll / 2;
+          any order | UPDATE till SET total = total + round(NEW.toll / 2, 2) + NEW.kg::toll + NEW.note::numeric(9, 1);
+          one order | UPDATE till SET total = total + NEW.note::numeric;
+          one order | UPDATE till SET n = n + NEW.toll;
+          one order | UPDATE till SET n = n + price(NEW.n);
+          any order | UPDATE till SET n = n + points(NEW.toll), total = total + price(NEW.n);
+          one order | UPDATE till SET tens = tens + NEW.n;
+          any order | UPDATE till SET free = free + NEW.kg / 3, pay = pay + NEW.pay, wait = wait + NEW.n * interval '0.5 s';
+          one order | UPDATE till SET whole = whole + NEW.n * interval '0.5 s';
+          one order | UPDATE till SET open = open + int4multirange(int4range(0, NEW.n)) - int4multirange(int4range(0, OLD.n));
+          one order | UPDATE till SET total = total + (SELECT rate FROM invoice WHERE id = NEW.id);
+          any order | UPDATE till SET total = total + (SELECT sum(price) FROM invoice WHERE n = NEW.id);
+          any order | INSERT INTO till (id, total) VALUES (NEW.route, NEW.kg) ON CONFLICT (id) DO UPDATE SET total = till.total + excluded.total;
+          any order | DECLARE d numeric; BEGIN IF NEW.n > 0 THEN d := NEW.toll; ELSE d := 0; END IF; UPDATE till SET total = total + d; END;
+          one order | DECLARE d numeric := NEW.toll * 1.5; BEGIN UPDATE till SET total = total + d; END;
+          one order | DECLARE d numeric := 0; BEGIN FOR i IN 1..2 LOOP UPDATE till SET total = total + d; d := NEW.kg; END LOOP; END;
+          any order | DECLARE d numeric(9, 2) := NEW.kg; e parcel.toll%TYPE := NEW.kg; k int := NEW.kg; BEGIN UPDATE till SET total = total + d - e * k; END;
+          any order | DECLARE r record; BEGIN SELECT * INTO r FROM invoice WHERE id = NEW.id; UPDATE till SET total = total + r.price; END;
+          one order | DECLARE r record; BEGIN SELECT * INTO r FROM invoice WHERE id = NEW.id; UPDATE till SET total = total + r.rate; END;
+          one order | INSERT INTO seen_as VALUES (NEW.mail) ON CONFLICT DO NOTHING;
+          one order | INSERT INTO seen_as VALUES (NEW.note, 1) ON CONFLICT (mail) DO UPDATE SET n = seen_as.n + 1;
+          one order | INSERT INTO weights VALUES (NEW.kg) ON CONFLICT DO NOTHING;
+          one order | UPDATE seen_as SET shown = NEW.mail WHERE mail = NEW.mail;
+          one order | DELETE FROM seen_as WHERE mail = NEW.mail; INSERT INTO seen_as VALUES (NEW.mail);
+          one order | INSERT INTO seen_at VALUES (NEW.due, NEW.due) ON CONFLICT DO NOTHING;
+          one order | INSERT INTO tolls VALUES (NEW.toll, NEW.toll) ON CONFLICT DO NOTHING;
+          any order | INSERT INTO seen_at VALUES (NEW.due) ON CONFLICT DO NOTHING;
+          any order | INSERT INTO seen_as VALUES ('a@b') ON CONFLICT DO NOTHING;
+          any order | UPDATE seen_as SET n = n + NEW.n, shown = 'yes' WHERE mail = NEW.mail;
+          any order | INSERT INTO weights VALUES (NEW.id) ON CONFLICT DO NOTHING;
+          any order | PERFORM credit(NEW.route, NEW.toll);
+          one order | PERFORM credit(NEW.route, NEW.kg);
           one order | PERFORM set_config('a.last', NEW.note, true);
           any order | PERFORM set_config('a.fired', 'yes', true);
           """)
