@@ -64,12 +64,31 @@ public final class Terms {
     return switch (expr) {
       case Expr.Constant constant -> constant(constant);
       case Expr.Parameter parameter -> scope.mention(expr, parameter(parameter, scope));
-      case Expr.Name name -> scope.mention(expr, column(names.resolve(name, scope), scope));
+      case Expr.Name name -> {
+        Term term = ofObject(name, scope);
+        if (term.is(Trait.OBJECT_ID) && name.parts().equals(List.of("tg_relid"))) {
+          // It is a bare number, which a restore changes.
+          effects.doubts.add(Doubt.SERVER_STATE);
+        }
+        yield term;
+      }
       case Expr.Cast cast -> cast(cast, scope);
       case Expr.Operator operator -> operator(operator, scope);
       case Expr.Call call -> analysis.calls.of(call, scope);
       case Expr.Subquery subquery -> subquery(subquery, scope);
     };
+  }
+
+  /** Follows a value in a place where an OID only stands for its object, as in a regclass. */
+  Term ofObject(Expr expr, Scope scope) {
+    return expr instanceof Expr.Name name
+        ? scope.mention(expr, column(names.resolve(name, scope), scope))
+        : of(expr, scope);
+  }
+
+  /** Follows a value that is given a type. */
+  Term of(Expr expr, ValueType to, Scope scope) {
+    return to.is(Trait.OBJECT_ID) ? ofObject(expr, scope) : of(expr, scope);
   }
 
   /** Notes that a value is given a type: by a cast, or as it is stored or compared. */
@@ -176,7 +195,7 @@ public final class Terms {
   }
 
   private Term cast(Expr.Cast cast, Scope scope) {
-    Term operand = of(cast.operand(), scope);
+    Term operand = of(cast.operand(), ValueType.PLAIN.as(cast), scope);
     ValueType type = Overloads.ofCast(analysis.schema, cast, operand.type());
     analysis.routines.call("::" + cast.type());
     analysis.routines.call("::" + cast.spelling());
@@ -192,8 +211,11 @@ public final class Terms {
   }
 
   private Term operator(Expr.Operator operator, Scope scope) {
-    List<Term> operands = all(operator.operands(), scope);
     String symbol = operator.symbol();
+    List<Term> operands =
+        KEEPS_NAMES.matcher(symbol).matches()
+            ? operator.operands().stream().map(it -> ofObject(it, scope)).toList()
+            : all(operator.operands(), scope);
     if (symbol.startsWith(".")) {
       analysis.builtins.field(symbol.substring(1));
       return analysis.calls.field(operator, symbol.substring(1), operands.getFirst(), scope);

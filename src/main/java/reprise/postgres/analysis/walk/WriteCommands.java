@@ -203,9 +203,10 @@ final class WriteCommands {
     }
     for (List<Expr> row : insertion.rows) {
       for (int i = 0; i < row.size(); i++) {
-        Term value = analysis.terms.of(row.get(i), scope);
+        ValueType type = i < types.size() ? types.get(i) : ValueType.PLAIN;
+        Term value = analysis.terms.of(row.get(i), type, scope);
         repeated.inserted(row.get(i));
-        analysis.terms.convert(value, i < types.size() ? types.get(i) : ValueType.PLAIN, scope);
+        analysis.terms.convert(value, type, scope);
       }
     }
     analysis.choices.openUnless(!scope.zipsOpenSets);

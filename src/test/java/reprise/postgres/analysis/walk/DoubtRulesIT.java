@@ -92,6 +92,7 @@ final class DoubtRulesIT {
       CREATE TRIGGER stamp BEFORE INSERT ON early FOR EACH ROW EXECUTE FUNCTION stamp('2024-01-01');
       CREATE TRIGGER stamp BEFORE INSERT ON late FOR EACH ROW EXECUTE FUNCTION stamp(now);
       CREATE TRIGGER fill BEFORE INSERT ON later FOR EACH ROW EXECUTE FUNCTION fill('{"due": "tomorrow"}');
+      CREATE TABLE history (id oid, source regclass, note text);
       CREATE VIEW by_note AS SELECT id, route FROM parcel ORDER BY note;
       """;
 
@@ -433,16 +434,32 @@ final class DoubtRulesIT {
           any order | PERFORM set_config('a.fired', 'yes', true);
           """)
   void triggers(String expected, String body) {
-    Schema with =
-        with(
-            "CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s RETURN NULL; END$$"
-                .formatted(body),
-            "CREATE TRIGGER fire AFTER UPDATE ON parcel FOR EACH ROW EXECUTE FUNCTION fire()");
-    Effects effects = with.effects("UPDATE parcel SET n = 1");
+    Effects effects = withTrigger(body).effects("UPDATE parcel SET n = 1");
     assertThat(effects.doubts).as(body).isEmpty();
     assertThat(effects.writing.orderMatters ? "one order" : "any order")
         .as(body)
         .isEqualTo(expected);
+  }
+
+  /** Each is the body of a trigger. A restore gives its table another OID. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          doubt | DECLARE entry history; BEGIN entry.id := TG_RELID; INSERT INTO history SELECT entry.*; END;
+          doubt | DECLARE t oid := TG_RELID; BEGIN INSERT INTO history VALUES (t); END;
+          doubt | PERFORM see(TG_RELID);
+          doubt | INSERT INTO history (note) VALUES (jsonb_build_object('table', TG_RELID));
+          doubt | INSERT INTO history (note) VALUES (TG_RELID);
+          doubt | INSERT INTO history (note) VALUES (TG_RELID::text);
+          exact | INSERT INTO history (source, note) VALUES (TG_RELID, TG_RELID::regclass::text);
+          exact | IF TG_RELID = 'parcel'::regclass THEN DELETE FROM history WHERE source = TG_RELID; END IF;
+          """)
+  void tableIds(String expected, String body) {
+    Effects effects = withTrigger(body).effects("UPDATE parcel SET n = 1 WHERE id = 1");
+    assertThat(effects.doubts.isEmpty() ? "exact" : "doubt").as(body).isEqualTo(expected);
   }
 
   /** Each is the body of a routine, in which {@code t} is the running clock. */
@@ -476,6 +493,13 @@ final class DoubtRulesIT {
     assertThat(Consequences.of(with, with.effects("SELECT run(1)")).mayFail())
         .as(body)
         .isEqualTo(expected);
+  }
+
+  private static Schema withTrigger(String body) {
+    return with(
+        "CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s RETURN NULL; END$$"
+            .formatted(body),
+        "CREATE TRIGGER fire AFTER UPDATE ON parcel FOR EACH ROW EXECUTE FUNCTION fire()");
   }
 
   private static Schema with(String... definitions) {
