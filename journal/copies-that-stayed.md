@@ -6,7 +6,7 @@
 |---|---|
 | Drop its copies during `up` | It would lose an adopted clone and a template that the user may come back to, and fails if that server is down. |
 | Remember only its address | `clean` could not log in where there is a password. |
-| **Remember the whole URL, in a private file** | Chosen. Each `up` notes the current servers too, so an edit of `cluster.toml` is covered. |
+| **Remember the whole URL, in a private file** | Chosen. Each restore notes its server, so an edit of `cluster.toml` is covered. A first version noted servers at each `up`, and `clean` then failed for one that had never held a copy. |
 
 **Fix.** `clean` empties each former server, and then forgets it. It names one that does not answer. A restore outside the seats drops what seats have left on its server.
 

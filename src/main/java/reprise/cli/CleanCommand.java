@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
-import reprise.host.deploy.UsedServers;
 import reprise.model.Failure;
 import reprise.postgres.replay.database.OldRestores;
 import reprise.replay.coordinator.TestGateways;
@@ -33,12 +32,7 @@ final class CleanCommand extends ClusterCommand {
                                     context
                                         .env()
                                         .offload(
-                                            () ->
-                                                OldRestores.clean(
-                                                    context.cluster(),
-                                                    captures,
-                                                    new UsedServers(
-                                                        clusterFolder().forWriting().load()))))))
+                                            () -> OldRestores.clean(context.cluster(), captures)))))
         .thenApply(
             swept ->
                 new Reply(

@@ -17,11 +17,11 @@ import reprise.host.deploy.Deployment;
 import reprise.host.deploy.Layout;
 import reprise.host.deploy.NodeProcesses;
 import reprise.host.deploy.PostgresUrl;
-import reprise.host.deploy.UsedServers;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.replay.database.ControlServer;
+import reprise.postgres.replay.database.OldRestores;
 import reprise.runtime.Cluster;
 import reprise.runtime.Node;
 
@@ -129,7 +129,7 @@ final class UpCommand extends BaseCommand {
         TestServerChange.requireNoReplay(folder.load());
       }
       if (changesServer) {
-        new UsedServers(folder.load()).note();
+        OldRestores.noteHolders(folder.load().cluster());
       }
       layout.applyTo(folder);
       newTests.forEach(folder::setOtherTestServer);
@@ -137,7 +137,6 @@ final class UpCommand extends BaseCommand {
         folder.setControlServer(newControl);
       }
       Deployment deployment = folder.load();
-      new UsedServers(deployment).note();
       List<Node> leftAlone = leftAlone(deployment);
       TestServerChange.stopOutdatedGateways(deployment, changesServer);
       if (grows) {

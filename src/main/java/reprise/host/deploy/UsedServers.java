@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reprise.host.PrivateFiles;
 import reprise.runtime.Cluster;
@@ -19,41 +19,39 @@ import reprise.runtime.Node;
  * The test and control servers that may hold copies of production, so that those can be dropped
  * after the cluster has moved on. The file has one URL a line, with its password.
  */
-public record UsedServers(Deployment deployment) {
+public record UsedServers(Cluster cluster) {
   public Path file() {
-    return deployment.folder().path().resolve("used-servers");
+    return cluster.folder().resolve("used-servers");
   }
 
-  /** Adds those that the cluster has now. */
-  public void note() {
-    Map<String, PostgresUrl> all = read();
-    all.putAll(current());
-    write(all.values());
+  /** Takes a whole URL, which replaces any other of that server. */
+  public void note(String url) {
+    change(all -> all.putAll(byServer(Stream.of(url))));
   }
 
-  /** The whole URLs of those that the cluster no longer has. */
+  /** The whole URLs of the servers that the cluster has now, used or not. */
+  public List<String> current() {
+    return Stream.of(
+            Stream.ofNullable(cluster.postgresUrls().get(Node.Side.TEST)),
+            cluster.otherTestUrls().values().stream(),
+            Stream.ofNullable(cluster.controlUrl()))
+        .flatMap(urls -> urls)
+        .toList();
+  }
+
+  /** The whole URLs of those that the cluster has used, and no longer has. */
   public List<String> former() {
-    Map<String, PostgresUrl> all = read();
-    all.keySet().removeAll(current().keySet());
-    return all.values().stream().map(PostgresUrl::reveal).toList();
+    Map<String, String> all = read();
+    all.keySet().removeAll(byServer(current().stream()).keySet());
+    return List.copyOf(all.values());
   }
 
   /** Takes some of {@link #former}. */
   public void forget(List<String> urls) {
-    write(read().values().stream().filter(url -> !urls.contains(url.reveal())).toList());
+    change(all -> all.values().removeAll(urls));
   }
 
-  private Map<String, PostgresUrl> current() {
-    Cluster cluster = deployment.cluster();
-    return byServer(
-        Stream.of(
-                Stream.ofNullable(cluster.postgresUrls().get(Node.Side.TEST)),
-                cluster.otherTestUrls().values().stream(),
-                Stream.ofNullable(cluster.controlUrl()))
-            .flatMap(urls -> urls));
-  }
-
-  private Map<String, PostgresUrl> read() {
+  private Map<String, String> read() {
     try {
       String text = Files.exists(file()) ? Files.readString(file()) : "";
       return byServer(
@@ -66,16 +64,25 @@ public record UsedServers(Deployment deployment) {
     }
   }
 
-  private Map<String, PostgresUrl> byServer(Stream<String> urls) {
-    var all = new LinkedHashMap<String, PostgresUrl>();
-    urls.map(url -> PostgresUrl.parse(url, "each line of " + file()))
-        .forEach(url -> all.put(url.server(), url));
+  private Map<String, String> byServer(Stream<String> urls) {
+    var all = new LinkedHashMap<String, String>();
+    urls.forEach(url -> all.put(PostgresUrl.parse(url, "each line of " + file()).server(), url));
     return all;
   }
 
-  private void write(Collection<PostgresUrl> urls) {
-    if (!List.copyOf(urls).equals(List.copyOf(read().values()))) {
-      PrivateFiles.write(file(), urls.stream().map(url -> url.reveal() + "\n").collect(joining()));
+  /** Slices restore side by side. And root may replay in another user's cluster. */
+  private void change(Consumer<Map<String, String>> edit) {
+    synchronized (UsedServers.class) {
+      Map<String, String> all = read();
+      edit.accept(all);
+      if (!all.equals(read())) {
+        PrivateFiles.write(file(), all.values().stream().map(url -> url + "\n").collect(joining()));
+        try {
+          Files.setOwner(file(), Files.getOwner(new ClusterFolder(cluster.folder()).secretsFile()));
+        } catch (IOException error) {
+          throw new UncheckedIOException(error);
+        }
+      }
     }
   }
 }

@@ -37,7 +37,7 @@ public final class OldRestores {
    * Drops all of the cluster's but the test database and these captures' clones. A cluster of
    * stores has none.
    */
-  public static Swept clean(Cluster cluster, List<Manifest> captures, UsedServers used) {
+  public static Swept clean(Cluster cluster, List<Manifest> captures) {
     var old = new OldRestores();
     var restored = new Restored(cluster);
     // The control's URL, or a former one, may lead to the test server.
@@ -66,6 +66,7 @@ public final class OldRestores {
     var templates = new Templates(cluster);
     List.copyOf(old.answering)
         .forEach(url -> old.clean(url, server -> templates.dispensable(server, captures)));
+    var used = new UsedServers(cluster);
     var emptied = new ArrayList<String>();
     for (String former : used.former()) {
       ServerUrl url = ServerUrl.parse(former);
@@ -89,6 +90,24 @@ public final class OldRestores {
     }
     used.forget(emptied);
     return old.swept;
+  }
+
+  /**
+   * Call it before the cluster leaves a server. An earlier release's restores, another machine's,
+   * and adopted clones are not noted yet.
+   */
+  public static void noteHolders(Cluster cluster) {
+    var used = new UsedServers(cluster);
+    for (String url : used.current()) {
+      try (var server = new Database(ServerUrl.parse(url))) {
+        if (!new Restored(cluster).ofCluster(server).isEmpty()
+            || !new Templates(cluster).dispensable(server, List.of()).isEmpty()) {
+          used.note(url);
+        }
+      } catch (Failure failure) {
+        LOG.info("a server was not asked for its copies: {}", Failure.describe(failure));
+      }
+    }
   }
 
   /** Makes room for a restore. */

@@ -10,10 +10,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import reprise.host.deploy.UsedServers;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.NewDatabase;
 import reprise.runtime.Cluster;
+import reprise.runtime.Node;
 
 /**
  * The databases that a cluster's restores have made on a test server, which other clusters may
@@ -120,8 +122,12 @@ public final class Restored {
         start, ending);
   }
 
-  /** The name ends in a time after all earlier ones, whatever the server's clock has done. */
+  /**
+   * The name ends in a time after all earlier ones, whatever the server's clock has done. From now
+   * on the server is one of the {@link UsedServers}.
+   */
   public String newName(Database server, String capture) {
+    new UsedServers(cluster).note(cluster.postgresUrl(Node.Side.TEST));
     String plain = capture.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
     long millis = server.number("SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint");
     Optional<Instant> latest = all(server).stream().findFirst().map(Restored::timeOf);
