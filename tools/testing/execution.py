@@ -39,7 +39,7 @@ def judge(code, lines):
 
 def admissions():
     """The README's known issues."""
-    return re.search(r"^## Known issues$(.*?)^## ", Path("README.md").read_text(), re.M | re.S)[1]
+    return re.search(r"^## Known issues$(.*?)^</details>", Path("README.md").read_text(), re.M | re.S)[1]
 
 
 def judge_open_case(code, lines, marker, known_issues):
