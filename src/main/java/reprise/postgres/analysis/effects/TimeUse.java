@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import reprise.postgres.analysis.keys.RelativeTimes;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.text.CopiedTimes;
 import reprise.postgres.sql.text.TimeWordParts;
@@ -54,7 +55,7 @@ public final class TimeUse {
   public void noteText(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     hasTimeWord |= CopiedTimes.isIn(bytes);
-    hasTimeField |= CopiedTimes.isInDocument(bytes);
+    hasTimeField |= RelativeTimes.isInDocument(text);
     String part = TimeWordParts.of(bytes);
     if (!part.isEmpty()) {
       timeWordParts.add(part);

@@ -534,8 +534,7 @@ public final class Footprint {
     if (effects.times.readsTextAsTime
         && (effects.times.hasTimeField
             || (effects.verb == Verb.COPY && CopyData.decode(call.copyData).relativeTime())
-            || call.arguments.stream()
-                .anyMatch(it -> it != null && CopiedTimes.isInDocument(it)))) {
+            || anyArgument(RelativeTimes::isInDocument))) {
       doubts.add(Doubt.VOLATILE);
     }
     if (call.is(Exchange.Flag.BLANKED) || effects.reachesOutside(call.arguments)) {

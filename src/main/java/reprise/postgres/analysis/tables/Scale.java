@@ -1,6 +1,7 @@
 package reprise.postgres.analysis.tables;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.sql.text.Tokens;
 
 /**
  * How many digits a value has after its point. A {@code numeric} keeps them, so 0 and 0.00 are
@@ -41,8 +43,15 @@ public final class Scale {
     }
   }
 
-  /** With no call, the client's arguments count as whole. */
-  private record Given(@Nullable Exchange call, Digits passed) {}
+  /**
+   * @param call with none, the client's arguments count as whole
+   * @param width that of the {@code char} that the arguments are taken for, or 0 for numbers
+   */
+  private record Given(@Nullable Exchange call, Digits passed, int width) {
+    Given(@Nullable Exchange call, Digits passed) {
+      this(call, passed, 0);
+    }
+  }
 
   /** An integer, or anything that is no number. */
   public static final Scale WHOLE = new Scale(Digits.of(0, false));
@@ -116,7 +125,7 @@ public final class Scale {
 
   /** That of one of the client's arguments. */
   public static Scale ofArgument(int index) {
-    return new Scale(given -> ofArgument(given.call, index), List.of(), false);
+    return new Scale(given -> ofArgument(given.call, index, given.width), List.of(), false);
   }
 
   /** That of a number which is rounded to as many digits as an argument says. */
@@ -136,6 +145,13 @@ public final class Scale {
           boolean differ = decimal && least < most && a.least <= a.most && b.least <= b.most;
           return new Digits(least, most, a.mixed || b.mixed || differ, decimal);
         });
+  }
+
+  /** That of the same choice, among values of a {@code char(n)} and strings. */
+  Scale padded() {
+    int width = digits.apply(NOTHING).most;
+    return of(
+        given -> digits.apply(new Given(given.call, given.passed, width)), List.of(this), false);
   }
 
   /** That of a sum or a difference. */
@@ -276,13 +292,20 @@ public final class Scale {
         NUMBER.matcher(number).matches() ? new BigDecimal(number).scale() : 0, decimal);
   }
 
-  private static Digits ofArgument(@Nullable Exchange call, int index) {
+  private static Digits ofArgument(@Nullable Exchange call, int index, int width) {
     if (call == null || index < 0 || index >= call.arguments.size()) {
       return Digits.of(0, false);
     }
     byte[] value = call.arguments.get(index);
     if (value == null) {
       return NULL.digits.apply(NOTHING);
+    }
+    if (width > 0) {
+      String text = new String(value, UTF_8);
+      text = call.statement.inline() ? Tokens.of(text).string(0) : text;
+      // Only a string that lacks the padding, or has more, looks otherwise than an equal value.
+      int length = text.codePointCount(0, text.length());
+      return Digits.of(length > width && !text.endsWith(" ") ? width : length, false);
     }
     List<Integer> types = call.statement.parameterTypes();
     int type = index < types.size() ? types.get(index) : 0;

@@ -139,11 +139,13 @@ public record ValueType(long oid, int traits, Scale scale) {
   /** That of a value which is one of several. */
   public static ValueType either(List<ValueType> choices) {
     long oid = choices.stream().mapToLong(it -> it.oid).filter(it -> it != 0).findFirst().orElse(0);
-    boolean scaleless = choices.stream().anyMatch(it -> it.oid != CHAR && it.isText());
-    return new ValueType(
-        oid,
-        traitsOf(choices),
-        scaleless && oid != CHAR ? Scale.WHOLE : Scale.either(scalesOf(choices)));
+    Scale scale = Scale.either(scalesOf(choices));
+    if (oid == CHAR) {
+      scale = scale.padded();
+    } else if (choices.stream().anyMatch(it -> it.oid != CHAR && it.isText())) {
+      scale = Scale.WHOLE;
+    }
+    return new ValueType(oid, traitsOf(choices), scale);
   }
 
   public ValueType or(ValueType other) {

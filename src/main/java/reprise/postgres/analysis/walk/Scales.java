@@ -62,6 +62,7 @@ final class Scales {
           all.size() == 3 ? Scale.either(List.of(all.getFirst(), all.getLast())) : all.getFirst();
       case "mode", "percentile_disc" -> all.getLast();
       case "mod", "gcd", "lcm", "generate_series" -> Scale.largest(all);
+      case "width_bucket", "array_position", "scale" -> Scale.WHOLE;
       case "to_number" -> Scale.UNIFORM;
       case "extract" ->
           arguments.getLast().expr() instanceof Expr.Constant(String words)

@@ -37,15 +37,6 @@ public final class CopiedTimes {
     return times.found();
   }
 
-  /** Likewise for a value in JSON, XML, an hstore or a query string. */
-  public static boolean isInDocument(byte[] value) {
-    byte[] fields = value.clone();
-    for (int i = 0; i < fields.length; i++) {
-      fields[i] = "<>=&\\".indexOf(fields[i]) < 0 ? fields[i] : (byte) ',';
-    }
-    return isIn(fields);
-  }
-
   public void add(byte[] data, int offset, int count) {
     for (int i = offset; i < offset + count && !found && !binary; i++) {
       byte b = data[i];

@@ -93,6 +93,7 @@ final class DoubtRulesIT {
       CREATE TRIGGER stamp BEFORE INSERT ON late FOR EACH ROW EXECUTE FUNCTION stamp(now);
       CREATE TRIGGER fill BEFORE INSERT ON later FOR EACH ROW EXECUTE FUNCTION fill('{"due": "tomorrow"}');
       CREATE TABLE history (id oid, source regclass, note text);
+      CREATE FUNCTION nights(s stay) RETURNS date LANGUAGE sql AS 'SELECT s.due';
       CREATE VIEW by_note AS SELECT id, route FROM parcel ORDER BY note;
       """;
 
@@ -230,6 +231,7 @@ final class DoubtRulesIT {
           doubt | SELECT array_agg(v ORDER BY v) FROM (SELECT coalesce(n, 0.0) AS v FROM invoice) s
           exact | SELECT array_agg(v ORDER BY v) FROM (SELECT coalesce(n, 0) AS v FROM invoice) s
           doubt | SELECT DISTINCT coalesce(code, 'x') FROM parcel
+          exact | SELECT DISTINCT coalesce(code, 'XX'), coalesce(code, 'unknown'), width_bucket(coalesce(toll, 0), 0, 9, 3) FROM parcel
           doubt | SELECT DISTINCT coalesce(toll, 0) FROM parcel
           exact | SELECT DISTINCT coalesce(toll, 0::toll), coalesce(extract(year FROM due), 0) FROM parcel
           doubt | SELECT max(net(off)) FROM invoice
@@ -290,6 +292,10 @@ final class DoubtRulesIT {
           doubt | SELECT * FROM xmltable('/a' PASSING ('<a><due>now</due></a>') COLUMNS due timestamptz)
           doubt | SELECT date('{"due":"now"}'::json ->> 'due')
           doubt | DO $$BEGIN EXECUTE format('UPDATE parcel SET due = %L WHERE id = 1', '{"due":"now"}'::json ->> 'due'); END$$
+          doubt | SELECT ('{"due":"10:00 am tomorrow"}'::json ->> 'due')::timestamp
+          doubt | SELECT ('{"due":"today at 10:00"}'::json ->> 'due')::timestamp
+          doubt | SELECT nights('(2,now)')
+          exact | SELECT label('{"due":"(call me, now or never)"}')
           doubt | SELECT due_of('{"due":"now"}')
           doubt | SELECT save('{"due":"now"}')
           exact | SELECT save('{"due":"2024-01-01"}'), label('{}')
