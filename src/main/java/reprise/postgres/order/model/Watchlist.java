@@ -1,14 +1,13 @@
 package reprise.postgres.order.model;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
@@ -20,50 +19,127 @@ import reprise.postgres.analysis.tables.Table;
  * are ignored, so watch reads and ask with writes, or the other way round.
  */
 public final class Watchlist<T> {
-  /** Up to this many cells are searched one by one. Most watchers leave before more come. */
-  private static final int MAX_LOOSE = 48;
+  /** A watcher, and the first of its links. */
+  private static final class Entry<T> {
+    final T watcher;
+    @Nullable Link<T> links;
 
-  /** The watchers of the same columns of one table. */
+    /** The latest search that came to it. */
+    long search;
+
+    Entry(T watcher) {
+      this.watcher = watcher;
+    }
+  }
+
+  /** An entry's place in one bucket's list. */
+  private static final class Link<T> {
+    final Entry<T> entry;
+    final Bucket<T> bucket;
+    final @Nullable Link<T> ofSameEntry;
+    @Nullable Link<T> previous;
+    @Nullable Link<T> next;
+
+    Link(Entry<T> entry, Bucket<T> bucket) {
+      this.entry = entry;
+      this.bucket = bucket;
+      ofSameEntry = entry.links;
+    }
+  }
+
+  /** The watchers of the same cells, the earliest first. */
+  private static final class Bucket<T> {
+    final Shelf<T> shelf;
+    final long low;
+    final long high;
+    @Nullable Link<T> first;
+    @Nullable Link<T> last;
+    long search;
+
+    Bucket(Shelf<T> shelf, long low, long high) {
+      this.shelf = shelf;
+      this.low = low;
+      this.high = high;
+    }
+
+    void add(Entry<T> entry) {
+      if (last != null && last.entry == entry) {
+        return;
+      }
+      var link = new Link<>(entry, this);
+      entry.links = link;
+      link.previous = last;
+      if (last == null) {
+        first = link;
+      } else {
+        last.next = link;
+      }
+      last = link;
+    }
+
+    void remove(Link<T> link) {
+      if (link.previous == null) {
+        first = link.next;
+      } else {
+        link.previous.next = link.next;
+      }
+      if (link.next == null) {
+        last = link.previous;
+      } else {
+        link.next.previous = link.previous;
+      }
+      if (first == null) {
+        shelf.remove(this);
+      }
+    }
+  }
+
+  /** The buckets of the same columns of one table. */
   private static final class Shelf<T> {
-    final TreeMap<Long, Set<T>> rows = new TreeMap<>();
-    final Map<Touch, Set<T>> ranges = new HashMap<>(2);
+    final long columns;
+    final Long2ObjectSortedMap<Bucket<T>> rows = new Long2ObjectRBTreeMap<>();
+    final List<Bucket<T>> ranges = new ArrayList<>(0);
 
-    boolean anyMatch(Touch asked, Predicate<T> test) {
-      for (Set<T> watchers : rows.subMap(asked.low(), true, asked.high(), true).values()) {
-        if (watchers.stream().anyMatch(test)) {
-          return true;
+    Shelf(long columns) {
+      this.columns = columns;
+    }
+
+    Bucket<T> bucketOf(long low, long high) {
+      Bucket<T> bucket = low == high ? rows.get(low) : range(low, high);
+      if (bucket == null) {
+        bucket = new Bucket<>(this, low, high);
+        if (low == high) {
+          rows.put(low, bucket);
+        } else {
+          ranges.add(bucket);
         }
       }
-      for (Map.Entry<Touch, Set<T>> range : ranges.entrySet()) {
-        if (range.getKey().low() <= asked.high()
-            && asked.low() <= range.getKey().high()
-            && range.getValue().stream().anyMatch(test)) {
-          return true;
+      return bucket;
+    }
+
+    private @Nullable Bucket<T> range(long low, long high) {
+      for (int i = 0; i < ranges.size(); i++) {
+        if (ranges.get(i).low == low && ranges.get(i).high == high) {
+          return ranges.get(i);
         }
       }
-      return false;
+      return null;
+    }
+
+    void remove(Bucket<T> bucket) {
+      if (bucket.low == bucket.high) {
+        rows.remove(bucket.low);
+      } else {
+        ranges.remove(bucket);
+      }
     }
   }
 
-  /** By table, and then by columns. */
-  private final Map<String, Long2ObjectMap<Shelf<T>>> shelves = new HashMap<>();
+  private final Map<String, List<Shelf<T>>> byTable = new HashMap<>();
+  private final Map<T, Entry<T>> entries = new HashMap<>();
 
-  private record Loose<T>(T watcher, String table, long low, long high, long columns) {
-    boolean matches(Cells asked) {
-      Touch rows = asked.rows();
-      return low <= rows.high()
-          && rows.low() <= high
-          && (columns & asked.columns()) != 0
-          && (table.equals(rows.table())
-              || table.equals(Touch.EVERY_TABLE)
-              || rows.table().equals(Touch.EVERY_TABLE));
-    }
-  }
-
-  /** Those on the shelves. */
-  private final Map<T, List<Cells>> watched = new HashMap<>();
-
-  private final List<Loose<T>> loose = new ArrayList<>();
+  /** Marks what a search has visited, so that many cells of one table cost no more visits. */
+  private long search;
 
   public static List<Cells> allColumns(List<Touch> rows) {
     var cells = new ArrayList<Cells>(rows.size());
@@ -76,82 +152,102 @@ public final class Watchlist<T> {
   /** Replaces what it has watched so far. */
   public void watch(T watcher, List<Cells> all) {
     remove(watcher);
-    if (loose.size() + all.size() <= MAX_LOOSE) {
-      for (Cells cells : all) {
-        Touch rows = cells.rows();
-        loose.add(new Loose<>(watcher, rows.table(), rows.low(), rows.high(), cells.columns()));
-      }
+    if (all.isEmpty()) {
       return;
     }
-    watched.put(watcher, all);
-    for (Cells cells : all) {
-      Touch rows = cells.rows();
-      Shelf<T> shelf = shelfOf(cells);
-      if (rows.low() == rows.high()) {
-        shelf.rows.computeIfAbsent(rows.low(), _ -> new LinkedHashSet<>(2)).add(watcher);
-      } else {
-        shelf.ranges.computeIfAbsent(rows, _ -> new LinkedHashSet<>(2)).add(watcher);
-      }
+    var entry = new Entry<>(watcher);
+    entries.put(watcher, entry);
+    for (int i = 0; i < all.size(); i++) {
+      Touch rows = all.get(i).rows();
+      shelfOf(rows.table(), all.get(i).columns()).bucketOf(rows.low(), rows.high()).add(entry);
     }
+  }
+
+  public boolean has(T watcher) {
+    return entries.containsKey(watcher);
   }
 
   public void remove(T watcher) {
-    for (int i = loose.size() - 1; i >= 0; i--) {
-      if (watcher.equals(loose.get(i).watcher)) {
-        loose.set(i, loose.getLast());
-        loose.removeLast();
-      }
+    Entry<T> entry = entries.isEmpty() ? null : entries.remove(watcher);
+    for (Link<T> link = entry == null ? null : entry.links; link != null; link = link.ofSameEntry) {
+      link.bucket.remove(link);
     }
-    if (watched.isEmpty()) {
-      return;
-    }
-    for (Cells cells : watched.getOrDefault(watcher, List.of())) {
-      Touch rows = cells.rows();
-      Shelf<T> shelf = shelfOf(cells);
-      if (rows.low() == rows.high()) {
-        shelf.rows.computeIfPresent(rows.low(), (_, others) -> without(others, watcher));
-      } else {
-        shelf.ranges.computeIfPresent(rows, (_, others) -> without(others, watcher));
-      }
-    }
-    watched.remove(watcher);
   }
 
   public boolean isEmpty() {
-    return watched.isEmpty() && loose.isEmpty();
+    return entries.isEmpty();
   }
 
   /** Those who watch any of the cells, in an order that only the calls so far decide. */
   public Set<T> find(List<Cells> asked) {
     var found = new LinkedHashSet<T>();
-    if (isEmpty()) {
-      return found;
-    }
-    anyMatch(
-        asked,
-        watcher -> {
-          found.add(watcher);
-          return false;
-        });
+    anyMatch(asked, watcher -> !found.add(watcher));
     return found;
   }
 
+  /** Tests each such watcher at most once. The test must not change the list. */
   public boolean anyMatch(List<Cells> asked, Predicate<T> test) {
-    for (int i = 0; i < loose.size(); i++) {
-      for (int j = 0; j < asked.size(); j++) {
-        if (loose.get(i).matches(asked.get(j)) && test.test(loose.get(i).watcher)) {
-          return true;
-        }
-      }
-    }
-    if (watched.isEmpty()) {
+    if (isEmpty()) {
       return false;
     }
-    for (Cells cells : asked) {
+    search++;
+    List<Shelf<T>> ofEveryTable = byTable.get(Touch.EVERY_TABLE);
+    for (int i = 0; i < asked.size(); i++) {
+      Cells cells = asked.get(i);
       String table = cells.rows().table();
-      boolean everyTable = table.equals(Touch.EVERY_TABLE);
-      for (String name : everyTable ? shelves.keySet() : List.of(table, Touch.EVERY_TABLE)) {
-        if (anyMatch(name, cells, test)) {
+      if (table.equals(Touch.EVERY_TABLE)
+          ? byTable.values().stream().anyMatch(it -> anyMatch(it, cells, test))
+          : anyMatch(byTable.get(table), cells, test) || anyMatch(ofEveryTable, cells, test)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean anyMatch(@Nullable List<Shelf<T>> shelves, Cells asked, Predicate<T> test) {
+    for (int i = 0; shelves != null && i < shelves.size(); i++) {
+      Shelf<T> shelf = shelves.get(i);
+      if ((shelf.columns & asked.columns()) != 0
+          && anyMatch(shelf, asked.rows().low(), asked.rows().high(), test)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean anyMatch(Shelf<T> shelf, long low, long high, Predicate<T> test) {
+    if (low == high) {
+      Bucket<T> row = shelf.rows.get(low);
+      if (row != null && anyMatch(row, test)) {
+        return true;
+      }
+    } else if (!shelf.rows.isEmpty()) {
+      for (Bucket<T> row : shelf.rows.tailMap(low).values()) {
+        if (row.low > high) {
+          break;
+        } else if (anyMatch(row, test)) {
+          return true;
+        }
+      }
+    }
+    for (int i = 0; i < shelf.ranges.size(); i++) {
+      Bucket<T> range = shelf.ranges.get(i);
+      if (range.low <= high && low <= range.high && anyMatch(range, test)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean anyMatch(Bucket<T> bucket, Predicate<T> test) {
+    if (bucket.search == search) {
+      return false;
+    }
+    bucket.search = search;
+    for (Link<T> link = bucket.first; link != null; link = link.next) {
+      if (link.entry.search != search) {
+        link.entry.search = search;
+        if (test.test(link.entry.watcher)) {
           return true;
         }
       }
@@ -159,28 +255,14 @@ public final class Watchlist<T> {
     return false;
   }
 
-  private boolean anyMatch(String table, Cells asked, Predicate<T> test) {
-    Long2ObjectMap<Shelf<T>> byColumns = shelves.get(table);
-    if (byColumns != null) {
-      for (Long2ObjectMap.Entry<Shelf<T>> shelf : byColumns.long2ObjectEntrySet()) {
-        if ((shelf.getLongKey() & asked.columns()) != 0
-            && shelf.getValue().anyMatch(asked.rows(), test)) {
-          return true;
-        }
+  private Shelf<T> shelfOf(String table, long columns) {
+    List<Shelf<T>> shelves = byTable.computeIfAbsent(table, _ -> new ArrayList<>(2));
+    for (int i = 0; i < shelves.size(); i++) {
+      if (shelves.get(i).columns == columns) {
+        return shelves.get(i);
       }
     }
-    return false;
-  }
-
-  private Shelf<T> shelfOf(Cells cells) {
-    return shelves
-        .computeIfAbsent(cells.rows().table(), _ -> new Long2ObjectOpenHashMap<>(2))
-        .computeIfAbsent(cells.columns(), _ -> new Shelf<>());
-  }
-
-  /** Null, which removes a map's entry, if none is left. */
-  private static <T> @Nullable Set<T> without(Set<T> watchers, T one) {
-    watchers.remove(one);
-    return watchers.isEmpty() ? null : watchers;
+    shelves.add(new Shelf<>(columns));
+    return shelves.getLast();
   }
 }
