@@ -29,10 +29,10 @@ record CheckedEdits(RowObjects objects, RowKeys keys, Effects effects, Map<Table
    *
    * @param open as {@link Nondeterminism} gives them
    */
-  Optional<List<Edit>> of(List<RowChange> changes, Map<Table, Long> open) {
+  Optional<Map<Table, Long>> widen(List<ChangeOutline.Kind> changes, Map<Table, Long> open) {
     var wider = new HashMap<>(open);
-    for (RowChange change : changes) {
-      Table table = objects.table(change);
+    for (ChangeOutline.Kind change : changes) {
+      Table table = objects.table(change.table());
       long columns = open.getOrDefault(table, 0L);
       if (!canBePaired(change, table, columns)) {
         if (columns == 0) {
@@ -41,12 +41,12 @@ record CheckedEdits(RowObjects objects, RowKeys keys, Effects effects, Map<Table
         wider.put(table, Table.ALL);
       }
     }
-    return Optional.of(edits(changes, wider));
+    return Optional.of(wider);
   }
 
   /** Without a key, the rows that a statement leaves show its work only if it wrote each once. */
-  private boolean canBePaired(RowChange change, Table table, long open) {
-    List<String> key = List.copyOf(keys.after(change).keySet());
+  private boolean canBePaired(ChangeOutline.Kind change, Table table, long open) {
+    List<String> key = keys.columns(change.table());
     if (keys.isUnique(change.table()) && (open & table.maskOrAll(key)) == 0) {
       return true;
     }
@@ -59,11 +59,12 @@ record CheckedEdits(RowObjects objects, RowKeys keys, Effects effects, Map<Table
         };
   }
 
-  private List<Edit> edits(List<RowChange> changes, Map<Table, Long> open) {
+  /** {@code open} is as {@link #widen} gives it. */
+  List<Edit> of(List<RowChange> changes, Map<Table, Long> open) {
     var edits = new ArrayList<Edit>();
     var latest = new HashMap<Versions.Row, Integer>();
     for (RowChange change : changes) {
-      Table table = objects.table(change);
+      Table table = objects.table(change.table());
       boolean unique = keys.isUnique(change.table());
       boolean updates = change.kind() == RowChange.Kind.UPDATE;
       // An update leaves out the large values that stay, unless its old row is their key.
@@ -111,7 +112,7 @@ record CheckedEdits(RowObjects objects, RowKeys keys, Effects effects, Map<Table
 
   /** Those that its table had throughout the capture. */
   private List<String> columnsIn(Map<Table, Long> masks, RowChange change) {
-    Table table = objects.table(change);
+    Table table = objects.table(change.table());
     return table.parts.stream()
         .filter(part -> part.qualified().equals(change.table()) && table.hasKnownColumns())
         .flatMap(part -> part.columns().stream())

@@ -47,24 +47,21 @@ public final class RowObjects {
     writing = TableRoutines.writingTables(schema);
   }
 
-  /** Why these cannot be made again exactly. */
-  public Optional<RowObstacle> obstacle(List<RowChange> changes) {
-    for (RowChange change : changes) {
-      Optional<RowObstacle> obstacle = keys.obstacle(change.table(), change.kind());
-      if (obstacle.isPresent()) {
-        return obstacle;
-      }
-      if (writing.contains(change.table())) {
-        return Optional.of(RowObstacle.Kind.WRITING_INDEX.on(change.table()));
-      }
-      if (!byQualifiedName.containsKey(change.table())) {
-        return Optional.of(RowObstacle.Kind.NOT_IN_BASE.on(change.table()));
-      }
+  /** Why such a change cannot be made again exactly. */
+  Optional<RowObstacle> obstacle(String table, RowChange.Kind kind) {
+    Optional<RowObstacle> obstacle = keys.obstacle(table, kind);
+    if (obstacle.isPresent()) {
+      return obstacle;
     }
-    return Optional.empty();
+    if (writing.contains(table)) {
+      return Optional.of(RowObstacle.Kind.WRITING_INDEX.on(table));
+    }
+    return byQualifiedName.containsKey(table)
+        ? Optional.empty()
+        : Optional.of(RowObstacle.Kind.NOT_IN_BASE.on(table));
   }
 
-  /** The same where they are a whole transaction's, which may truncate. */
+  /** The same for a whole transaction's changes, which may truncate. */
   public Optional<RowObstacle> obstacleToApplying(List<RowChange> changes) {
     return changes.stream()
         .flatMap(it -> it.truncated().stream())
@@ -74,7 +71,11 @@ public final class RowObjects {
                     || (keys.redefined().containsKey(it) && !keys.tables().containsKey(it)))
         .map(RowObstacle.Kind.TRUNCATED_OTHER_DEFINITION::on)
         .findFirst()
-        .or(() -> obstacle(toRows(changes)));
+        .or(
+            () ->
+                toRows(changes).stream()
+                    .flatMap(it -> obstacle(it.table(), it.kind()).stream())
+                    .findFirst());
   }
 
   private static List<RowChange> toRows(List<RowChange> changes) {
@@ -90,7 +91,7 @@ public final class RowObjects {
     List<RowChange> changes = toRows(all);
     var groups = new LinkedHashMap<Group, List<List<RowReach.Value>>>();
     for (RowChange change : changes) {
-      Table table = table(change);
+      Table table = table(change.table());
       List<RowReach.Value> after = key(table, change.after());
       List<RowReach.Value> before = key(table, keys.before(change));
       boolean stays = change.kind() == RowChange.Kind.UPDATE && keepsKey(table, change);
@@ -128,17 +129,8 @@ public final class RowObjects {
             : WritingTransaction.of(noSurvivors, changes));
   }
 
-  /** The tables in which the writer of such changes locked rows, also for its foreign keys. */
-  public static Stream<String> lockedBy(Effects effects) {
-    return Stream.concat(
-        effects.rewrittenTables(),
-        effects.accesses.stream()
-            .flatMap(it -> it.table().all(Catalog.Relation::foreignKeys).stream())
-            .map(Catalog.ForeignKey::parent));
-  }
-
-  public Table table(RowChange change) {
-    return Objects.requireNonNull(byQualifiedName.get(change.table()));
+  Table table(String qualified) {
+    return Objects.requireNonNull(byQualifiedName.get(qualified));
   }
 
   private boolean keepsKey(Table table, RowChange update) {

@@ -116,10 +116,13 @@ public record RowKeys(Map<String, Key> tables, Set<String> views, Map<String, Ke
   /** The key of a row. */
   public Map<String, @Nullable String> of(String table, Map<String, @Nullable String> row) {
     var values = new LinkedHashMap<String, @Nullable String>();
-    tables
-        .getOrDefault(table, new Key(List.of(), false))
-        .columns
-        .forEach(column -> values.put(column, row.get(column)));
+    columns(table).forEach(column -> values.put(column, row.get(column)));
     return values;
+  }
+
+  /** Those of its key. */
+  public List<String> columns(String table) {
+    Key key = tables.get(table);
+    return key == null ? List.of() : key.columns;
   }
 }

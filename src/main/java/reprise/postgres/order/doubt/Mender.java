@@ -1,6 +1,7 @@
 package reprise.postgres.order.doubt;
 
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -8,10 +9,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.effects.Difference;
 import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.footprint.ChangeOutline;
 import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.footprint.Mend;
 import reprise.postgres.analysis.footprint.Mends;
 import reprise.postgres.analysis.nondeterminism.Nondeterminism;
-import reprise.postgres.changes.logical.Edit;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
@@ -75,14 +77,14 @@ public final class Mender {
       }
       return upsets && !writes;
     }
-    Optional<Mends.Mend> mend = plan(action, open);
+    Optional<Mend> mend = plan(action, open);
     mend.ifPresent(
         it -> {
           tryOut(step, action, upsets);
-          tables.addAll(it.tables());
-          it.edits().forEach(edit -> tables.add(edit.table()));
-          step.directions.edits = Edit.encode(it.edits());
-          step.directions.writtenTables = it.tables();
+          tables.addAll(it.tables);
+          Objects.requireNonNull(action.outline).kinds().forEach(kind -> tables.add(kind.table()));
+          step.mend = it;
+          step.directions.writtenTables = it.tables;
           if (open.isSteady() && !footprint.effects.maySubcommit()) {
             step.directions.flags.add(Directions.Flag.COUNTS_WRITES);
           }
@@ -121,20 +123,18 @@ public final class Mender {
         && Mends.canUndo(action.footprint.effects);
   }
 
-  private Optional<Mends.Mend> plan(Action action, Mends.Open open) {
-    Footprint footprint = action.footprint;
+  private Optional<Mend> plan(Action action, Mends.Open open) {
     CapturedTransaction transaction = action.transaction;
-    if (transaction.stamping.doubtful
+    ChangeOutline outline = action.outline;
+    if (outline == null
+        || transaction.stamping.doubtful
         || transaction.defersCode
-        || doubts.isTainted(footprint.changes)) {
+        || doubts.isTainted(action.footprint.changes)
+        // The stream has nothing of a statement that was rolled back to a savepoint.
+        || (outline.kinds().isEmpty() && transaction.rollsBackTo)) {
       return Optional.empty();
     }
-    return footprint
-        .values
-        .rowChanges()
-        // The stream has nothing of a statement that was rolled back to a savepoint.
-        .filter(changes -> !changes.isEmpty() || !transaction.rollsBackTo)
-        .flatMap(changes -> mends.of(footprint, changes, open));
+    return mends.of(action.footprint, outline, open);
   }
 
   private static void tryOut(PendingStep step, Action action, boolean choosesRows) {

@@ -147,7 +147,7 @@ final class BypassWrites {
     transaction.bypassed = true;
     transaction.redefines = redefines;
     transaction.calls.add(
-        new TransactionDraft.Call(call, footprint, Verb.DATA, false, false, null, 0));
+        new TransactionDraft.Call(call, footprint, null, Verb.DATA, false, false, null, 0));
     return transaction.freeze();
   }
 }

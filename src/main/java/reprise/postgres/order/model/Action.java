@@ -12,6 +12,7 @@ import reprise.model.Touch;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.ActualFootprint;
+import reprise.postgres.analysis.footprint.ChangeOutline;
 import reprise.postgres.analysis.footprint.Claim;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.LockedRows;
@@ -52,6 +53,9 @@ public final class Action {
   public final Exchange call;
   public final Footprint footprint;
   public final Verb verb;
+
+  /** Null unless its row changes may serve to mend it. */
+  public final @Nullable ChangeOutline outline;
 
   /** These three are asked often, on the threads that order. */
   public final boolean hadNoEffect;
@@ -94,6 +98,7 @@ public final class Action {
     this.transaction = transaction;
     call = draft.call();
     footprint = draft.footprint();
+    outline = draft.outline();
     verb = draft.verb();
     spread = draft.spread();
     tooLate = draft.tooLate();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
+import reprise.postgres.analysis.footprint.ChangeOutline;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.TwoPhaseCommits;
@@ -20,6 +21,7 @@ public final class TransactionDraft {
   public record Call(
       Exchange call,
       Footprint footprint,
+      @Nullable ChangeOutline outline,
       Verb verb,
       boolean spread,
       boolean tooLate,

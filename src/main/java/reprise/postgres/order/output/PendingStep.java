@@ -10,6 +10,7 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.analysis.footprint.LockedRows;
+import reprise.postgres.analysis.footprint.Mend;
 import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
@@ -45,6 +46,9 @@ public final class PendingStep {
 
   /** The statement that it runs, if any. */
   public @Nullable Action action;
+
+  /** Gives its directions their edits. */
+  public @Nullable Mend mend;
 
   private final List<List<Touch>> touches = new ArrayList<>(2);
   private long place;
@@ -101,6 +105,9 @@ public final class PendingStep {
   Request toRequest(ClockJumps times) {
     if (action != null) {
       new StatementDescription(action).fillIn(this);
+    }
+    if (mend != null) {
+      directions.edits = mend.encode();
     }
     List<Touch> stamp = TouchSet.union(touches);
     var request =

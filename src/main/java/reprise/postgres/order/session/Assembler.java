@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.Statement;
 import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.footprint.ChangeOutline;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.generated.SearchPath;
 import reprise.postgres.analysis.generated.SurvivingRows;
@@ -264,7 +265,7 @@ final class Assembler {
     boolean spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);
     if (call.is(Exchange.Flag.COMMITS_INSIDE)) {
       transaction.committingCall =
-          new TransactionDraft.Call(call, footprint, verb, spread, false, null, 0);
+          new TransactionDraft.Call(call, footprint, null, verb, spread, false, null, 0);
       return;
     }
     session.lag.observe(call);
@@ -272,6 +273,7 @@ final class Assembler {
         new TransactionDraft.Call(
             call,
             footprint,
+            ChangeOutline.of(schema, footprint),
             verb,
             spread,
             aborted && failed,

@@ -148,6 +148,7 @@ record PlacedSteps(Placement placement) {
     directions.flags.add(Directions.Flag.CHOOSES_ROWS);
     var step = new PendingStep(last.client, last.transaction, last.time, directions);
     step.action = action;
+    step.mend = last.mend;
     return step.touch(action.footprint.actual.reads);
   }
 
