@@ -97,7 +97,7 @@ final class Part {
     return pieces;
   }
 
-  static Piece piece(byte[] lines) {
+  static Piece piece(byte[] lines, ChangeParser parser) {
     var changes = new ArrayList<RowChange>();
     long committed = 0;
     var in = new ByteReader(lines);
@@ -107,7 +107,7 @@ final class Part {
       if (line.startsWith(COMMIT)) {
         committed = timeOfCommit(line);
       } else {
-        changes.add(RowChange.parse(position, line));
+        changes.add(parser.parse(position, line));
       }
     }
     return new Piece(changes, committed);
@@ -130,7 +130,8 @@ final class Part {
 
   static Set<String> tables(byte[] blob) {
     var tables = new HashSet<String>();
-    forEachChange(blob, (_, _, line) -> tables.add(RowChange.tableOf(line)));
+    var parser = new ChangeParser();
+    forEachChange(blob, (_, _, line) -> tables.add(parser.tableOf(line)));
     return tables;
   }
 

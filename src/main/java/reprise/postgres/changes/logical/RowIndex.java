@@ -26,6 +26,9 @@ public final class RowIndex {
   private static final int PARTS_AHEAD = 4;
   private static final int MAX_PARTS_EACH = 128;
 
+  private static final ThreadLocal<ChangeParser> PARSERS =
+      ThreadLocal.withInitial(ChangeParser::new);
+
   /** {@code micros} is the server's clock just before it committed. */
   public record Commit(long xid, long micros, List<RowChange> changes) {
     /** Those from one position of the log up to another. */
@@ -104,7 +107,7 @@ public final class RowIndex {
       byte[] lines = lines(part + i, xid);
       Part.Piece piece;
       try {
-        piece = Part.piece(lines);
+        piece = Part.piece(lines, PARSERS.get());
       } catch (Failure unknownForm) {
         return Optional.empty();
       }

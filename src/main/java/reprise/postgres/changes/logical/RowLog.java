@@ -118,6 +118,7 @@ public final class RowLog {
 
   private void between(Snapshot from, Snapshot to, LongPredicate wanted, Visitor visitor) {
     PartIndex index = PartIndex.shared(this, from);
+    var parser = new ChangeParser();
     blobs(IntStream.range(0, parts).filter(part -> index.mayHave(part, wanted)))
         .filter(
             blob ->
@@ -129,7 +130,9 @@ public final class RowLog {
                         (low, lines) -> {
                           long xid = from.widen(low);
                           if (to.sees(xid) && !from.sees(xid) && wanted.test(xid)) {
-                            Part.piece(lines).changes().forEach(it -> visitor.visit(xid, it));
+                            Part.piece(lines, parser)
+                                .changes()
+                                .forEach(it -> visitor.visit(xid, it));
                           }
                         }));
   }
@@ -189,12 +192,13 @@ public final class RowLog {
   private static Optional<List<RowChange>> changes(
       byte[] blob, Snapshot first, Set<String> tables) {
     var changes = new ArrayList<RowChange>();
+    var parser = new ChangeParser();
     try {
       Part.forEachChange(
           blob,
           (xid, position, line) -> {
-            if (!first.sees(first.widen(xid)) && tables.contains(RowChange.tableOf(line))) {
-              changes.add(RowChange.parse(position, line));
+            if (!first.sees(first.widen(xid)) && tables.contains(parser.tableOf(line))) {
+              changes.add(parser.parse(position, line));
             }
           });
     } catch (Failure unknownForm) {

@@ -29,7 +29,7 @@ final class SuspectCommitFinder {
     RowKeys known = keys;
     if (known != null && obstacle == null) {
       try {
-        RowChange change = RowChange.head(text(line));
+        RowChange change = new ChangeParser().head(text(line));
         obstacle = known.obstacle(change.table(), change.kind()).orElse(null);
       } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
         // Only a TRUNCATE of many tables is longer, and the WAL shows that too.
