@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Snapshot;
@@ -90,7 +91,7 @@ public final class RowIndex {
     long left = bytes;
     int part = parts.firstPartOf(xid, this::readForIndex);
     for (; left >= 0 && part >= 0 && part < log.parts(); part++) {
-      byte[] lines = OffLoop.await(pieces(part)).get((int) xid);
+      byte[] lines = lines(part, xid);
       if (lines == null) {
         break;
       }
@@ -101,23 +102,52 @@ public final class RowIndex {
 
   /** Empty if it has none, or too many to hold in memory, or one in an unknown form. */
   public Optional<Commit> find(long xid) {
-    var changes = new ArrayList<RowChange>();
     int part = parts.firstPartOf(xid, this::readForIndex);
-    for (int i = 0; part >= 0 && i < MAX_PARTS_EACH; i++) {
-      byte[] lines = lines(part + i, xid);
-      Part.Piece piece;
-      try {
-        piece = Part.piece(lines, PARSERS.get());
-      } catch (Failure unknownForm) {
-        return Optional.empty();
-      }
-      changes.addAll(piece.changes());
-      if (piece.committedMicros() != 0) {
-        return Optional.of(
-            new Commit(xid, Math.max(first.clock(), piece.committedMicros()), changes));
+    if (part < 0) {
+      return Optional.empty();
+    }
+    Part.Piece head = parse(Objects.requireNonNull(lines(part, xid)));
+    if (head == null) {
+      return Optional.empty();
+    }
+    var changes = new ArrayList<>(head.changes());
+    long committed = head.committedMicros();
+    if (committed == 0) {
+      for (Part.Piece piece : rest(part, xid).parallelStream().map(RowIndex::parse).toList()) {
+        if (piece == null) {
+          return Optional.empty();
+        }
+        changes.addAll(piece.changes());
+        committed = piece.committedMicros();
       }
     }
-    return Optional.empty();
+    return committed == 0
+        ? Optional.empty()
+        : Optional.of(new Commit(xid, Math.max(first.clock(), committed), changes));
+  }
+
+  /** A large transaction's lines in the parts after its first. None if there are too many. */
+  private List<byte[]> rest(int firstPart, long xid) {
+    var rest = new ArrayList<byte[]>();
+    for (int part = firstPart + 1; part < log.parts(); part++) {
+      byte[] lines = lines(part, xid);
+      if (lines == null) {
+        break;
+      } else if (part - firstPart == MAX_PARTS_EACH) {
+        return List.of();
+      }
+      rest.add(lines);
+    }
+    return rest;
+  }
+
+  /** Null for lines in an unknown form. */
+  private static Part.@Nullable Piece parse(byte[] lines) {
+    try {
+      return Part.piece(lines, PARSERS.get());
+    } catch (Failure unknownForm) {
+      return null;
+    }
   }
 
   private Stream<byte[]> readForIndex(int from, int to) {
@@ -129,8 +159,8 @@ public final class RowIndex {
     return blobs.stream();
   }
 
-  private byte[] lines(int part, long xid) {
-    return Objects.requireNonNull(OffLoop.await(pieces(part)).get((int) xid));
+  private byte @Nullable [] lines(int part, long xid) {
+    return OffLoop.await(pieces(part)).get((int) xid);
   }
 
   /** Whoever first comes to a part has the next ones read, so that nobody waits for those. */
