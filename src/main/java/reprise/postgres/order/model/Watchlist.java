@@ -163,10 +163,6 @@ public final class Watchlist<T> {
     }
   }
 
-  public boolean has(T watcher) {
-    return entries.containsKey(watcher);
-  }
-
   public void remove(T watcher) {
     Entry<T> entry = entries.isEmpty() ? null : entries.remove(watcher);
     for (Link<T> link = entry == null ? null : entry.links; link != null; link = link.ofSameEntry) {
