@@ -1,7 +1,6 @@
 package reprise.postgres.analysis.footprint;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +61,7 @@ record CheckedEdits(RowObjects objects, RowKeys keys, Effects effects, Map<Table
   /** {@code open} is as {@link #widen} gives it. */
   List<Edit> of(List<RowChange> changes, Map<Table, Long> open) {
     var edits = new ArrayList<Edit>();
+    var assigned = new HashMap<String, List<String>>();
     var latest = new HashMap<Versions.Row, Integer>();
     for (RowChange change : changes) {
       Table table = objects.table(change.table());
@@ -77,7 +77,10 @@ record CheckedEdits(RowObjects objects, RowKeys keys, Effects effects, Map<Table
         row.putAll(updates ? edits.get(earlier).row() : Map.of());
       }
       row.putAll(change.after());
-      List<String> columns = updates ? columnsIn(written, change) : List.copyOf(row.keySet());
+      List<String> columns =
+          updates
+              ? assigned.computeIfAbsent(change.table(), _ -> columnsIn(written, change))
+              : List.copyOf(row.keySet());
       row.keySet().removeIf(column -> updates && !isIn(written, table, column));
       Map<String, @Nullable String> left = unique ? keys.after(change) : row;
       latest.put(new Versions.Row(change.table(), left), edits.size());
@@ -124,6 +127,7 @@ record CheckedEdits(RowObjects objects, RowKeys keys, Effects effects, Map<Table
 
   /** A column that the catalogs lack may be any. */
   private static boolean isIn(Map<Table, Long> masks, Table table, String column) {
-    return (masks.getOrDefault(table, 0L) & table.maskOrAll(Collections.singleton(column))) != 0;
+    long mask = masks.getOrDefault(table, 0L);
+    return mask != 0 && (mask & table.maskOrAll(column)) != 0;
   }
 }

@@ -83,10 +83,12 @@ public final class Table {
   private boolean nullsCollide;
   private boolean defersUniqueKeys;
   private boolean partitioned;
+  private boolean hasPrimaryKey;
   private long keyMask;
   private long busyColumns;
   private boolean linksToParents;
   private final Set<String> derived = new HashSet<>();
+  private final Set<String> kinds = new HashSet<>(2);
   private long uniqueMask;
   private long checkMask;
   private List<List<String>> uniqueKeys = List.of();
@@ -113,8 +115,10 @@ public final class Table {
   /** Relations from a catalog must come before those that the capture defined. */
   public void add(Catalog.Relation relation) {
     definitions.add(relation);
+    kinds.add(relation.kind());
     if (relation.oid() != Catalog.Relation.DEFINED_IN_WINDOW) {
       parts.add(relation);
+      hasPrimaryKey |= !relation.key().isEmpty();
     } else {
       reshaped |= relation.kind().equals(Catalog.Relation.TEMPORARY);
       rekeyed |= relation.kind().equals(Catalog.Relation.REKEYED);
@@ -340,7 +344,7 @@ public final class Table {
 
   /** {@code kind} is as in {@code pg_class}. */
   public boolean hasKind(String kind) {
-    return definitions.stream().anyMatch(it -> it.kind().equals(kind));
+    return kinds.contains(kind);
   }
 
   /** Whether it has one definition, which the capture has not changed. */
@@ -358,7 +362,7 @@ public final class Table {
   }
 
   public boolean hasPrimaryKey() {
-    return parts.stream().anyMatch(part -> !part.key().isEmpty());
+    return hasPrimaryKey;
   }
 
   /** Whether no insert can meet another row in a key that {@link #contestedKeys} lacks. */
@@ -415,7 +419,11 @@ public final class Table {
   }
 
   public long mask(Collection<String> columns) {
-    return columns.stream().mapToLong(c -> bits.getOrDefault(c, 0L)).reduce(0, (a, b) -> a | b);
+    long mask = 0;
+    for (String column : columns) {
+      mask |= bits.getOrDefault(column, 0L);
+    }
+    return mask;
   }
 
   /** As {@link #mask}, but a name that the catalogs lack may be any column. */
@@ -424,6 +432,11 @@ public final class Table {
             || (!parts.isEmpty() && !reshaped && bits.keySet().containsAll(columns))
         ? mask(columns)
         : ALL;
+  }
+
+  /** The same for one column. */
+  public long maskOrAll(String column) {
+    return parts.isEmpty() || reshaped ? ALL : bits.getOrDefault(column, ALL);
   }
 
   /** The columns whose names occur in the definitions of constraints. */

@@ -108,6 +108,9 @@ public record RowKeys(Map<String, Key> tables, Set<String> views, Map<String, Ke
 
   /** The key of the row that a change left. */
   public Map<String, @Nullable String> after(RowChange change) {
+    if (change.before().isEmpty()) {
+      return of(change.table(), change.after());
+    }
     var row = new HashMap<String, @Nullable String>(change.before());
     row.putAll(change.after());
     return of(change.table(), row);
