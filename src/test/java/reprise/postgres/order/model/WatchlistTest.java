@@ -29,10 +29,10 @@ class WatchlistTest {
         list.remove(watcher);
         watched.remove(watcher);
       } else {
-        watched.put(watcher, cells());
+        watched.put(watcher, cells(Touch.Mode.READ));
         list.watch(watcher, watched.get(watcher));
       }
-      List<Cells> asked = cells();
+      List<Cells> asked = cells(Touch.Mode.AMEND);
       List<Integer> expected =
           watched.entrySet().stream()
               .filter(it -> meet(it.getValue(), asked))
@@ -60,20 +60,20 @@ class WatchlistTest {
     assertThat(tested).containsExactly("reader");
   }
 
-  private List<Cells> cells() {
-    return Stream.generate(() -> new Cells(touch(), 1 + random.nextInt(7)))
+  private List<Cells> cells(Touch.Mode mode) {
+    return Stream.generate(() -> new Cells(touch(mode), 1 + random.nextInt(7)))
         .limit(random.nextInt(5))
         .toList();
   }
 
-  private Touch touch() {
+  private Touch touch(Touch.Mode mode) {
     String table = TABLES.get(random.nextInt(TABLES.size()));
     long low = random.nextInt(-15, 15);
     int kind = random.nextInt(100);
     if (kind < 8) {
-      return Touch.wholeTable(Touch.Mode.WRITE, kind == 0 ? Touch.EVERY_TABLE : table);
+      return Touch.wholeTable(mode, kind == 0 ? Touch.EVERY_TABLE : table);
     }
-    return new Touch(Touch.Mode.WRITE, table, low, kind < 30 ? low + random.nextInt(1, 5) : low);
+    return new Touch(mode, table, low, kind < 30 ? low + random.nextInt(1, 5) : low);
   }
 
   private static boolean meet(List<Cells> watched, List<Cells> asked) {
