@@ -24,6 +24,8 @@ import reprise.postgres.analysis.tables.Table;
  * <p>Only these have value objects, so compare their reads only with writes from here.
  */
 public final class ActualFootprint {
+  private static final int MAX_SCANNED = 16;
+
   public final List<Touch> reads = new ArrayList<>(2);
 
   /** The locks that it took. A row that it waited for and then passed over is only exposed. */
@@ -235,7 +237,13 @@ public final class ActualFootprint {
   }
 
   private static void dropDuplicates(List<Touch> touches) {
-    if (touches.size() > 1) {
+    if (touches.size() <= MAX_SCANNED) {
+      for (int i = touches.size() - 1; i > 0; i--) {
+        if (touches.indexOf(touches.get(i)) < i) {
+          touches.remove(i);
+        }
+      }
+    } else {
       var distinct = new LinkedHashSet<>(touches);
       touches.clear();
       touches.addAll(distinct);

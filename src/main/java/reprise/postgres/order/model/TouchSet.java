@@ -1,8 +1,8 @@
 package reprise.postgres.order.model;
 
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,7 +13,32 @@ public final class TouchSet {
   private static final int MAX_PER_TABLE = 1000;
   private static final int MAX_SCANNED = 32;
 
-  private final Map<String, Set<Touch>> byTable = new LinkedHashMap<>(4);
+  /** One table's touches. */
+  private static final class Line {
+    final Set<Touch> touches = new ObjectLinkedOpenHashSet<>(8);
+
+    /** Whether it has the read of the whole table, and the amendment. */
+    boolean allRead;
+
+    boolean allAmended;
+
+    void add(Touch touch) {
+      boolean reads = touch.mode() == Touch.Mode.READ;
+      if (touch.isWholeTable()) {
+        touches.add(touch);
+        allRead |= reads;
+        allAmended |= touch.mode() == Touch.Mode.AMEND;
+      } else if (!(reads ? allRead : allAmended)) {
+        if (touches.size() < MAX_PER_TABLE) {
+          touches.add(touch);
+        } else {
+          add(widened(touch));
+        }
+      }
+    }
+  }
+
+  private final Map<String, Line> byTable = new LinkedHashMap<>(4);
 
   public static List<Touch> union(List<List<Touch>> lists) {
     var all = new ArrayList<Touch>(4);
@@ -60,22 +85,19 @@ public final class TouchSet {
 
   public void addAll(List<Touch> touches) {
     for (Touch touch : touches) {
-      Set<Touch> table = byTable.computeIfAbsent(touch.table(), _ -> new LinkedHashSet<>(4));
-      if (!table.contains(widened(touch)) || touch.isWholeTable()) {
-        table.add(table.size() < MAX_PER_TABLE || touch.isWholeTable() ? touch : widened(touch));
-      }
+      byTable.computeIfAbsent(touch.table(), _ -> new Line()).add(touch);
     }
   }
 
   public boolean conflictsWith(Touch touch) {
     return byTable.entrySet().stream()
         .filter(table -> Touch.wholeTable(Touch.Mode.WRITE, table.getKey()).conflictsWith(touch))
-        .anyMatch(table -> table.getValue().stream().anyMatch(touch::conflictsWith));
+        .anyMatch(table -> table.getValue().touches.stream().anyMatch(touch::conflictsWith));
   }
 
   public List<Touch> toList() {
     var all = new ArrayList<Touch>();
-    byTable.values().forEach(all::addAll);
+    byTable.values().forEach(it -> all.addAll(it.touches));
     return all;
   }
 
