@@ -481,14 +481,18 @@ public final class ExecutionValues {
 
   /** Whether a replay will ask for the values in the order in which production made them. */
   private boolean keepsOrder() {
+    return keepsOrder(effects, call);
+  }
+
+  static boolean keepsOrder(Effects effects, Exchange call) {
     return !effects.generation.unordered
         && (effects.writing.fixedOrder
-            || (call.outcome.rowCount() <= 1 && !mayHaveUnfetchedRows())
+            || (call.outcome.rowCount() <= 1 && !mayHaveUnfetchedRows(effects, call))
             || effects.accesses.isEmpty());
   }
 
   /** A write runs to its end, however few of its rows the client takes. */
-  private boolean mayHaveUnfetchedRows() {
+  private static boolean mayHaveUnfetchedRows(Effects effects, Exchange call) {
     return call.is(Exchange.Flag.SUSPENDED)
         && effects.changesRows()
         && !effects.givesOneRow()
@@ -513,7 +517,7 @@ public final class ExecutionValues {
         effects.writing.mayDropRows.contains(table)
             && call.outcome.rowCount() != effects.writing.listedRows;
     if (skipped
-        || mayHaveUnfetchedRows()
+        || mayHaveUnfetchedRows(effects, call)
         || !effects.writing.fixedOrder
         || effects.count(table, Effects.Mode.INSERT) != 1
         || effects.generation.given.contains(value)

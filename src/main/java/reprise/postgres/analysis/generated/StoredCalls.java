@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.effects.CallSites;
 import reprise.postgres.analysis.effects.CallSites.Site;
+import reprise.postgres.analysis.effects.InsertedColumns;
 import reprise.postgres.analysis.effects.OwnWrite;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.raw.Exchange;
@@ -82,13 +84,25 @@ public final class StoredCalls {
   /** Null if any call's value is not known. */
   public static @Nullable List<ExecutionValues.Given> given(
       CallSites sites, Exchange call, WritingTransaction writer) {
-    List<RowChange> changes = sites.write().changes(call, writer.changes(call)).orElse(null);
+    OwnWrite write = sites.write();
+    InsertedColumns inserted = sites.inserted();
+    List<ExecutionValues.Given> own = write == null ? List.of() : given(sites, write, call, writer);
+    List<ExecutionValues.Given> byCode =
+        inserted == null ? List.of() : InsertedValues.given(inserted, sites.known(), call, writer);
+    return own == null || byCode == null
+        ? null
+        : Stream.concat(own.stream(), byCode.stream()).toList();
+  }
+
+  private static @Nullable List<ExecutionValues.Given> given(
+      CallSites sites, OwnWrite write, Exchange call, WritingTransaction writer) {
+    List<RowChange> changes = write.changes(call, writer.changes(call)).orElse(null);
     if (changes == null) {
       return null;
     }
     var values = new ArrayList<String>(sites.own().size());
     for (Site site : sites.own()) {
-      String value = asInput(value(sites, site, changes), site, call, writer);
+      String value = asInput(value(sites, write, site, changes), site, call, writer);
       if (value == null) {
         return null;
       }
@@ -147,16 +161,17 @@ public final class StoredCalls {
   }
 
   /** Null unless the call gave all its rows the same, so that their order does not matter. */
-  private static @Nullable String value(CallSites sites, Site site, List<RowChange> changes) {
+  private static @Nullable String value(
+      CallSites sites, OwnWrite write, Site site, List<RowChange> changes) {
     if (site.row() >= 0) {
       return changes.size() == sites.known().writing.listedRows && !changes.isEmpty()
-          ? proposed(sites.write(), changes.get(site.row()), site)
+          ? proposed(write, changes.get(site.row()), site)
           : null;
     }
     String common = OwnWrite.UNUSED;
     for (RowChange change : changes) {
       if (site.row() == IN_SELECT || change.kind() == RowChange.Kind.UPDATE) {
-        String value = sites.write().given(change, site.column());
+        String value = write.given(change, site.column());
         if (value == null || !(common.equals(OwnWrite.UNUSED) || common.equals(value))) {
           return null;
         }
@@ -175,7 +190,7 @@ public final class StoredCalls {
    * The moment within a brief transaction that some time zone shows as this local time, or null. A
    * replay converts it again, so that a changed zone shows.
    */
-  private static @Nullable String instant(String local, long began, long committed) {
+  static @Nullable String instant(String local, long began, long committed) {
     try {
       Instant inUtc = LocalDateTime.parse(local.replace(' ', 'T')).toInstant(ZoneOffset.UTC);
       long earliest = began - SECOND;

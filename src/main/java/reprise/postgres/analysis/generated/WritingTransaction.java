@@ -121,6 +121,20 @@ public final class WritingTransaction {
     return own == null || own.size() < counted || (own.isEmpty() && rollsBack) ? null : own;
   }
 
+  /**
+   * The changes that one of its statements had made when it ended, or null if that is not known.
+   */
+  @Nullable List<RowChange> lasting(Exchange call) {
+    List<RowChange> own = changes(call).orElse(null);
+    return own == null
+            || call.outcome.failed()
+            || call.is(Exchange.Flag.SUSPENDED)
+            || (own.isEmpty() && rollsBack)
+            || (survivors.rowChanges != null && survivors.rowChanges.has(xid) && !attributed)
+        ? null
+        : own;
+  }
+
   /** Whether all that one of its statements wrote was committed. */
   public boolean keepsAllOf(Exchange call, Effects effects) {
     return committed && !rollsBack && !call.outcome.failed() && !effects.maySubcommit();

@@ -1,10 +1,10 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -86,6 +86,10 @@ public final class Analysis {
   /** The table whose triggers may have some of those. */
   private @Nullable Table knownOn;
 
+  /** The same for the values that code inserts, with those inserts. */
+  private Set<Object> knownInCode = Set.of();
+
+  private final List<Command.Insert> inserts = new ArrayList<>();
   private CodeEffects trace = new CodeEffects();
   private boolean unreadQueries;
   private boolean looksUpServerObject;
@@ -162,23 +166,30 @@ public final class Analysis {
     }
     effects.largeObjects.place(own, effects.verb);
     effects.ownWrite = OwnWriteFinder.of(schema, own, effects);
-    if (own != null && knownCalls.isEmpty()) {
+    if (own != null && knownCalls.isEmpty() && knownInCode.isEmpty()) {
       effects.callSites =
-          CallSiteFinder.of(schema, own, effects, calls -> knowing(calls).of(text, foreign));
+          CallSiteFinder.of(
+              schema,
+              own,
+              effects,
+              inserts,
+              (calls, inCode) -> knowing(calls, inCode).of(text, foreign));
     }
     return effects;
   }
 
-  boolean knows(Expr.Call call, Scope scope) {
-    return knownCalls.contains(call)
-        && (!scope.context.nested() || scope.context.triggeredBy() == knownOn);
+  boolean knows(Expr value, Scope scope) {
+    return (!knownInCode.isEmpty() && knownInCode.contains(value))
+        || (knownCalls.contains(value)
+            && (!scope.context.nested() || scope.context.triggeredBy() == knownOn));
   }
 
   /** Another of the same statement. */
-  private Analysis knowing(List<Expr> known) {
+  private Analysis knowing(List<Expr> known, Set<Object> inCode) {
     var again = new Analysis(schema);
     again.parsed = parsed;
-    again.knownOn = Objects.requireNonNull(effects.ownWrite).table;
+    again.knownOn = effects.ownWrite == null ? null : effects.ownWrite.table;
+    again.knownInCode = inCode;
     again.knownCalls.addAll(known);
     again.followsDefinitions = followsDefinitions;
     again.writes.followsAfterTriggers = writes.followsAfterTriggers;
@@ -192,6 +203,8 @@ public final class Analysis {
         return queries.of(query, scope, locking);
       }
       case Command.Insert insert -> {
+        inserts.add(insert);
+        trace.draws |= !knownInCode.isEmpty() && knownInCode.contains(insert);
         return new WriteCommands(this, insert, insert.with(), scope).insert(insert);
       }
       case Command.Change change -> {

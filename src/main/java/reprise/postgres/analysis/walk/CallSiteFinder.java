@@ -7,7 +7,7 @@ import static reprise.postgres.analysis.effects.CallSites.TIMESTAMP;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
@@ -15,6 +15,7 @@ import reprise.postgres.analysis.effects.CallSites;
 import reprise.postgres.analysis.effects.CallSites.Site;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.InsertedColumns;
 import reprise.postgres.analysis.effects.OwnWrite;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.sql.parse.Command;
@@ -29,34 +30,47 @@ final class CallSiteFinder {
 
   private CallSiteFinder() {}
 
-  /** {@code without} gives the statement's effects without those of some calls. */
+  /**
+   * @param inserts all that the statement may run
+   * @param without gives its effects without those of some calls, and of {@link
+   *     InsertedColumns#code}
+   */
   static @Nullable CallSites of(
-      Schema schema, Command command, Effects effects, Function<List<Expr>, Effects> without) {
+      Schema schema,
+      Command command,
+      Effects effects,
+      List<Command.Insert> inserts,
+      BiFunction<List<Expr>, Set<Object>, Effects> without) {
+    if (!effects.doubts.contains(Doubt.VOLATILE) && !effects.doubts.contains(Doubt.SERVER_STATE)) {
+      return null;
+    }
+    var own = new ArrayList<Site>();
+    var inTriggers = new ArrayList<Site>();
     OwnWrite write = effects.ownWrite;
-    if (write == null || !effects.doubts.contains(Doubt.VOLATILE)) {
-      return null;
-    }
-    var own = new Finder(schema, write.table, new ArrayList<>());
-    var triggers = new Finder(schema, write.table, new ArrayList<>());
-    if (command instanceof Command.Insert insert) {
-      own.addRows(insert);
-      own.addAssignments(insert.assignments(), effects.writing.listedRows == 1);
-      if (insert.onConflict() == Command.OnConflict.FAIL) {
-        triggers.addTriggers(Catalog.Trigger.INSERT);
+    if (write != null) {
+      var finder = new Finder(schema, write.table, own);
+      var triggers = new Finder(schema, write.table, inTriggers);
+      if (command instanceof Command.Insert insert) {
+        finder.addRows(insert);
+        finder.addAssignments(insert.assignments(), effects.writing.listedRows == 1);
+        if (insert.onConflict() == Command.OnConflict.FAIL) {
+          triggers.addTriggers(Catalog.Trigger.INSERT);
+        }
+      } else if (command instanceof Command.Change update) {
+        finder.addAssignments(update.assignments(), effects.result.oneRow);
+        triggers.addTriggers(Catalog.Trigger.UPDATE);
       }
-    } else if (command instanceof Command.Change update) {
-      own.addAssignments(update.assignments(), effects.result.oneRow);
-      triggers.addTriggers(Catalog.Trigger.UPDATE);
     }
-    List<Expr> calls =
-        Stream.concat(own.sites.stream(), triggers.sites.stream()).map(Site::call).toList();
-    if (calls.isEmpty() || own.sites.size() != FreshCalls.in(effects.command).length) {
+    List<Expr> calls = Stream.concat(own.stream(), inTriggers.stream()).map(Site::call).toList();
+    InsertedColumns inserted = InsertSiteFinder.of(schema, effects, inserts);
+    if ((calls.isEmpty() && inserted == null)
+        || own.size() != FreshCalls.in(effects.command).length) {
       return null;
     }
-    Effects known = without.apply(calls);
+    Effects known = without.apply(calls, inserted == null ? Set.of() : inserted.code);
     // A replay stops the clock of all code, so no other may read it.
-    return triggers.sites.isEmpty() || !known.doubts.contains(Doubt.VOLATILE)
-        ? new CallSites(write, own.sites, triggers.sites, known)
+    return inTriggers.isEmpty() || !known.doubts.contains(Doubt.VOLATILE)
+        ? new CallSites(calls.isEmpty() ? null : write, own, inTriggers, inserted, known)
         : null;
   }
 

@@ -11,7 +11,7 @@ import reprise.postgres.sql.parse.Expr;
 
 /** Which values an INSERT or a COPY gives each column, and which it leaves to their defaults. */
 public final class Insertion {
-  final Command.Insert insert;
+  public final Command.Insert insert;
   public final Table table;
 
   /** The columns that it names, or all of them in their order. None if that is not known. */

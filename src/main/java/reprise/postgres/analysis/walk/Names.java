@@ -129,7 +129,7 @@ public record Names(Analysis analysis) {
           .flatMap(it -> it.argv().stream())
           .forEach(analysis.terms::noteString);
     }
-    boolean isTableId = name.parts().equals(List.of("tg_relid"));
+    boolean isTableId = name.parts().equals(List.of("tg_relid")) && !analysis.knows(name, scope);
     return Term.fixed(
         name,
         name.toString(),

@@ -72,6 +72,7 @@ public final class Schema {
 
   public final Parser parser;
   private boolean changesOnlyPartitions;
+  private Catalog atStart;
 
   public Schema(Catalog catalog) {
     this(catalog, Set.of(), Map.of());
@@ -80,6 +81,7 @@ public final class Schema {
   private Schema(Schema shared, Map<String, List<Catalog.Routine>> sessionRoutines) {
     this.sessionRoutines = sessionRoutines;
     catalog = shared.catalog;
+    atStart = shared.atStart;
     learned = shared.learned;
     parser = shared.parser;
     volatileBuiltins = shared.volatileBuiltins;
@@ -102,6 +104,7 @@ public final class Schema {
     unlisted = Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
     parsed = new ConcurrentHashMap<>();
     this.catalog = catalog;
+    atStart = catalog;
     this.learned = learned;
     parser = catalog.parser();
     volatileBuiltins = Set.copyOf(catalog.volatileBuiltins());
@@ -151,6 +154,7 @@ public final class Schema {
     WindowCatalog window = DeepStack.call(() -> new WindowCatalog(start, end, others));
     var schema = new Schema(window.catalog(), window.learned, temporary.byName());
     busy.mark(schema);
+    schema.atStart = start;
     schema.changesOnlyPartitions = start.withoutPartitions().equals(end.withoutPartitions());
     return schema;
   }
@@ -162,6 +166,11 @@ public final class Schema {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** That of its capture's start, for which a replay is prepared. */
+  public Catalog atStart() {
+    return atStart;
   }
 
   public Effects effects(String text) {

@@ -13,6 +13,7 @@ import reprise.model.Hashes;
 import reprise.model.Outcome;
 import reprise.model.OutcomeBuilder;
 import reprise.postgres.analysis.catalog.ChangedCode;
+import reprise.postgres.analysis.generated.InsertedValues;
 import reprise.postgres.analysis.generated.StoredCalls;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.directions.Directions;
@@ -244,6 +245,11 @@ public record Untested(
           .map(
               "a check of a row's xmin got production's answer, though writes may use %s"
                   ::formatted);
+    }
+    if (InsertedValues.areUnchecked(directions.inputs.given)) {
+      return reach
+          .from(statement)
+          .map("a row got production's UUID or table ID, in a write that may use %s"::formatted);
     }
     return StoredCalls.stopsClock(directions.inputs.given)
         ? reach

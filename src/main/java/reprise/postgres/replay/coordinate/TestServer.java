@@ -56,6 +56,7 @@ import reprise.postgres.replay.execute.TableMakers;
 import reprise.postgres.replay.execute.WarmUp;
 import reprise.postgres.replay.prepare.ColumnDefaults;
 import reprise.postgres.replay.prepare.Disturbances;
+import reprise.postgres.replay.prepare.InsertTriggers;
 import reprise.postgres.replay.prepare.ReplacedValues;
 import reprise.postgres.replay.prepare.StandIns;
 import reprise.postgres.replay.profile.Profiler;
@@ -319,6 +320,7 @@ public final class TestServer implements TestDatabase {
     Remotes.cutInReplays(database, trusted);
     Optional<RowUse> rows = stored.whole.rowUse();
     rows.ifPresent(it -> RowFunctions.install(database, capture.folder(), it.allTables()));
+    rows.ifPresent(_ -> InsertTriggers.install(database, production));
     rows.filter(it -> it.strays() > 0 || start != null)
         .ifPresent(_ -> RowFunctions.waiveChecks(database, asRestored));
 

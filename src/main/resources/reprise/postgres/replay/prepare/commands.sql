@@ -14,6 +14,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     UNION SELECT reprise.slot(seqrelid, '') FROM pg_sequence
     UNION SELECT reprise.slot('-', unnest('{clock, object}'::text[]))
     UNION SELECT reprise.slot('-', 'calls' || page::text) FROM pages
+    UNION SELECT reprise.slot(tgrelid, E'\x1erows') FROM pg_trigger WHERE tgname ^@ 'reprise_inserted_'
     UNION SELECT 'reprise.now') AS heads (head),
     LATERAL (SELECT head UNION ALL SELECT head || '_' || depth::text
       FROM generate_series(1, substring(current_setting(head, true), E'\x1e[+]([0-9]+)\\Z')::int) AS depth) AS slots (slot)

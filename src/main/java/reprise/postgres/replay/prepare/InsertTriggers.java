@@ -1,0 +1,109 @@
+package reprise.postgres.replay.prepare;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.analysis.effects.InsertedColumns.Site;
+import reprise.postgres.analysis.effects.MadeValue;
+import reprise.postgres.analysis.generated.InsertedValues;
+import reprise.postgres.analysis.walk.DeepStack;
+import reprise.postgres.analysis.walk.InsertSiteFinder;
+import reprise.postgres.analysis.walk.Schema;
+import reprise.postgres.connection.Database;
+
+/**
+ * Gives a trigger to each table that has {@link InsertedValues}. It replaces a value only if that
+ * is what its function gives on the test server, so code that now stores anything else shows.
+ */
+public final class InsertTriggers {
+  private static final String BODY =
+      """
+      DECLARE
+        given jsonb := reprise.take(%d, %s);
+      BEGIN
+        IF given IS NULL THEN
+          RETURN NEW;
+        END IF;
+        %s
+        RETURN NEW;
+      END
+      """;
+
+  /** A column that has been dropped since is named by no key, and so is never looked up. */
+  private static final String REPLACEMENT =
+      "IF given ? %1$s THEN IF %2$s THEN %3$s := (given->>%1$s)::%4$s; END IF; END IF;\n";
+
+  private static final String DEFINITION =
+      """
+      CREATE OR REPLACE FUNCTION reprise.inserted_%1$d() RETURNS trigger LANGUAGE plpgsql
+      SET search_path = pg_catalog, pg_temp AS %3$s;
+      DROP TRIGGER IF EXISTS reprise_inserted_%1$d ON %2$s;
+      CREATE TRIGGER reprise_inserted_%1$d BEFORE INSERT ON %2$s FOR EACH ROW EXECUTE FUNCTION reprise.inserted_%1$d();
+      ALTER TABLE %2$s ENABLE ALWAYS TRIGGER reprise_inserted_%1$d
+      """;
+
+  private InsertTriggers() {}
+
+  /** {@code production} is the schema at the capture's start. */
+  public static void install(Database database, Schema production) {
+    var byTable = new TreeMap<String, Map<String, Site>>();
+    for (Catalog.Routine routine : production.catalog().routines()) {
+      for (Site site : DeepStack.call(() -> InsertSiteFinder.in(production, routine))) {
+        for (Catalog.Relation root : site.table().roots()) {
+          byTable
+              .computeIfAbsent(root.qualified(), _ -> new LinkedHashMap<>())
+              .put(site.key(), site);
+        }
+      }
+    }
+    byTable.forEach((table, sites) -> install(database, table, List.copyOf(sites.values())));
+  }
+
+  private static void install(Database database, String table, List<Site> sites) {
+    String oid =
+        database.text(
+            "SELECT (SELECT oid FROM pg_class WHERE oid = to_regclass(?) AND relkind IN ('r',"
+                + " 'p'))",
+            table);
+    if (oid.isEmpty()) {
+      return;
+    }
+    Map<String, String> types =
+        database.pairs(
+            "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = "
+                + oid);
+    var replacements = new StringBuilder();
+    for (Site site : sites) {
+      String type = types.get(site.column());
+      if (type != null) {
+        String cell = "NEW." + Database.quote(site.column());
+        replacements.append(
+            REPLACEMENT.formatted(
+                Database.literal(site.key()),
+                check(site.value(), cell, type),
+                cell,
+                site.value().kind() == MadeValue.Kind.TIME ? "timestamptz" : "text"));
+      }
+    }
+    long number = Long.parseLong(oid);
+    String body = BODY.formatted(number, Database.literal(InsertedValues.ROWS), replacements);
+    database.execute(DEFINITION.formatted(number, table, Database.literal(body)));
+  }
+
+  /** The clock of the database's code may stand still, for another trigger's sake. */
+  private static String check(MadeValue value, String cell, String type) {
+    String source = value.source();
+    return switch (value.kind()) {
+      case OPAQUE -> cell + " IS NOT NULL";
+      case STEADY -> "%s::text IS NOT DISTINCT FROM %s()::text".formatted(cell, source);
+      case TIME ->
+          (source.equals("clock_timestamp")
+                  ? "%1$s BETWEEN (statement_timestamp() + interval '1 us')::%3$s AND %2$s()::%3$s"
+                  : "%1$s = %2$s()::%3$s")
+              .concat(" OR %1$s = reprise.%2$s()::%3$s")
+              .formatted(cell, source, type);
+    };
+  }
+}
