@@ -8,6 +8,7 @@ import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.model.Sensitive;
 import reprise.pgwire.Fields;
+import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.Pipe;
 import reprise.postgres.replay.database.AsRestored;
@@ -34,8 +35,8 @@ public final class RowFunctions {
 
   private RowFunctions() {}
 
-  /** Those tables get functions of their own, which are faster. */
-  public static void install(Database database, String folder, List<String> tables) {
+  /** The tables that are written to get functions of their own, which are faster. */
+  public static void install(Database database, String folder, RowUse use) {
     database.execute("BEGIN READ WRITE; SET LOCAL check_function_bodies = off");
     for (String script : List.of("rows.sql", "mend.sql", "runners.sql", "per-table.sql")) {
       database.execute(
@@ -47,7 +48,9 @@ public final class RowFunctions {
             + " pg_current_xact_id()::xid) RETURNING true",
         folder);
     database.rows(
-        "SELECT reprise.prepare_tables(?::jsonb)", Json.MAPPER.writeValueAsString(tables));
+        "SELECT reprise.prepare_tables(?::jsonb)", Json.MAPPER.writeValueAsString(use.allTables()));
+    database.rows(
+        "SELECT reprise.watch_places(?::jsonb)", Json.MAPPER.writeValueAsString(use.mended()));
     var settings =
         new StringBuilder(
             "SET row_security = off SET jit = off SET plan_cache_mode = force_generic_plan SET"

@@ -319,7 +319,7 @@ public final class TestServer implements TestDatabase {
     StandIns.install(database, asRestored, columnDefaults, replaced, token);
     Remotes.cutInReplays(database, trusted);
     Optional<RowUse> rows = stored.whole.rowUse();
-    rows.ifPresent(it -> RowFunctions.install(database, capture.folder(), it.allTables()));
+    rows.ifPresent(it -> RowFunctions.install(database, capture.folder(), it));
     rows.ifPresent(_ -> InsertTriggers.install(database, production));
     rows.filter(it -> it.strays() > 0 || start != null)
         .ifPresent(_ -> RowFunctions.waiveChecks(database, asRestored));

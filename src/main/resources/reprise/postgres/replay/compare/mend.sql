@@ -77,40 +77,84 @@ BEGIN
     FROM unnest((reprise.differing(own, theirs))[:5]) AS name);
 END $$;
 
--- The condition that a row in some blocks was written since the savepoint. Its parameter is from reprise.new_rows.
-CREATE OR REPLACE FUNCTION reprise.is_new() RETURNS text LANGUAGE sql AS $$
-  SELECT $test$t.ctid >= ($2->>0)::tid AND t.ctid < ($2->>1)::tid AND CASE WHEN age(t.xmin) <= (SELECT ($2->2)::int)
+-- Notes where a statement that is being compared has put a row. A list begins with a space, and gives way to a star once it is slow to copy.
+CREATE OR REPLACE FUNCTION reprise.note_place(place tid) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  noted pg_catalog.text := pg_catalog.current_setting('reprise.places', true);
+BEGIN
+  IF pg_catalog.starts_with(noted, ' ') THEN
+    noted := pg_catalog.set_config('reprise.places', CASE WHEN pg_catalog.octet_length(noted) OPERATOR(pg_catalog.<) 32000
+      THEN pg_catalog.concat(noted, ' ', place) ELSE '*' END, true);
+  END IF;
+  RETURN false;
+END $$;
+GRANT EXECUTE ON FUNCTION reprise.note_place TO PUBLIC;
+
+-- Has those tables note the places of their new rows. Such a trigger has only its condition run, and queues no event.
+CREATE OR REPLACE FUNCTION reprise.watch_places(tables jsonb) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+DECLARE
+  relation regclass;
+BEGIN
+  FOR relation IN SELECT oid FROM pg_class
+    WHERE oid IN (SELECT to_regclass(jsonb_array_elements_text(tables))) AND relkind = 'r' AND pg_has_role(relowner, 'USAGE')
+  LOOP
+    EXECUTE format('DROP TRIGGER IF EXISTS reprise_placed ON %1$s; CREATE TRIGGER reprise_placed AFTER INSERT OR UPDATE ON %1$s'
+      ' FOR EACH ROW WHEN (reprise.note_place(NEW.ctid)) EXECUTE FUNCTION suppress_redundant_updates_trigger();'
+      ' ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER reprise_placed', relation);
+  END LOOP;
+END $$;
+
+-- The condition that a row was written since the savepoint, and lies at a listed place or else in some blocks.
+-- Its parameter is from reprise.new_rows_at.
+CREATE OR REPLACE FUNCTION reprise.new_row_test(listed boolean) RETURNS text LANGUAGE sql AS $$
+  SELECT CASE WHEN listed THEN $test$t.ctid = ANY (string_to_array($2->>0, ' '::text)::tid[])$test$
+      ELSE $test$t.ctid >= ($2->>0)::tid AND t.ctid < ($2->>1)::tid$test$ END
+    || $test$ AND CASE WHEN age(t.xmin) <= (SELECT ($2->2)::int)
     THEN pg_xact_status((($2->3)::bigint - age(t.xmin))::text::xid8) = 'in progress'::text END$test$
 $$;
 
--- The rows that this transaction has written since the savepoint. No index finds them, and new rows mostly
--- lie at a table's end, so it is read backwards until that many are found, or else its last 146 blocks.
+-- The rows that this transaction has written since the savepoint, from one place up to another. With no end, the first is a list.
+CREATE OR REPLACE FUNCTION reprise.new_rows_at(relation regclass, columns text[], savepoint xid, places text, until text)
+RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  bounds jsonb := jsonb_build_array(places, until, age(savepoint),
+    pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid));
+  query text;
+  found jsonb;
+BEGIN
+  IF columns <@ (reprise.prepared(relation)).columns THEN
+    found := (reprise.on_table(relation, CASE WHEN until IS NULL THEN 'listed' ELSE 'new' END, bounds, columns, NULL)).cells;
+  ELSE
+    PERFORM reprise.open_table(relation);
+    query := format('SELECT pg_catalog.jsonb_agg(jsonb_object($1, ARRAY[%s]::text[])) FROM ONLY %s AS t WHERE %s',
+      (SELECT string_agg(format('reprise.printed(t.%I)', name), ',') FROM unnest(columns) AS name), relation,
+      reprise.new_row_test(until IS NULL));
+    PERFORM reprise.path_for(relation);
+    EXECUTE query INTO found USING columns, bounds;
+    PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
+  END IF;
+  RETURN coalesce(found, '[]');
+END $$;
+
+-- All such rows, which no index finds. A table that has not noted their places is read backwards, since new rows
+-- mostly lie at its end, until that many are found, or else its last 146 blocks.
 CREATE OR REPLACE FUNCTION reprise.new_rows(relation regclass, columns text[], savepoint xid, wanted int,
   whole boolean) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
-  low bigint := pg_relation_size(relation) / current_setting('block_size')::int;
+  places text := current_setting('reprise.places');
+  low bigint := 0;
   span bigint := 2;
-  newest bigint := pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid);
-  bounds jsonb;
-  part jsonb;
   found jsonb := '[]';
-  query text;
 BEGIN
-  IF (columns <@ (reprise.prepared(relation)).columns) IS NOT TRUE THEN
-    PERFORM reprise.open_table(relation);
-    query := format('SELECT pg_catalog.jsonb_agg(jsonb_object($1, ARRAY[%s]::text[])) FROM ONLY %s AS t WHERE %s',
-      (SELECT string_agg(format('reprise.printed(t.%I)', name), ',') FROM unnest(columns) AS name), relation, reprise.is_new());
+  IF places ^@ ' ' AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = 'reprise_placed' AND tgenabled = 'A') THEN
+    found := reprise.new_rows_at(relation, columns, savepoint, ltrim(places), NULL);
+  ELSE
+    low := pg_relation_size(relation) / current_setting('block_size')::int;
   END IF;
   WHILE low > 0 AND jsonb_array_length(found) < wanted AND (whole OR span <= 128) LOOP
-    bounds := jsonb_build_array(format('(%s,0)', greatest(0, low - span)), format('(%s,0)', low), age(savepoint), newest);
-    IF query IS NULL THEN
-      part := (reprise.on_table(relation, 'new', bounds, columns, NULL)).cells;
-    ELSE
-      PERFORM reprise.path_for(relation);
-      EXECUTE query INTO part USING columns, bounds;
-      PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
-    END IF;
-    found := found || coalesce(part, '[]');
+    found := found
+      || reprise.new_rows_at(relation, columns, savepoint, format('(%s,0)', greatest(0, low - span)), format('(%s,0)', low));
     low := low - span;
     span := span * 8;
   END LOOP;
@@ -208,6 +252,7 @@ DECLARE
   found jsonb;
 BEGIN
   PERFORM reprise.require_key(key);
+  savepoint := set_config('reprise.places', ' ', true);
   savepoint := reprise.savepoint_id();
   BEGIN
     FOR n IN 0..jsonb_array_length(list) - 1 LOOP
@@ -317,6 +362,7 @@ BEGIN
     kind := CASE WHEN found.kind IS NULL THEN 'UNCOMPARED' ELSE 'OTHER_ROWS' END;
     found.words := coalesce(found.words, SQLERRM);
   END;
+  usual := set_config('reprise.places', '', true);
   words := encode(convert_to(found.words, 'UTF8'), 'hex');
 END $$;
 

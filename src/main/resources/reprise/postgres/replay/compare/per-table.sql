@@ -47,6 +47,8 @@ LANGUAGE sql AS $$
         UPDATE ONLY %1$s AS t SET %6$s WHERE t.ctid = $4;
       ELSIF $1 = 'delete'::text THEN
         DELETE FROM ONLY %1$s AS t WHERE t.ctid = $4;
+      ELSIF $1 = 'listed'::text THEN
+        SELECT pg_catalog.jsonb_agg(%2$s) INTO reprise_row.cells FROM ONLY %1$s AS t WHERE %8$s;
       ELSE
         SELECT pg_catalog.jsonb_agg(%2$s) INTO reprise_row.cells FROM ONLY %1$s AS t WHERE %7$s;
       END IF;
@@ -60,7 +62,7 @@ LANGUAGE sql AS $$
     string_agg(quote_ident(name), ',') FILTER (WHERE NOT is_computed),
     string_agg(input, ',') FILTER (WHERE NOT is_computed),
     string_agg(format('%I = CASE WHEN %1$L::text = ANY ($3) THEN %s ELSE t.%1$I END', name, input), ',') FILTER (WHERE is_settable),
-    reprise.is_new()),
+    reprise.new_row_test(false), reprise.new_row_test(true)),
     ROW(array_agg(name), ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND attgenerated <> ''),
       array_agg(name) FILTER (WHERE NOT is_computed),
       array_agg(name) FILTER (WHERE is_settable), array_agg(name) FILTER (WHERE is_key),
