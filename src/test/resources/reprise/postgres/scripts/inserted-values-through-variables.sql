@@ -1,5 +1,5 @@
 -- Audit rows that are put together in variables, under a handler, beside a stamping trigger, and in partitions.
-\with row-changes
+\with row-changes same-version
 \schema
 CREATE SCHEMA audit;
 CREATE TABLE audit.action (id bigserial PRIMARY KEY, relid oid NOT NULL, name text, stm timestamptz, clk timestamp(3), txid bigint, app text, query text, data jsonb);
