@@ -20,9 +20,9 @@ CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.at := clo
 CREATE TRIGGER stamp BEFORE UPDATE ON parcel FOR EACH ROW EXECUTE FUNCTION stamp();
 CREATE TABLE event (id uuid, van int, at timestamptz, pid text, PRIMARY KEY (van, at)) PARTITION BY LIST (van);
 CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1); CREATE TABLE event_other PARTITION OF event DEFAULT;
-CREATE TABLE outbox (id uuid PRIMARY KEY, at timestamptz); CREATE TABLE sent (at timestamptz, n int);
+CREATE TABLE outbox (id uuid PRIMARY KEY, at timestamptz, origin text); CREATE TABLE sent (at timestamptz, n int);
 CREATE FUNCTION depart(which int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE code uuid := gen_random_uuid(); BEGIN
-  INSERT INTO event VALUES (code, which, now(), pg_backend_pid()::text); INSERT INTO outbox SELECT code, clock_timestamp(); END $$;
+  INSERT INTO event VALUES (code, which, now(), pg_backend_pid()::text); INSERT INTO outbox SELECT code, clock_timestamp(), left(coalesce(inet_client_port()::text, 'local'), 9); END $$;
 CREATE PROCEDURE send() LANGUAGE plpgsql AS $$ BEGIN FOR n IN 1..40 LOOP
   BEGIN INSERT INTO sent VALUES (clock_timestamp(), n); PERFORM 1 / (n % 3); EXCEPTION WHEN division_by_zero THEN END;
   END LOOP; END $$;
@@ -40,7 +40,7 @@ SELECT * FROM sent ORDER BY n
 \again
 \test
 CREATE OR REPLACE FUNCTION depart(which int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE code uuid := md5(which::text); BEGIN
-  INSERT INTO event VALUES (code, which, now(), pg_backend_pid()::text); INSERT INTO outbox SELECT code, clock_timestamp(); END $$
+  INSERT INTO event VALUES (code, which, now(), pg_backend_pid()::text); INSERT INTO outbox SELECT code, clock_timestamp(), left(coalesce(inet_client_port()::text, 'local'), 9); END $$
 \expect inconclusive
 \says
-a row got production's UUID or table ID
+a row got a value of production's unchecked

@@ -7,7 +7,7 @@ CREATE OR REPLACE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN I
   VALUES (statement_timestamp(), clock_timestamp(), txid_current(), inet_client_addr(), inet_client_port(), current_query(), to_jsonb(NEW)); RETURN NULL; END $$;
 CREATE TRIGGER note AFTER INSERT OR UPDATE OR DELETE ON parcel FOR EACH ROW EXECUTE FUNCTION note();
 CREATE FUNCTION weigh(which int) RETURNS int LANGUAGE sql AS 'UPDATE parcel SET kg = kg + 1 WHERE id = which; UPDATE parcel SET kg = kg + 1 WHERE id = which RETURNING kg';
-\clients 2 1
+\clients 1 1
 BEGIN
 INSERT INTO parcel VALUES (:client + 10, 1), (:client + 20, 2), (:client + 30, 3)
 UPDATE parcel SET kg = 2, at = now() WHERE id = :client + 10
@@ -16,6 +16,7 @@ COMMIT
 UPDATE parcel SET kg = 2 WHERE id = 0
 SELECT weigh(:client + 20)
 DELETE FROM parcel WHERE id = :client + 30
+UPDATE parcel SET kg = 0 WHERE id IN (:client + 10, :client + 20) AND id + 0 > 0
 SELECT * FROM log ORDER BY id
 \expect consistent
 \counts undecidable=0

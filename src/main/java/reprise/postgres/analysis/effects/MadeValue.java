@@ -14,7 +14,13 @@ public record MadeValue(Expr origin, String source, Kind kind) {
     TIME,
     /** The function gives the same again until the statement ends. */
     STEADY,
-    /** Nothing shows where it came from. */
-    OPAQUE
+    /** It is not null, and nothing else shows where it came from. */
+    OPAQUE,
+    /** It is a part or another form of a steady value, and may be anything. */
+    DERIVED
+  }
+
+  public boolean isUnchecked() {
+    return kind == Kind.OPAQUE || kind == Kind.DERIVED;
   }
 }

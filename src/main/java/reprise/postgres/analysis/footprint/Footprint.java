@@ -21,6 +21,7 @@ import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.ResultParts;
 import reprise.postgres.analysis.generated.ExecutionValues;
+import reprise.postgres.analysis.generated.InsertedValues;
 import reprise.postgres.analysis.generated.LargeObjects;
 import reprise.postgres.analysis.generated.StoredCalls;
 import reprise.postgres.analysis.generated.WritingTransaction;
@@ -215,13 +216,19 @@ public final class Footprint {
   public static Footprint of(
       Schema schema, Effects effects, Exchange call, WritingTransaction writer) {
     CallSites sites = effects.callSites;
-    List<ExecutionValues.Given> given =
-        sites == null ? null : StoredCalls.given(sites, call, writer);
-    if (sites == null || given == null) {
+    List<ExecutionValues.Given> inserted =
+        sites == null ? null : InsertedValues.given(sites.inserted(), call, writer);
+    if (sites == null || inserted == null) {
       return new Footprint(schema, effects, call, writer);
     }
-    var footprint = new Footprint(schema, sites.known(), call, writer);
-    footprint.values.given.addAll(given);
+    List<ExecutionValues.Given> own =
+        InsertedValues.fitTheirRows(inserted, sites.known(), call)
+            ? StoredCalls.given(sites, call, writer)
+            : null;
+    var footprint = new Footprint(schema, own == null ? effects : sites.known(), call, writer);
+    footprint.values.given.addAll(own == null ? List.of() : own);
+    // Where the doubt stays, these mostly leave a mend nothing to replace.
+    footprint.values.given.addAll(inserted);
     return footprint;
   }
 

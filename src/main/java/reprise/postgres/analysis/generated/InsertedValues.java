@@ -1,7 +1,6 @@
 package reprise.postgres.analysis.generated;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import reprise.postgres.analysis.effects.CallSites;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.InsertedColumns;
 import reprise.postgres.analysis.effects.InsertedColumns.Site;
-import reprise.postgres.analysis.effects.MadeValue;
 import reprise.postgres.analysis.generated.ExecutionValues.Given;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowIndex;
@@ -35,9 +33,18 @@ public final class InsertedValues {
     return given.contains(UNCHECKED);
   }
 
-  /** Null if they are not known. {@code effects} are the statement's where they are. */
-  static @Nullable List<Given> given(
-      InsertedColumns columns, Effects effects, Exchange call, WritingTransaction writer) {
+  /** Whether a replay will ask for them as they are listed, or their order does not matter. */
+  public static boolean fitTheirRows(List<Given> given, Effects effects, Exchange call) {
+    return ExecutionValues.keepsOrder(effects, call)
+        || given.stream().allMatch(it -> it.values().stream().distinct().count() <= 1);
+  }
+
+  /** In the order of their rows, or null if they are not known. */
+  public static @Nullable List<Given> given(
+      @Nullable InsertedColumns columns, Exchange call, WritingTransaction writer) {
+    if (columns == null) {
+      return List.of();
+    }
     RowIndex index = writer.survivors.rowChanges;
     List<RowChange> changes = writer.lasting(call);
     if (index == null
@@ -66,18 +73,13 @@ public final class InsertedValues {
           }
         }
         cells.put(it.getKey(), cell);
-        unchecked |= it.getValue().value().kind() == MadeValue.Kind.OPAQUE;
+        unchecked |= it.getValue().value().isUnchecked();
       }
       rows.computeIfAbsent(target.root(), _ -> new ArrayList<>(1))
           .add(Json.MAPPER.writeValueAsString(cells));
     }
     var given = new ArrayList<Given>(2);
-    for (Map.Entry<String, List<String>> it : rows.entrySet()) {
-      if (!ExecutionValues.keepsOrder(effects, call) && new HashSet<>(it.getValue()).size() > 1) {
-        return null;
-      }
-      given.add(new Given(it.getKey(), ROWS, it.getValue()));
-    }
+    rows.forEach((root, values) -> given.add(new Given(root, ROWS, values)));
     if (unchecked) {
       given.add(UNCHECKED);
     }

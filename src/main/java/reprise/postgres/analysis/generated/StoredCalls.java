@@ -13,11 +13,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.effects.CallSites;
 import reprise.postgres.analysis.effects.CallSites.Site;
-import reprise.postgres.analysis.effects.InsertedColumns;
 import reprise.postgres.analysis.effects.OwnWrite;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.raw.Exchange;
@@ -85,17 +83,9 @@ public final class StoredCalls {
   public static @Nullable List<ExecutionValues.Given> given(
       CallSites sites, Exchange call, WritingTransaction writer) {
     OwnWrite write = sites.write();
-    InsertedColumns inserted = sites.inserted();
-    List<ExecutionValues.Given> own = write == null ? List.of() : given(sites, write, call, writer);
-    List<ExecutionValues.Given> byCode =
-        inserted == null ? List.of() : InsertedValues.given(inserted, sites.known(), call, writer);
-    return own == null || byCode == null
-        ? null
-        : Stream.concat(own.stream(), byCode.stream()).toList();
-  }
-
-  private static @Nullable List<ExecutionValues.Given> given(
-      CallSites sites, OwnWrite write, Exchange call, WritingTransaction writer) {
+    if (write == null) {
+      return List.of();
+    }
     List<RowChange> changes = write.changes(call, writer.changes(call)).orElse(null);
     if (changes == null) {
       return null;

@@ -26,6 +26,7 @@ final class MadeValueFinder {
       Tokens.words(
           "txid_current pg_current_xact_id pg_backend_pid inet_client_addr inet_client_port"
               + " inet_server_addr inet_server_port current_query current_database");
+  private static final Set<String> RESHAPE = Tokens.words("coalesce host left substr substring");
   private static final Expr TABLE_ID = new Expr.Name(List.of("tg_relid"), false);
 
   private MadeValueFinder() {}
@@ -38,10 +39,19 @@ final class MadeValueFinder {
     if (value.equals(TABLE_ID)) {
       return new MadeValue(value, "tg_relid", Kind.OPAQUE);
     }
-    if (!(value instanceof Expr.Call call) || !call.arguments().isEmpty()) {
+    if (!(value instanceof Expr.Call call)) {
       return null;
     }
     String name = call.name();
+    if (!call.arguments().isEmpty()) {
+      MadeValue inner = RESHAPE.contains(name) ? of(schema, call.arguments().getFirst()) : null;
+      return inner != null
+              && (inner.kind() == Kind.STEADY || inner.kind() == Kind.DERIVED)
+              && schema.routines(name).isEmpty()
+              && call.arguments().stream().skip(1).allMatch(Expr.Constant.class::isInstance)
+          ? new MadeValue(inner.origin(), name + " of " + inner.source(), Kind.DERIVED)
+          : null;
+    }
     if (FreshCalls.UUIDS.contains(name)) {
       boolean compiled = schema.routines(name).stream().allMatch(it -> it.language().equals("c"));
       return compiled ? new MadeValue(call, name, Kind.OPAQUE) : null;

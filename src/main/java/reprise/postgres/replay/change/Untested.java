@@ -249,7 +249,8 @@ public record Untested(
     if (InsertedValues.areUnchecked(directions.inputs.given)) {
       return reach
           .from(statement)
-          .map("a row got production's UUID or table ID, in a write that may use %s"::formatted);
+          .map(
+              "a row got a value of production's unchecked, in a write that may use %s"::formatted);
     }
     return StoredCalls.stopsClock(directions.inputs.given)
         ? reach

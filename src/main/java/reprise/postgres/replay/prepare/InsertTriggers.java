@@ -97,6 +97,7 @@ public final class InsertTriggers {
     String source = value.source();
     return switch (value.kind()) {
       case OPAQUE -> cell + " IS NOT NULL";
+      case DERIVED -> "true";
       case STEADY -> "%s::text IS NOT DISTINCT FROM %s()::text".formatted(cell, source);
       case TIME ->
           (source.equals("clock_timestamp")
