@@ -337,7 +337,7 @@ class RowChangesIT {
         """
         CREATE TABLE audit (at timestamptz);
         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN INSERT INTO audit VALUES (clock_timestamp()); RETURN NULL; END';
+          AS 'BEGIN INSERT INTO audit VALUES (coalesce(clock_timestamp())); RETURN NULL; END';
         CREATE TRIGGER noted AFTER UPDATE OF cents ON rate FOR EACH ROW EXECUTE FUNCTION note();
         CREATE TABLE quote (id int PRIMARY KEY, cents int, at timestamptz);
         CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1'
