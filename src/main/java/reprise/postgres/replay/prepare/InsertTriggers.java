@@ -18,32 +18,6 @@ import reprise.postgres.connection.Database;
  * is what its function gives on the test server, so code that now stores anything else shows.
  */
 public final class InsertTriggers {
-  private static final String BODY =
-      """
-      DECLARE
-        given jsonb := reprise.take(%d, %s);
-      BEGIN
-        IF given IS NULL THEN
-          RETURN NEW;
-        END IF;
-        %s
-        RETURN NEW;
-      END
-      """;
-
-  /** A column that has been dropped since is named by no key, and so is never looked up. */
-  private static final String REPLACEMENT =
-      "IF given ? %1$s THEN IF %2$s THEN %3$s := (given->>%1$s)::%4$s; END IF; END IF;\n";
-
-  private static final String DEFINITION =
-      """
-      CREATE OR REPLACE FUNCTION reprise.inserted_%1$d() RETURNS trigger LANGUAGE plpgsql
-      SET search_path = pg_catalog, pg_temp AS %3$s;
-      DROP TRIGGER IF EXISTS reprise_inserted_%1$d ON %2$s;
-      CREATE TRIGGER reprise_inserted_%1$d BEFORE INSERT ON %2$s FOR EACH ROW EXECUTE FUNCTION reprise.inserted_%1$d();
-      ALTER TABLE %2$s ENABLE ALWAYS TRIGGER reprise_inserted_%1$d
-      """;
-
   private InsertTriggers() {}
 
   /** {@code production} is the schema at the capture's start. */
@@ -79,17 +53,39 @@ public final class InsertTriggers {
       String type = types.get(site.column());
       if (type != null) {
         String cell = "NEW." + Database.quote(site.column());
+        // Once the column is dropped no key names it, so it is not looked up.
         replacements.append(
-            REPLACEMENT.formatted(
-                Database.literal(site.key()),
-                check(site.value(), cell, type),
-                cell,
-                site.value().kind() == MadeValue.Kind.TIME ? "timestamptz" : "text"));
+            "IF given ? %1$s THEN IF %2$s THEN %3$s := (given->>%1$s)::%4$s; END IF; END IF;\n"
+                .formatted(
+                    Database.literal(site.key()),
+                    check(site.value(), cell, type),
+                    cell,
+                    site.value().kind() == MadeValue.Kind.TIME ? "timestamptz" : "text"));
       }
     }
     long number = Long.parseLong(oid);
-    String body = BODY.formatted(number, Database.literal(InsertedValues.ROWS), replacements);
-    database.execute(DEFINITION.formatted(number, table, Database.literal(body)));
+    String body =
+        """
+        DECLARE
+          given jsonb := reprise.take(%d, %s);
+        BEGIN
+          IF given IS NULL THEN
+            RETURN NEW;
+          END IF;
+          %s
+          RETURN NEW;
+        END
+        """
+            .formatted(number, Database.literal(InsertedValues.ROWS), replacements);
+    database.execute(
+        """
+        CREATE OR REPLACE FUNCTION reprise.inserted_%1$d() RETURNS trigger LANGUAGE plpgsql
+        SET search_path = pg_catalog, pg_temp AS %3$s;
+        DROP TRIGGER IF EXISTS reprise_inserted_%1$d ON %2$s;
+        CREATE TRIGGER reprise_inserted_%1$d BEFORE INSERT ON %2$s FOR EACH ROW EXECUTE FUNCTION reprise.inserted_%1$d();
+        ALTER TABLE %2$s ENABLE ALWAYS TRIGGER reprise_inserted_%1$d
+        """
+            .formatted(number, table, Database.literal(body)));
   }
 
   /** The clock of the database's code may stand still, for another trigger's sake. */
