@@ -18,6 +18,7 @@
     Behind schedule: p99 ${Words.duration(speed.behindSchedule().p99Micros())}, at most ${Words.duration(speed.behindSchedule().maxMicros())}.
   @endif
 </p>
+@template.time(speed.time())
 @template.charts(HtmlPage.withProduction(speed))
 !{boolean timed = speed.statements().stream().anyMatch(shape -> shape.production().timed());}
 !{boolean compared = timed && speed.timedAlike();}

@@ -21,13 +21,27 @@ import reprise.run.Timings;
  *     and engine share their loops, so that a wait for one may be a wait for the other.
  */
 record EndedRun(
-    RunInfo info, RunResult result, Timings timings, long criticalPath, Profile profile) {
+    RunInfo info,
+    RunResult result,
+    Timings timings,
+    long criticalPath,
+    List<PathDescription.Hop> hops,
+    List<SliceTimes.Times> slices,
+    Profile profile) {
   EndedRun(RunInfo info, RunResult result, Timings timings, long criticalPath) {
-    this(info, result, timings, criticalPath, Profile.NONE);
+    this(info, result, timings, criticalPath, List.of(), List.of(), Profile.NONE);
   }
 
   EndedRun with(Profile its) {
-    return new EndedRun(info, result, timings, criticalPath, its);
+    return new EndedRun(info, result, timings, criticalPath, hops, slices, its);
+  }
+
+  EndedRun with(PathDescription path) {
+    return new EndedRun(info, result, timings, criticalPath, path.hops(), slices, profile);
+  }
+
+  EndedRun with(List<SliceTimes.Times> finished) {
+    return new EndedRun(info, result, timings, criticalPath, hops, finished, profile);
   }
 
   Report report(
@@ -37,6 +51,7 @@ record EndedRun(
       PathDescription path,
       Decoder decoder) {
     Counts counts = result.counts();
+    TimeSpent time = with(path).time();
     return new Report(
         Report.VERSION,
         info.run(),
@@ -80,7 +95,7 @@ record EndedRun(
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),
         closing.missing(),
-        Speed.of(timings, limit(), !decoder.onStore(), decoder::label),
+        Speed.of(timings, limit(time), time, !decoder.onStore(), decoder::label),
         PathMakeup.of(path));
   }
 
@@ -159,16 +174,17 @@ record EndedRun(
   }
 
   Speed.Limit limit() {
-    if (info.seats() > 1) {
-      return Speed.Limit.SHARED;
-    }
-    // Each request of the path at the run's mean latency. Slices share the path among them.
-    double pathMicros =
-        (double) timings.databaseMicros()
-            * criticalPath
-            / Math.max(1, info.plan().requests())
-            / Math.max(1, info.slices());
-    return Speed.limit(timings, pathMicros / 1e6 / result.seconds());
+    return limit(time());
+  }
+
+  private Speed.Limit limit(TimeSpent time) {
+    return info.seats() > 1 ? Speed.Limit.SHARED : Speed.limit(timings, time);
+  }
+
+  private TimeSpent time() {
+    long requests = result.counts().requests();
+    double pathSteps = (double) criticalPath * requests / Math.max(1, result.captured());
+    return TimeSpent.of(timings, result.seconds(), requests, pathSteps, hops, slices);
   }
 
   private String pace() {

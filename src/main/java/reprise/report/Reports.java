@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ import reprise.run.Environment;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.SliceLedger;
 import reprise.run.StatementName;
 import reprise.run.Undecidable;
 import reprise.runtime.Cluster;
@@ -297,6 +299,7 @@ public final class Reports {
 
   public CompletableFuture<Headroom.Trial> trial(String run, double productionSeconds) {
     return ended(run)
+        .thenCompose(this::withPath)
         .thenApply(
             it -> {
               if (!it.result().finished()) {
@@ -322,7 +325,11 @@ public final class Reports {
     return Futures.all(
         names.stream()
             .distinct()
-            .map(run -> ended(run).thenCompose(it -> runs.profile(run).thenApply(it::with)))
+            .map(
+                run ->
+                    ended(run)
+                        .thenCompose(this::withPath)
+                        .thenCompose(it -> runs.profile(run).thenApply(it::with)))
             .toList());
   }
 
@@ -340,7 +347,31 @@ public final class Reports {
     CompletableFuture<Long> path =
         onPostgres ? plans.criticalPath(info.plan()) : completedFuture(0L);
     return runs.timings(info.run())
-        .thenCombine(path, (timings, steps) -> new EndedRun(info, result, timings, steps));
+        .thenCombine(path, (timings, steps) -> new EndedRun(info, result, timings, steps))
+        .thenCombine(sliceTimes(info), EndedRun::with);
+  }
+
+  private CompletableFuture<List<SliceTimes.Times>> sliceTimes(RunInfo info) {
+    return info.slices() == 0
+        ? completedFuture(List.of())
+        : runs.slices(info.run())
+            .thenCompose(
+                ledger -> Futures.all(ledger.finished().stream().map(this::times).toList()))
+            .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
+  }
+
+  private CompletableFuture<Optional<SliceTimes.Times>> times(SliceLedger.Finished slice) {
+    return runs.result(slice.run())
+        .thenApply(found -> found.map(it -> SliceTimes.Times.of(slice, it)));
+  }
+
+  /** A run whose capture is gone goes without its path's statements. */
+  private CompletableFuture<EndedRun> withPath(EndedRun run) {
+    return run.criticalPath() == 0
+        ? completedFuture(run)
+        : capture(run.info())
+            .thenCompose(capture -> plans.describePath(run.info().plan(), capture))
+            .handle((path, gone) -> gone == null ? run.with(path) : run);
   }
 
   private static Failure unfinished(RunInfo info) {

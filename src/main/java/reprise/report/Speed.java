@@ -16,6 +16,7 @@ import reprise.run.Timings;
  * @param timedAlike false on the store, where only production's latencies include a gateway's hops
  * @param timeline at most {@link #MAX_POINTS} points, evenly spaced
  * @param limit what kept the run from going faster
+ * @param time where the run's time went
  */
 public record Speed(
     List<Shape> statements,
@@ -26,7 +27,8 @@ public record Speed(
     long replayerMicros,
     Latency readyToSent,
     Latency behindSchedule,
-    Limit limit) {
+    Limit limit,
+    TimeSpent time) {
   static final int MAX_POINTS = 600;
 
   /** A paced run kept its pace if 99% of its requests were less late than this. */
@@ -110,7 +112,11 @@ public record Speed(
   }
 
   static Speed of(
-      Timings timings, Limit limit, boolean timedAlike, UnaryOperator<String> shapeText) {
+      Timings timings,
+      Limit limit,
+      TimeSpent time,
+      boolean timedAlike,
+      UnaryOperator<String> shapeText) {
     return new Speed(
         timings.shapes().stream()
             .map(shape -> shape(shapeText.apply(shape.statement()), shape, timedAlike))
@@ -126,13 +132,11 @@ public record Speed(
         timings.replayerMicros(),
         Latency.of(timings.readyToSent()),
         Latency.of(timings.behindSchedule()),
-        limit);
+        limit,
+        time);
   }
 
-  /**
-   * @param pathShare how much of the run the critical path took, or 0 if that is unknown
-   */
-  static Limit limit(Timings timings, double pathShare) {
+  static Limit limit(Timings timings, TimeSpent time) {
     Histogram behind = timings.behindSchedule();
     if (behind.getTotalCount() > 0 && behind.getValueAtPercentile(99) < ON_TIME_MICROS) {
       return Limit.PACE;
@@ -141,7 +145,7 @@ public record Speed(
     if (timings.replayerMicros() > database) {
       return Limit.REPLAYER;
     }
-    if (pathShare == 0) {
+    if (time.chainSeconds() == 0) {
       return Limit.DATABASE;
     }
     // Replies wait about as long for a busy loop as ready requests do, and pass for database time.
@@ -151,16 +155,11 @@ public record Speed(
     }
     // Sessions that seldom wait for each other form chains too, of the database's own time.
     boolean waited = timings.graphMicros() - ready > database;
-    boolean queued = database > QUEUED_SLOWDOWN * unqueuedMicros(timings);
-    return waited && !queued && pathShare >= MOST_OF_THE_RUN ? Limit.GRAPH : Limit.DATABASE;
-  }
-
-  /** The time in the database, if each statement had always been as fast as at its best. */
-  private static long unqueuedMicros(Timings timings) {
-    return timings.shapes().stream()
-        .map(Timings.Shape::replay)
-        .mapToLong(micros -> micros.getTotalCount() * micros.getValueAtPercentile(1))
-        .sum();
+    boolean queued =
+        time.inDatabase() * time.replayingSeconds() > QUEUED_SLOWDOWN * time.workSeconds();
+    return waited && !queued && time.chainSeconds() >= MOST_OF_THE_RUN * time.replayingSeconds()
+        ? Limit.GRAPH
+        : Limit.DATABASE;
   }
 
   private static Shape shape(String statement, Timings.Shape shape, boolean timedAlike) {

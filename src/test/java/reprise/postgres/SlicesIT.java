@@ -92,6 +92,12 @@ class SlicesIT {
     assertThat(sliced.get("slices").asInt()).isEqualTo(7);
     assertThat(replay.err()).doesNotContain("failed").contains(":" + second.port() + "/reprise_2_");
     assertThat(counts(sliced)).isEqualTo(counts(whole));
+    JsonNode times =
+        rig.cluster.json("report", sliced.get("run").asString()).at("/speed/time/slices");
+    assertThat(times.get("slices").valueStream().mapToLong(it -> it.get("requests").asLong()).sum())
+        .isEqualTo(sliced.get("requests").asLong());
+    assertThat(times.at("/ended/last").asDouble())
+        .isBetween(times.at("/loaded/last").asDouble(), sliced.get("seconds").asDouble());
     LocalCluster.awaitUntil("no slice has left a connection", SlicesIT::isTestServerIdle);
   }
 
