@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Samples where this machine's time goes, and appends a line of JSON for each interval to FILE. It ends once FILE is gone.
+"""Samples where this machine's time goes, and appends a line of JSON for each interval to FILE.
 
 A line has seconds of processor time by state and by program, each JVM's busiest thread, resident memory, the disk's and the network's
 use, and what the sessions of each server on the given ports were doing.
@@ -92,7 +92,7 @@ def main(file, *ports):
     file, sampler = pathlib.Path(file), Sampler()
     sampler.sample()
     with open(file, "a", buffering=1) as out:
-        while file.exists():
+        while True:
             time.sleep(max(0, sampler.time + INTERVAL - time.time()))
             line = {**sampler.sample(), "free_gib": round(shutil.disk_usage(file).free / 2**30, 1), "waits": waits(ports)}
             print(json.dumps(line, separators=(",", ":")), file=out)
