@@ -71,7 +71,7 @@ class Pool:
         self.environment, self.commands, self.log = environment, commands, log
         self.lock = threading.Lock()
         self.idle = []
-        self.most_idle = 3 + len(os.sched_getaffinity(0)) // 3
+        self.most_idle = 3 + len(os.sched_getaffinity(0)) // 2
         self.cpu_seconds = []
 
     def case_environment(self, claim):

@@ -4,7 +4,7 @@ import threading
 import time
 from collections import deque
 
-from . import machine
+from . import machine, pool
 from .suite import Kind
 
 # While more of the shared cores' time is idle, the tests use less than they declare, and more may start.
@@ -57,8 +57,11 @@ class Cores:
 
 
 def in_order(tests, seconds):
-    """Longest first. Tests with cores of their own lead, since cores would later have to be drained for them. The linters follow."""
-    return sorted(tests, key=lambda test: (not test.exclusive, test.kind is not Kind.LINT, -seconds(test)))
+    """Longest first. Tests with cores of their own lead, since cores would later have to be drained for them. The linters follow.
+
+    Cases that lease come last and together, so that the pool neither grows nor shrinks between them.
+    """
+    return sorted(tests, key=lambda test: (not test.exclusive, test.kind is not Kind.LINT, pool.can_lease(test), -seconds(test)))
 
 
 def run(tests, cores, execute):

@@ -1,10 +1,11 @@
 """Tests of the runner itself: that a failure cannot pass, and that every test gets its turn."""
 import os
 import subprocess
+import tempfile
 import unittest
 from pathlib import Path
 
-from . import changes, execution, machine, scheduler, suite
+from . import changes, execution, machine, pool, scheduler, suite, warm
 from .supervise import TIMED_OUT
 
 
@@ -69,6 +70,27 @@ class Scheduling(unittest.TestCase):
         with machine.Supervised(command, os.sched_getaffinity(0), 1, stdout=subprocess.PIPE) as process:
             self.assertEqual(process.communicate(timeout=120)[0], "")
         self.assertEqual(process.returncode, TIMED_OUT)
+
+
+class Sharing(unittest.TestCase):
+    def case(self, code):
+        path = Path(self.enterContext(tempfile.TemporaryDirectory()), "case.sh")
+        path.write_text(f"# A case.\nservers; cluster\n{code}\n")
+        return example(path)
+
+    def test_a_command_in_the_background_keeps_its_case_cold(self):
+        for code in ["r replay c &", "trigger start & wait", "{\n  stop\n} &", 'q "$GW" -c x; r status &', "# Commands: cold"]:
+            self.assertFalse(warm.may_serve(self.case(code)), code)
+        self.assertTrue(warm.may_serve(self.case('q "$GW" -c x >/dev/null 2>&1 & start && stop')))
+
+    def test_a_case_that_may_mark_the_nodes_has_its_own(self):
+        for code in ["r status", 'cluster "$POOLER"', 'start_server "$OLD" production', '"$REPRISE" replay c &\nkill $!', "# Cluster: cold"]:
+            self.assertFalse(pool.can_lease(self.case(code)), code)
+        self.assertTrue(pool.can_lease(self.case('start_server "$NEW" test')))
+
+    def test_an_admin_has_a_cluster_of_its_kind(self):
+        case = self.case("SERVER=${SERVER/postgres@/admin@}")
+        self.assertEqual((pool.can_lease(case), pool.variants_of(case)), (True, ["ADMIN_ON_TEST"]))
 
 
 class Choosing(unittest.TestCase):

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.lang.foreign.FunctionDescriptor;
@@ -31,6 +32,7 @@ public final class CommandServer {
   private CommandServer() {}
 
   public static void main(String[] launchersJar) throws Throwable {
+    haltOnErrors();
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     System.setIn(InputStream.nullInputStream());
     Main.prepareProcess();
@@ -47,6 +49,7 @@ public final class CommandServer {
         call(CLOSE, copy);
       }
       int exitCode = Main.run(request.arguments.toArray(String[]::new));
+      haltOnErrors();
       Output.OUT.flush();
       System.err.flush();
       for (int output = 1; output <= 2; output++) {
@@ -56,6 +59,16 @@ public final class CommandServer {
       statics.empty();
     }
     Interrupts.exit(0);
+  }
+
+  /** The JVM would exit with 1, which a case could take for a verdict. */
+  private static void haltOnErrors() {
+    Thread.currentThread()
+        .setUncaughtExceptionHandler(
+            (_, error) -> {
+              error.printStackTrace();
+              Runtime.getRuntime().halt(125);
+            });
   }
 
   /** The copy shares its position with the original, as one that a child inherits does. */
@@ -90,9 +103,7 @@ public final class CommandServer {
   private static long call(MethodHandle function, long... arguments) throws Throwable {
     int result = (int) (long) function.invokeExact(arguments);
     if (result < 0) {
-      // An exception would exit with 1, which a case could take for a verdict.
-      System.err.println("CommandServer: a system call failed");
-      Runtime.getRuntime().halt(125);
+      throw new IOException("a system call failed");
     }
     return result;
   }

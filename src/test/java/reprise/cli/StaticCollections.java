@@ -45,6 +45,7 @@ final class StaticCollections {
         field.setAccessible(true);
         Collection<?> contents =
             switch (field.get(null)) {
+              case null -> List.of();
               case Map<?, ?> map -> map.keySet();
               case Cache<?, ?> cache -> cache.asMap().keySet();
               case Object other -> (Collection<?>) other;
