@@ -21,8 +21,8 @@ from . import build, machine, suite
 
 # These start no nodes, which would take their JVM's class path and stay.
 COMMANDS = set("adopt capture check clean compare down drain explain mismatches plan replay report restore roles runs status".split())
-# Standard input, the caller's own descriptors, what the launcher takes for a password, and a draft that the JVM's exit deletes.
-FOR_THE_LAUNCHER = re.compile(r"^-$|^pack$|/dev/|/proc/|://.*:.*@|password=", re.S)
+# Standard input, the caller's own descriptors, and what the launcher takes for a password.
+FOR_THE_LAUNCHER = re.compile(r"^-$|/dev/|/proc/|://.*:.*@|password=", re.S)
 # What the launcher, the C library or a JVM reads as it starts.
 READ_AT_THE_START = re.compile(r"LD_|MALLOC_|FAKETIME|_?JAVA_|JDK_|CLASSPATH$|LC_|LANG|TZ$|HOME$|TMPDIR$|REPRISE_(JAVA_OPTIONS|LOG)$")
 JOB = re.compile(r"^.*? &(?= |$)", re.M)
