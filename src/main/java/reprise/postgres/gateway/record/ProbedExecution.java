@@ -13,11 +13,13 @@ import reprise.postgres.connection.Pipe;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.probe.SnapshotProbe;
 import reprise.postgres.gateway.statement.ParsedStatement;
+import reprise.postgres.gateway.statement.ReadHistory;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.gateway.statement.TableSequences;
 import reprise.postgres.gateway.wire.LargeRequests;
 import reprise.postgres.gateway.wire.OutgoingMessage;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
 import reprise.postgres.result.ResultDigest;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
@@ -38,6 +40,7 @@ public final class ProbedExecution {
   private long startedNanos;
   private @Nullable SequenceProbes draws;
   private @Nullable SnapshotPin pin;
+  private @Nullable PlainRead read;
   private @Nullable WithheldProbe withheld;
 
   private @Nullable ProbedExecution displaced;
@@ -60,7 +63,7 @@ public final class ProbedExecution {
   /** How many steps must succeed before it has: its tag, a Close, and a probe behind it. */
   private int stepsLeft;
 
-  /** Whether it shares its round trip with others of a {@link PipelinedWrites}. */
+  /** Whether it shares its round trip with others of a {@link PipelinedStatements}. */
   private boolean batched;
 
   ProbedExecution(SessionRecorder recorder, ParsedStatement prepared) {
@@ -178,9 +181,17 @@ public final class ProbedExecution {
       return;
     }
     if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
-      pin = new SnapshotPin(recorder, this, exchange, piece, bind.portal());
-      pin.start(piece);
-      return;
+      ReadHistory history = shape.reads();
+      read =
+          history == null
+              ? null
+              : new PlainRead(recorder.recording, history, transcript.arguments(exchange));
+      // One that follows others with no round trip was let in as needing no pin.
+      if (read == null || (recorder.running == null && read.needsAPin())) {
+        pin = new SnapshotPin(recorder, this, exchange, piece, bind.portal());
+        pin.start(piece);
+        return;
+      }
     }
     if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && bindTakesASnapshot()) {
       probeBefore(piece);
@@ -582,6 +593,12 @@ public final class ProbedExecution {
   private void endsAt(Probes.Reading reading) {
     exchange.after = reading.readCommitted() ? reading.snapshot() : null;
     exchange.end = reading.snapshot().clock();
+    if (read != null && pin == null) {
+      Snapshot before = exchange.before;
+      exchange.set(
+          Exchange.Flag.PINNED,
+          before == null || before.finished() == reading.snapshot().finished());
+    }
     exchange.set(Exchange.Flag.ROUNDS_FLOATS, reading.style().roundsFloats());
     exchange.set(Exchange.Flag.ABBREVIATES_ZONES, reading.style().abbreviatesZones());
   }
@@ -757,8 +774,15 @@ public final class ProbedExecution {
     if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY)) {
       exchange.start = batchedStart();
     }
+    if (batched && verb() == Verb.BEGIN && exchange.end == 0 && !outcome.failed()) {
+      // Its reply has waited for the statements behind it.
+      exchange.end = exchange.start;
+    }
     end();
     sessionLog.finished(exchange);
+    if (read != null) {
+      read.finished(exchange, pin != null);
+    }
     dropArguments();
   }
 
@@ -769,6 +793,7 @@ public final class ProbedExecution {
     exchange.number = recorded.number;
     exchange.start = recorded.start;
     pin = null;
+    read = null;
   }
 
   /** Whether its portal may keep a large message in memory. */

@@ -37,7 +37,7 @@ final class QuerySplitter {
       OutgoingMessage.frameOf(new Frontend.Bind("", "", List.of(), List.of(), List.of()));
   private static final Frame DESCRIBE = OutgoingMessage.frameOf(new Frontend.Describe(true, ""));
   private static final Frame EXECUTE = OutgoingMessage.frameOf(new Frontend.Execute("", 0));
-  private static final Set<String> OPENS = Tokens.words("begin start");
+  static final Set<String> OPENS = Tokens.words("begin start");
   private static final Set<String> OF_SETTINGS = Tokens.words("set reset show");
   private static final Set<String> NOTICE_A_BLOCK = Tokens.words("declare call do");
 

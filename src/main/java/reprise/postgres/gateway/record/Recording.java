@@ -14,6 +14,7 @@ import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.Seat;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
+import reprise.postgres.gateway.probe.HotResults;
 import reprise.postgres.gateway.probe.Loss;
 import reprise.postgres.gateway.probe.PileUp;
 import reprise.postgres.gateway.probe.Pooler;
@@ -55,7 +56,8 @@ public final class Recording implements Probes.Observer {
       Seat seat,
       SequencePositions positions,
       Pooler pooler,
-      PileUp pileUp) {
+      PileUp pileUp,
+      HotResults hotResults) {
     public Shared(GatewayControl.Survey survey, ServerClock clock, Seat seat) {
       this(
           survey,
@@ -63,7 +65,8 @@ public final class Recording implements Probes.Observer {
           seat,
           new SequencePositions(survey.hazards().sequences().positions()),
           new Pooler(),
-          new PileUp());
+          new PileUp(),
+          new HotResults());
     }
   }
 
@@ -75,6 +78,7 @@ public final class Recording implements Probes.Observer {
   public final ReceivedNotifications heard;
 
   final SequencePositions positions;
+  final HotResults hotResults;
   public final Pooler pooler;
   public final Hazards hazards;
   public final PasswordExposures exposures;
@@ -116,6 +120,7 @@ public final class Recording implements Probes.Observer {
     shapes = new StatementShapes(shared.survey);
 
     positions = shared.positions;
+    hotResults = shared.hotResults;
     pooler = shared.pooler;
     hazards = shared.survey.hazards();
     planned = hazards.planned();

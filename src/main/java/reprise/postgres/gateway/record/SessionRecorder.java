@@ -35,7 +35,7 @@ import reprise.postgres.sql.text.Verb;
 
 /**
  * Stands between a recorded session's client and its server. It lets one statement or {@link
- * PipelinedWrites} through at a time, so that it always knows the state of the transaction that it
+ * PipelinedStatements} through at a time, so that it always knows the state of the transaction that it
  * sends a probe into.
  */
 public final class SessionRecorder {
@@ -72,7 +72,7 @@ public final class SessionRecorder {
   public final SessionLog sessionLog;
   final SessionMemory memory;
   final SessionSecrets secrets;
-  public final PipelinedWrites batch = new PipelinedWrites(this);
+  public final PipelinedStatements batch = new PipelinedStatements(this);
 
   final TemporaryDraws temporaryDraws = new TemporaryDraws();
   public final ReportedSettings reported;

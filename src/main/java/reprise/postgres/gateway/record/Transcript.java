@@ -95,7 +95,7 @@ public final class Transcript {
   }
 
   /** Those that were bound, or the literals that were taken out of its text. */
-  private List<byte @Nullable []> arguments(Exchange exchange) {
+  List<byte @Nullable []> arguments(Exchange exchange) {
     return prepared.template == null ? exchange.arguments : prepared.template.arguments();
   }
 

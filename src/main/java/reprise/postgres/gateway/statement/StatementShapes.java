@@ -68,6 +68,7 @@ public final class StatementShapes {
    * @param hasParameters true if its text has any
    * @param names each of its names and keywords once
    * @param mayWriteAtCommit true for a held cursor, whose commit runs the rest of it
+   * @param reads set for a query that may go unpinned
    */
   public record Shape(
       Tokens tokens,
@@ -89,7 +90,8 @@ public final class StatementShapes {
       List<String> names,
       boolean mayWriteAtCommit,
       Sorting sorting,
-      @Nullable RowVersions versions) {
+      @Nullable RowVersions versions,
+      @Nullable ReadHistory reads) {
     /** Whether it ends a transaction and begins the next. */
     public boolean chains() {
       return tokens.has("and", "chain");
@@ -286,7 +288,10 @@ public final class StatementShapes {
         names,
         tokens.is(0, "declare") && tokens.has("with", "hold"),
         new Sorting(tokens, hints.plainText()),
-        RowVersions.ofTables(tokens, hints.plainTables()));
+        RowVersions.ofTables(tokens, hints.plainTables()),
+        verb == Verb.QUERY && drawn.isEmpty() && !peeks(tokens)
+            ? ReadHistory.of(text, tokens, hints)
+            : null);
   }
 
   private List<Hazards.Serial> serialsOfTarget(Tokens sql) {

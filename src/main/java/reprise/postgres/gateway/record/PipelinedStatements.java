@@ -1,28 +1,31 @@
 package reprise.postgres.gateway.record;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.Failure;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
+import reprise.pgwire.Frontend;
 import reprise.postgres.gateway.statement.ParsedStatement;
+import reprise.postgres.gateway.statement.ReadHistory;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.sql.text.Sql;
 import reprise.postgres.sql.text.Verb;
 
 /**
- * Lets the writes of a client's pipeline follow each other with no round trip between them. Such a
- * write leaves its transaction as the probes expect it, or fails, and then the server skips the
- * rest with their probes.
+ * Lets the writes and unpinned reads of a client's pipeline follow its BEGIN and each other with no
+ * round trip between them. Each leaves its transaction as the probes expect it, or fails, and then
+ * the server skips the rest with their probes.
  */
-public final class PipelinedWrites {
+public final class PipelinedStatements {
   /** The rest waits at the gateway, where a cancel is sure to reach it. */
   private static final int MAX_STATEMENTS = 64;
 
   private final SessionRecorder recorder;
   private int statements;
 
-  PipelinedWrites(SessionRecorder recorder) {
+  PipelinedStatements(SessionRecorder recorder) {
     this.recorder = recorder;
   }
 
@@ -39,8 +42,33 @@ public final class PipelinedWrites {
         && statements < MAX_STATEMENTS
         && !recorder.pipe.awaitsReady()
         && !recorder.sessionLog.transaction.isAborted()
-        && isWrite(running.shape)
-        && isWrite(shapeOf(next));
+        && mayBeFollowed(running.shape)
+        && mayFollow(next);
+  }
+
+  private boolean mayBeFollowed(StatementShapes.Shape shape) {
+    return isWrite(shape)
+        || (!recorder.probes.keepsCommand()
+            && (isRead(shape) || shape.tokens().isAny(0, QuerySplitter.OPENS)));
+  }
+
+  private boolean mayFollow(Frame next) {
+    StatementShapes.Shape shape = shapeOf(next);
+    if (shape == null || isWrite(shape)) {
+      return shape != null;
+    }
+    return isRead(shape)
+        && !recorder.probes.keepsCommand()
+        && (next.type() != 'B' || needsNoPin(Objects.requireNonNull(shape.reads()), next));
+  }
+
+  private boolean needsNoPin(ReadHistory history, Frame bind) {
+    try {
+      var arguments = ((Frontend.Bind) Frontend.parse(bind)).arguments();
+      return !new PlainRead(recorder.recording, history, arguments).needsAPin();
+    } catch (Failure malformed) {
+      return false;
+    }
   }
 
   /** That of the statement which an extended message is about, if it is still to run. */
@@ -52,8 +80,12 @@ public final class PipelinedWrites {
     }
   }
 
-  private static boolean isWrite(StatementShapes.@Nullable Shape shape) {
-    return shape != null && shape.tokens().isAny(0, Verb.CHANGES) && !shape.mayDeallocate();
+  private static boolean isRead(StatementShapes.Shape shape) {
+    return shape.reads() != null && !shape.mayDeallocate();
+  }
+
+  private static boolean isWrite(StatementShapes.Shape shape) {
+    return shape.tokens().isAny(0, Verb.CHANGES) && !shape.mayDeallocate();
   }
 
   private StatementShapes.@Nullable Shape shapeOf(char type, ByteReader in) {
