@@ -37,6 +37,20 @@ public final class DrawQueries {
     defined.clear();
   }
 
+  /** Whether the snapshot probes around the next statement can count its draws from it. */
+  public boolean mayTally(long sequence) {
+    return defined.contains(sequence) && !deallocation.isPossible() && !probes.keepsCommand();
+  }
+
+  /** What a statement drew between two such probes. */
+  public Probes.Drawn between(long sequence, SnapshotProbe.Tally ahead, SnapshotProbe.Tally behind) {
+    boolean counted = ahead.reads() >= 0 && behind.reads() >= 0;
+    return drawn(
+        sequence,
+        counted ? behind.reads() - ahead.reads() : -1,
+        ahead.standing().equals(behind.standing()) ? behind.last() : null);
+  }
+
   /** Gives the last value of each of the table's sequences. */
   public void positions(
       TableSequences listed, Consumer<Frame> failed, BiConsumer<Long, Long> found) {

@@ -236,6 +236,10 @@ public enum ProbeQuery {
     return EnumSet.range(first, last).stream().map(query -> query.statement);
   }
 
+  static String standing(String sequence) {
+    return Texts.standing(sequence);
+  }
+
   private static final class Texts {
     static final String MAY_BE_SET = "value IS NOT NULL AND (named OR value <> given)";
 

@@ -61,6 +61,7 @@ public final class Probes {
    * @param xid 0 if the transaction has none
    * @param logged where the WAL ends, if it asked, and the transaction has an ID and may be decoded
    * @param style how the session writes values, if it asked
+   * @param tally of a sequence, if it asked
    */
   public record Reading(
       Snapshot snapshot,
@@ -69,7 +70,8 @@ public final class Probes {
       String isolation,
       long logged,
       Timing timing,
-      Style style) {
+      Style style,
+      SnapshotProbe.@Nullable Tally tally) {
     public boolean readCommitted() {
       return isolation.startsWith("read ");
     }
@@ -183,14 +185,14 @@ public final class Probes {
     prepare(SnapshotProbe.of(0), listener(failed, _ -> {}));
   }
 
-  /** {@code parts} are those of a {@link SnapshotProbe}. */
+  /** {@code parts} are those of a {@link SnapshotProbe}. Most need no {@code sequence}. */
   public void snapshot(
-      Observer observer, int parts, Consumer<Frame> failed, Consumer<Reading> found) {
+      Observer observer, int parts, long sequence, Consumer<Frame> failed, Consumer<Reading> found) {
     long floor = observer.earliestServerTime();
     int sent = keepsCommand() ? SnapshotProbe.ALL : parts;
     run(
         SnapshotProbe.of(sent),
-        List.of(),
+        sent <= SnapshotProbe.ALL ? List.of() : List.of(Long.toString(sequence).getBytes(UTF_8)),
         listener(
             failed,
             row -> {
@@ -243,7 +245,17 @@ public final class Probes {
         isolation,
         (wanted & SnapshotProbe.LOG) == 0 ? 0 : logged,
         new Timing(clock, timeout),
-        style);
+        style,
+        parts <= SnapshotProbe.ALL ? null : tally(row));
+  }
+
+  private static SnapshotProbe.Tally tally(Iterator<byte @Nullable []> row) {
+    long reads = Long.parseLong(text(row.next()));
+    boolean counts = text(row.next()).equals("on");
+    String standing = text(row.next());
+    byte[] last = row.hasNext() ? row.next() : null;
+    return new SnapshotProbe.Tally(
+        counts ? reads : -1, standing, last == null ? null : number(last, 0));
   }
 
   /** Gives the session's server process, and the server's clock. */

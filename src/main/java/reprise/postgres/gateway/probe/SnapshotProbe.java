@@ -3,6 +3,7 @@ package reprise.postgres.gateway.probe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The probes that read the snapshot, the clock and the transaction's ID. The server sets up each
@@ -21,10 +22,26 @@ public final class SnapshotProbe {
   /** The settings under which a value's text is not exact. */
   public static final int STYLE = 8;
 
+  /** All that take no argument. */
   static final int ALL = TRANSACTION | TIMEOUT | LOG | STYLE;
 
+  /** These two count the draws from the sequence that is their argument. See {@link Tally}. */
+  public static final int AHEAD_OF_DRAWS = 16;
+
+  public static final int BEHIND_DRAWS = 32;
+
+  /**
+   * What those found. They stand in for {@link ProbeQuery#BEFORE_DRAW} and {@link
+   * ProbeQuery#AFTER_DRAW} where the session has a {@code currval}, so that asking cannot fail.
+   *
+   * @param reads the session's count of the sequence's block reads, or -1 if it keeps none
+   * @param standing it changes if some read was no draw
+   * @param last null unless the statement has read the sequence, and the user may
+   */
+  public record Tally(long reads, String standing, @Nullable Long last) {}
+
   private static final List<ProbeStatement> BY_PARTS =
-      IntStream.rangeClosed(0, ALL)
+      IntStream.range(0, 2 * BEHIND_DRAWS)
           .mapToObj(parts -> new ProbeStatement(ProbeStatement.PREFIX + "s" + parts, text(parts)))
           .toList();
 
@@ -63,6 +80,21 @@ public final class SnapshotProbe {
     }
     if ((parts & STYLE) != 0) {
       columns.addAll(List.of(setting("extra_float_digits"), setting("DateStyle")));
+    }
+    if ((parts & (AHEAD_OF_DRAWS | BEHIND_DRAWS)) != 0) {
+      String reads = "pg_catalog.pg_stat_get_xact_blocks_fetched($1)::pg_catalog.text";
+      boolean ahead = (parts & AHEAD_OF_DRAWS) != 0;
+      columns.add(ahead ? "pg_catalog.set_config('reprise.reads0', " + reads + ", true)" : reads);
+      columns.addAll(List.of(setting("track_counts"), ProbeQuery.standing("$1")));
+      if (!ahead) {
+        columns.add(
+            """
+            CASE WHEN %s <> pg_catalog.current_setting('reprise.reads0', true)
+              AND pg_catalog.has_sequence_privilege($1, 'SELECT, USAGE')
+              THEN pg_catalog.currval($1) END
+            """
+                .formatted(reads));
+      }
     }
     return "SELECT " + String.join(", ", columns);
   }

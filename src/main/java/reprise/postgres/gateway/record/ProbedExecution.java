@@ -39,6 +39,11 @@ public final class ProbedExecution {
   private Exchange exchange;
   private long startedNanos;
   private @Nullable SequenceProbes draws;
+
+  /** Whether the snapshot probes count its draws, and what the one ahead of it found. */
+  private boolean tallies;
+
+  private SnapshotProbe.@Nullable Tally tallyAhead;
   private @Nullable SnapshotPin pin;
   private @Nullable PlainRead read;
   private @Nullable WithheldProbe withheld;
@@ -180,7 +185,7 @@ public final class ProbedExecution {
       pipe.send(piece.frame(), relay(piece, _ -> {}));
       return;
     }
-    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && verb() == Verb.QUERY) {
+    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && shape.readsAtBind()) {
       ReadHistory history = shape.reads();
       read =
           history == null
@@ -266,15 +271,16 @@ public final class ProbedExecution {
     executed = true;
     probeIfFirstToTakeASnapshot(piece);
     forgetPositions();
-    probeDraws(piece);
-    if (rules.isProbed() && rules.mustComeFirst()) {
-      recorder.probes.markTransaction(failed(piece));
-    }
     boolean probed =
         rules.isProbed()
             || rules.isProbedBehind()
             || (sessionLog.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
     boolean maySuspend = probed && execute.maxRows() > 0 && mayReturnRows();
+    tallies &= !(maySuspend || exchange.is(Exchange.Flag.BOUND_EARLY));
+    probeDraws(piece);
+    if (rules.isProbed() && rules.mustComeFirst()) {
+      recorder.probes.markTransaction(failed(piece));
+    }
     if (maySuspend) {
       recorder.probes.keepCommand(
           recorder.recording.hazards.sequences().countable(), failed(piece));
@@ -361,7 +367,8 @@ public final class ProbedExecution {
         sequences.isEmpty() && ofTarget == null
             ? null
             : new SequenceProbes(recorder, sequences, ofTarget);
-    if (draws != null) {
+    tallies &= sequences.equals(List.of(shape.loneDraw()));
+    if (draws != null && !tallies) {
       draws.probeBefore(shape.listed(), failed(piece), limit::note);
       limit.listen();
     }
@@ -396,10 +403,11 @@ public final class ProbedExecution {
     sessionLog.transaction.portals.remove("");
     var block = new WriteBlock(recorder);
     block.begin(failed(piece));
-    if (!shape.sequences().isEmpty() || shape.ofTarget() != null) {
+    boolean probedAhead = rules.isProbed() && !sessionLog.transaction.hasOneSnapshot();
+    if ((!shape.sequences().isEmpty() || shape.ofTarget() != null) && !(probedAhead && mayTally())) {
       lockTables(piece);
     }
-    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot()) {
+    if (probedAhead) {
       probeBefore(piece);
     }
     forgetPositions();
@@ -548,9 +556,12 @@ public final class ProbedExecution {
       return;
     }
     long start = recorder.recording.now();
+    tallies = mayTally();
     probe(
         piece,
+        tallies ? SnapshotProbe.AHEAD_OF_DRAWS : 0,
         reading -> {
+          tallyAhead = reading.tally();
           if (reading.readCommitted()) {
             exchange.start = start;
             exchange.before = reading.snapshot();
@@ -559,9 +570,13 @@ public final class ProbedExecution {
     limit.listen();
   }
 
+  private boolean mayTally() {
+    return shape.loneDraw() != 0 && recorder.probes.draws.mayTally(shape.loneDraw());
+  }
+
   private void probeAfter(OutgoingMessage piece) {
     List<Exchange.Draw> drawn =
-        draws == null ? List.of() : draws.probeAfter(tokens(), failed(piece));
+        draws == null || tallies ? List.of() : draws.probeAfter(tokens(), failed(piece));
     if (shape.mayWriteAtCommit()) {
       recorder.probes.assignXid(failed(piece));
     }
@@ -570,10 +585,13 @@ public final class ProbedExecution {
     }
     probe(
         piece,
-        partsBehind(),
+        partsBehind() | (tallies ? SnapshotProbe.BEHIND_DRAWS : 0),
         reading -> {
           exchange.draws = drawn;
           if (draws != null) {
+            if (tallyAhead != null && reading.tally() != null) {
+              exchange.draws = draws.between(tallyAhead, reading.tally());
+            }
             draws.describeBounds(exchange);
           }
           if (!shape.fetches()) {
@@ -619,6 +637,7 @@ public final class ProbedExecution {
         parts
             | (mayBeFirst ? SnapshotProbe.TRANSACTION : 0)
             | (mayBeFirst || recorder.mayTimeOut() ? SnapshotProbe.TIMEOUT : 0),
+        shape.loneDraw(),
         failed(piece),
         reading -> {
           requireSameTransaction(sessionLog.transaction.note(reading, start));
@@ -794,6 +813,7 @@ public final class ProbedExecution {
     exchange.start = recorded.start;
     pin = null;
     read = null;
+    tallies = false;
   }
 
   /** Whether its portal may keep a large message in memory. */

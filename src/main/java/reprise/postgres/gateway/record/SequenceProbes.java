@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 import reprise.pgwire.Frame;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.probe.SequencePositions;
+import reprise.postgres.gateway.probe.SnapshotProbe;
 import reprise.postgres.gateway.statement.ListedRows;
+import reprise.postgres.gateway.statement.LoneDraw;
 import reprise.postgres.gateway.statement.TableSequences;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.Tokens;
@@ -43,12 +45,12 @@ final class SequenceProbes {
     reads = new long[sequences.size()];
     positions = recorder.recording.positions;
     setBacks = positions.setBacks();
+    sequences.forEach(sequence -> earlier.put(sequence, positions.of(sequence)));
   }
 
   /** Call it once the statement has been parsed or bound, and before it runs. */
   void probeBefore(
       @Nullable TableSequences listed, Consumer<Frame> failed, Consumer<Probes.Timing> timed) {
-    sequences.forEach(sequence -> earlier.put(sequence, positions.of(sequence)));
     if (ofTarget != null) {
       ofTarget.bounded().forEach(sequence -> earlier.put(sequence, positions.of(sequence)));
     }
@@ -68,7 +70,7 @@ final class SequenceProbes {
   List<Exchange.Draw> probeAfter(Tokens sql, Consumer<Frame> failed) {
     if (recorder.recording.planned != 0) {
       recorder.probes.draws.tryDraws(sequences, ofTarget, failed);
-    } else if (!onlyDraws(sql)) {
+    } else if (!LoneDraw.isAllOf(sql)) {
       TableSequences sure =
           ListedRows.ofAnyLength(sql, recorder.recording.hazards.sequences().serials());
       recorder.probes.draws.spareDraws(sequences, ofTarget, sure, failed);
@@ -79,12 +81,10 @@ final class SequenceProbes {
     return found;
   }
 
-  /** Whether it is an ORM's call for a key, which reads a sequence in no other way. */
-  private static boolean onlyDraws(Tokens sql) {
-    int end = sql.is(5, "as") ? 7 : 5;
-    return sql.is(0, "select", "nextval", "(")
-        && sql.is(4, ")")
-        && sql.size() == end + (sql.is(end, ";") ? 1 : 0);
+  /** In the place of both, for one sequence that the snapshot probes have counted. */
+  List<Exchange.Draw> between(SnapshotProbe.Tally ahead, SnapshotProbe.Tally behind) {
+    long sequence = sequences.getFirst();
+    return List.of(draw(sequence, recorder.probes.draws.between(sequence, ahead, behind)));
   }
 
   /** Call it once the replies are in. */

@@ -57,6 +57,7 @@ public final class StatementShapes {
    * @param sequences those to probe around it
    * @param ofTarget further ones, if many tables have the name of its target
    * @param listed set if it is sure to draw several values from some of them
+   * @param loneDraw the one sequence of a {@link LoneDraw}, or 0
    * @param maySetBack true if it may give a sequence an earlier position
    * @param mayCommit true for a CALL or DO that may end its own transaction
    * @param mayDeallocate true if it may drop the probes' statements, whatever its tag says
@@ -76,6 +77,7 @@ public final class StatementShapes {
       List<Long> sequences,
       @Nullable TableSequences ofTarget,
       @Nullable TableSequences listed,
+      long loneDraw,
       boolean maySetBack,
       boolean mayCommit,
       boolean mayDeallocate,
@@ -131,6 +133,11 @@ public final class StatementShapes {
     /** Whether it takes its snapshot in its Bind, and may then wait for rows. */
     public boolean locksAsItReads() {
       return verb == Verb.DATA && !storesRows;
+    }
+
+    /** Whether it is a query that locks nothing. One that only draws a key reads no row. */
+    public boolean readsAtBind() {
+      return verb == Verb.QUERY && loneDraw == 0;
     }
 
     /** Whether it may run deferred checks, which wait for locks. */
@@ -269,6 +276,9 @@ public final class StatementShapes {
         drawn.stream().filter(it -> !picked.contains(it)).toList(),
         picked.isEmpty() ? null : TableSequences.of(tokens, serialsOfTarget(tokens), picked),
         drawn.isEmpty() ? null : ListedRows.of(tokens, sequences.serials()),
+        drawn.size() == 1 && picked.isEmpty() && LoneDraw.isIn(tokens, names, sequences, hints)
+            ? drawn.getFirst()
+            : 0,
         verb.isProbed() && setsBack(tokens),
         tokens.isAny(0, Set.of("call", "do")) && Hints.mayCommit(tokens, atomic),
         Hints.mayDeallocate(text, hints.deallocating())
