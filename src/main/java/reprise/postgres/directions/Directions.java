@@ -130,7 +130,11 @@ public final class Directions {
     /**
      * Its failure frees a sequence's lock, which a failure behind the {@link #GUARD} would keep.
      */
-    FREES_SEQUENCES
+    FREES_SEQUENCES,
+    /** It seeks the place of a query that locks nothing. */
+    PLACES_A_READ,
+    /** No probe gives an order to the commits on both sides of this place. */
+    AMID_UNORDERED
   }
 
   /** What a step has to do with writes that raced with commits in production. */

@@ -201,7 +201,10 @@ public final class Exchange {
   /** Under READ COMMITTED, just before the statement. Otherwise the transaction's, given once. */
   public @Nullable Snapshot before;
 
-  /** For a READ COMMITTED query that locks rows, after it took its snapshot and before it ran. */
+  /**
+   * After it took its snapshot and before it ran, for a READ COMMITTED query that locks rows or
+   * whose pin has failed.
+   */
   public @Nullable Snapshot bound;
 
   public @Nullable Snapshot after;

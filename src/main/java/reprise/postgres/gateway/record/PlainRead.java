@@ -29,14 +29,18 @@ record PlainRead(Recording recording, ReadHistory history, long key) {
     if (record.outcome.failed()
         || record.notices != NoticeDigest.NONE
         || !record.warnings.isEmpty()) {
-      history.raised();
+      history.ranOddly();
       return;
     }
     recording.hotResults.note(key, record.outcome.digest(), recording.env.nanoTime());
+    if (before == null || after == null) {
+      return;
+    }
+    boolean missed = before.finished() != after.finished() || record.endedWhileBinding > 0;
     if (pinned) {
-      history.ranPinned(record.outcome.micros());
-    } else if (before != null && after != null) {
-      history.ranUnpinned(after.clock() - before.clock(), !record.is(Exchange.Flag.PINNED));
+      history.ranPinned(record.outcome.micros(), missed);
+    } else {
+      history.ranUnpinned(after.clock() - before.clock(), missed);
     }
   }
 }

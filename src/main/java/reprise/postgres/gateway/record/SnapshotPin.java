@@ -77,6 +77,7 @@ final class SnapshotPin {
       exchange.endedWhileBinding = (int) (before.finished() - first);
     }
     exchange.set(Exchange.Flag.PINNED, pinned);
+    exchange.bound = pinned ? null : bound;
     boolean stands =
         pinned
             || ++binds >= MAX_BINDS

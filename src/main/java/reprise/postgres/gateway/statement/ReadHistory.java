@@ -33,12 +33,13 @@ public final class ReadHistory {
   /** Whether it asks for rows by a value, so that most commits leave them alone. */
   private final boolean narrow;
 
-  private int pinsDue = 1;
+  private int pinsDue;
   private int pinsIfSlow = 1;
 
   private ReadHistory(long hash, boolean narrow) {
     this.hash = hash;
     this.narrow = narrow;
+    pinsDue = narrow ? 1 : PINS_AFTER_A_RISK;
   }
 
   /** Null for a query that calls code which may have effects, since no replay can try that. */
@@ -56,8 +57,13 @@ public final class ReadHistory {
     return pinsDue > 0;
   }
 
-  public void ranPinned(long micros) {
-    pinsDue -= pinsDue > 0 && micros < SLOW_MICROS ? 1 : 0;
+  /** {@code missed} is true if any transaction ended while it ran. */
+  public void ranPinned(long micros, boolean missed) {
+    if (missed && !narrow) {
+      pinsDue = PINS_AFTER_A_RISK;
+    } else if (pinsDue > 0 && micros < SLOW_MICROS) {
+      pinsDue--;
+    }
   }
 
   /**
@@ -77,8 +83,8 @@ public final class ReadHistory {
     }
   }
 
-  /** No probe follows an error, and a try compares no notices. */
-  public void raised() {
+  /** After a run that is hard to place: no probe follows an error, and a try ignores notices. */
+  public void ranOddly() {
     pinsDue = PINS_AFTER_A_RISK;
   }
 

@@ -51,6 +51,9 @@ public final class Answer implements Pipe.Listener {
   /** Those of its {@link SecondQueries} that were bound with it. */
   List<Statement> secondQueries = List.of();
 
+  /** Set if production's result may be a mix of this and earlier tries' results. */
+  public @Nullable Recombination recombination;
+
   /** What that portal's Bind took. */
   public long earlierMicros;
 
@@ -156,8 +159,12 @@ public final class Answer implements Pipe.Listener {
   }
 
   public Outcome outcome(Outcome captured, long micros) {
-    return error == null
-        ? digest.outcomeBeside(captured, earlierMicros + micros)
-        : new Outcome(error.sqlState(), 0, error.digest(), error.sample(), micros);
+    if (error != null) {
+      return new Outcome(error.sqlState(), 0, error.digest(), error.sample(), micros);
+    }
+    Outcome own = digest.outcomeBeside(captured, earlierMicros + micros);
+    return recombination != null && recombination.gives(captured, own)
+        ? new Outcome("", captured.rowCount(), captured.digest(), own.sample(), own.micros())
+        : own;
   }
 }

@@ -10,6 +10,7 @@ import reprise.postgres.directions.Directions;
 import reprise.postgres.directions.Directions.Flag;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.compare.Answer;
+import reprise.postgres.replay.compare.Recombination;
 
 /**
  * Runs the steps of one statement that {@link Flag#SEEKS_PLACE}, until a run does what production's
@@ -18,6 +19,7 @@ import reprise.postgres.replay.compare.Answer;
 final class PlaceSearch {
   private final ReplayConnection link;
   private final ArrayDeque<BoundQuery> portals = new ArrayDeque<>();
+  private final Recombination recombination = new Recombination();
   private @Nullable Outcome found;
 
   /** Whether a run has failed to fit for a reason that does not rule its place out. */
@@ -68,6 +70,12 @@ final class PlaceSearch {
       boolean provisional) {
     var answer = new Answer(directions);
     answer.provisional = provisional;
+    // A sum of digests shows nothing of an order that they leave out.
+    if (directions.is(Flag.PLACES_A_READ)
+        && directions.order.rows.length == 0
+        && directions.order.hash == 0) {
+      answer.recombination = recombination;
+    }
     if (portal != null) {
       portal.give(answer);
     }
@@ -82,6 +90,11 @@ final class PlaceSearch {
               // A lock was in its way, and production's may have waited for that.
               unsure |= outcome.isUndecided() || answer.misordered;
               found = answer.provisional ? null : outcome;
+              if (directions.is(Flag.AMID_UNORDERED)) {
+                recombination.add(outcome);
+              } else {
+                recombination.restart(outcome);
+              }
             });
   }
 

@@ -276,11 +276,30 @@ final class ReplaySession implements ReplayBackend.Session {
             })
         .thenCompose(new Waits(attempt, link, batch, directions, shape, answer, text)::judge)
         .thenCompose(outcome -> sender.endTry(work, shape, answer, outcome))
+        .thenCompose(outcome -> fitIfRowsTie(sender, batch, answer, text, outcome))
         .thenCompose(
             outcome ->
                 answer.provisional
                     ? CompletableFuture.completedFuture(outcome)
                     : judge(sender, batch, answer, text, outcome));
+  }
+
+  /** A read's try with production's rows in another order fits if only ties explain that. */
+  private CompletableFuture<Outcome> fitIfRowsTie(
+      Sender sender, RoundTrip batch, Answer answer, String text, Outcome tried) {
+    Directions directions = sender.directions();
+    if (!answer.misordered || !directions.is(Directions.Flag.PLACES_A_READ)) {
+      return CompletableFuture.completedFuture(tried);
+    }
+    Step.Work work = batch.owner.work();
+    return new Judge(attempt, sender.link(), batch.owner.position(), work, directions, answer, text)
+        .compare(tried, batch.notices)
+        .thenApply(
+            judged -> {
+              answer.provisional = !judged.sameResultAs(work.expected());
+              answer.misordered = judged.isUndecided();
+              return tried;
+            });
   }
 
   private CompletableFuture<Outcome> judge(
