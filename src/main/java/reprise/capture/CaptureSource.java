@@ -1,9 +1,11 @@
 package reprise.capture;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -100,6 +102,7 @@ public interface CaptureSource {
    *     must hold as many requests whose keys are commits' own.
    * @param uncertainties all but the gaps
    * @param salvaged null unless it was made from a capture with gaps
+   * @param placedReads how many reads a replay must try in several places
    */
   record Closing(
       List<String> streams,
@@ -109,7 +112,20 @@ public interface CaptureSource {
       List<Caveat> caveats,
       @Nullable Long commits,
       List<Uncertainty> uncertainties,
-      @Nullable Salvaged salvaged) {
+      @Nullable Salvaged salvaged,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long placedReads) {
+    public Closing(
+        List<String> streams,
+        long wallMicros,
+        TableDigests digests,
+        List<Gap> gaps,
+        List<Caveat> caveats,
+        @Nullable Long commits,
+        List<Uncertainty> uncertainties,
+        @Nullable Salvaged salvaged) {
+      this(streams, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged, 0);
+    }
+
     public Closing(
         List<String> streams,
         long wallMicros,
@@ -141,6 +157,7 @@ public interface CaptureSource {
         @JsonProperty("commits") @Nullable Long commits,
         @JsonProperty("uncertainties") @Nullable List<Uncertainty> uncertainties,
         @JsonProperty("salvaged") @Nullable Salvaged salvaged,
+        @JsonProperty("placed_reads") @Nullable Long placedReads,
         @JsonProperty("doubt") @Nullable String doubt) {
       if (uncertainties == null) {
         uncertainties =
@@ -154,7 +171,7 @@ public interface CaptureSource {
                 .toList();
       }
       return new Closing(
-          streams, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged);
+          streams, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged, Objects.requireNonNullElse(placedReads, 0L));
     }
 
     /** Its uncertainties that have this effect. */
@@ -180,11 +197,11 @@ public interface CaptureSource {
 
     public Closing with(Salvaged origin) {
       return new Closing(
-          streams, wallMicros, digests, gaps, caveats, commits, uncertainties, origin);
+          streams, wallMicros, digests, gaps, caveats, commits, uncertainties, origin, placedReads);
     }
 
     Closing withStreams(List<String> all) {
-      return new Closing(all, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged);
+      return new Closing(all, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged, placedReads);
     }
   }
 

@@ -39,6 +39,7 @@ final class CaptureText {
         .putPOJO("gaps", capture.gaps())
         .putPOJO("missing", missing(capture))
         .putPOJO("caveats", closing == null ? List.of() : closing.caveats())
+        .put("placed_reads", closing == null ? 0 : closing.placedReads())
         .put("doubt", doubts(capture).stream().map(Uncertainty::detail).findFirst().orElse(null))
         .putPOJO("uncertainties", closing == null ? List.of() : closing.uncertainties());
   }

@@ -269,7 +269,9 @@ final class Stop {
         gaps,
         summary.caveats(),
         null,
-        Stream.concat(bypass.doubts().stream(), summary.taints().stream()).toList());
+        Stream.concat(bypass.doubts().stream(), summary.taints().stream()).toList(),
+        null,
+        summary.placedReads());
   }
 
   private SavedOrder.Order runPass(

@@ -142,7 +142,9 @@ public final class Doubts implements Tracker {
       doubts.add(Doubt.GENERATED);
     }
     if (footprint.isCutShort()
-        || (action.spread && (action.floats() || !footprint.needs.isEmpty()))) {
+        || (action.spread
+            && !action.isUnpinnedRead
+            && (action.floats() || !footprint.needs.isEmpty()))) {
       doubts.add(Doubt.CURSOR);
     }
     if (action.transaction.client.state.hidden()

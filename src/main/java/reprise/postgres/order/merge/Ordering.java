@@ -56,7 +56,8 @@ public final class Ordering {
       Needs needs,
       XidSummary recordedXids,
       BypassReach reach,
-      @Nullable RowUse rows) {}
+      @Nullable RowUse rows,
+      long placedReads) {}
 
   /**
    * A capture's row changes.
@@ -212,7 +213,8 @@ public final class Ordering {
         BypassReach.of(horizons, doubts.causeTaints, ids),
         bypassWrites == null
             ? null
-            : bypassWrites.use(mender == null ? List.of() : List.copyOf(mender.tables)));
+            : bypassWrites.use(mender == null ? List.of() : List.copyOf(mender.tables)),
+        stamper.placedReads);
   }
 
   private void scheduleBypass(long xid) {

@@ -66,7 +66,10 @@ public final class Action {
   /** Whether it had no effect, though a replay may have one and give the same result. */
   public final boolean insertedNothing;
 
-  /** Whether it locks rows, and what it does may depend on its exact place in the order. */
+  /** Whether it only reads, under one snapshot that lies between two probes which differ. */
+  public final boolean isUnpinnedRead;
+
+  /** Whether it is that or locks rows, and what it does may depend on its exact place. */
   public final boolean seeksPlace;
 
   /** Whether such a statement can take its snapshot in one place, and its locks in a later one. */
@@ -109,12 +112,18 @@ public final class Action {
     failed = call.outcome.failed();
     Effects effects = footprint.effects;
     boolean skips = effects.skipsLockedRows();
-    seeksPlace =
+    isUnpinnedRead =
+        !call.is(Exchange.Flag.PINNED)
+            && footprint.isDecidedAtBind()
+            && canRunInSeveralPlaces()
+            && !exportsSnapshot();
+    boolean locksInPlaces =
         !footprint.releases.isEmpty()
             && (skips ? !effects.maySubcommit() : !footprint.exposed.isEmpty())
             && canRunInSeveralPlaces()
             && (skips || !hadNoEffect || LockedRows.areChosenAtBind(footprint));
-    bindsItsSnapshot = seeksPlace && LockedRows.areChosenAtBind(footprint);
+    seeksPlace = locksInPlaces || (isUnpinnedRead && !footprint.exposed.isEmpty());
+    bindsItsSnapshot = locksInPlaces && LockedRows.areChosenAtBind(footprint);
     claims = seeksPlace && skips ? Claim.of(footprint) : List.of();
     loose = claims.isEmpty() ? skips || footprint.isLoose() : effects.isLoose();
     ActualFootprint actual = footprint.actual;

@@ -15,8 +15,8 @@ import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 
 /**
- * Fills a statement's places. A write is tried in each, and stays in the first where it does what
- * it did in production. A locking query is bound in each, and runs where it ended: under each of
+ * Fills a statement's places. A write or a plain read is tried in each, and stays in the first where
+ * it does what it did in production. A locking query is bound in each, and runs where it ended: under each of
  * those snapshots, and with the newest versions of the rows that it locks.
  */
 record PlacedSteps(Placement placement) {
@@ -71,7 +71,7 @@ record PlacedSteps(Placement placement) {
         touches.add(Queues.locks(Touch.Mode.AMEND, claim));
       }
     }
-    if (placement.raced && action.claims.isEmpty()) {
+    if (placement.raced && action.claims.isEmpty() && !action.isUnpinnedRead) {
       // In a wrong place it locks other rows for a moment.
       touches.addAll(action.locks());
       touches.addAll(action.footprint.reads);
@@ -136,6 +136,9 @@ record PlacedSteps(Placement placement) {
             tries(spot) ? Directions.Action.LAST_TRY : Directions.Action.NOTHING);
     if (binds(spot)) {
       step.directions.flags.add(Directions.Flag.BINDS);
+    }
+    if (spot.amidUnordered) {
+      step.directions.flags.add(Directions.Flag.AMID_UNORDERED);
     }
     return step;
   }

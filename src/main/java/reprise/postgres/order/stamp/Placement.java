@@ -12,8 +12,7 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 
 /**
- * The places in the order that the probes allow a write or a locking query, under READ COMMITTED.
- * Each lies just before another transaction's end, which the statement may not have seen.
+ * The places in the order that the probes allow a statement, under READ COMMITTED. Each lies just before another transaction's end, which the statement may not have seen.
  */
 final class Placement {
   /** Counts the places that turn out to be of no use too. */
@@ -27,6 +26,9 @@ final class Placement {
 
     /** Whether the last spot for one of the snapshots that it may have had is this one. */
     final boolean ofSnapshot;
+
+    /** Whether nothing gives an order to the commits just ahead of it and behind it. */
+    boolean amidUnordered;
 
     /** Whether a lock that it took was freed only later. */
     boolean locked;
@@ -78,6 +80,7 @@ final class Placement {
 
   private StepOutput.@Nullable Place lastPlace;
   private long lastRace = -1;
+  private long lastRacer;
 
   Placement(Action action, StepOutput.Place start) {
     this.action = action;
@@ -92,7 +95,7 @@ final class Placement {
    * @param frees whether the statement needs one of its locks
    */
   void beforeChange(StepOutput output, CapturedTransaction source, long batch, boolean frees) {
-    overtaken |= action.mayHaveAwaited(source);
+    overtaken |= !action.isUnpinnedRead && action.mayHaveAwaited(source);
     if (sealed) {
       return;
     }
@@ -102,13 +105,31 @@ final class Placement {
       return;
     }
     raced = true;
-    mayFitNowhere |= lastRace == batch || action.footprint.effects.seesOwnWrites();
+    boolean unordered = lastRace == batch && !(action.isUnpinnedRead && saw(source, lastRacer));
+    mayFitNowhere |= unordered || action.footprint.effects.seesOwnWrites();
     lastRace = batch;
+    lastRacer = source.xid;
+    if (action.isUnpinnedRead) {
+      overtaken = true;
+      action.stamping.overtaken = true;
+    }
     if (frees && !action.bindsItsSnapshot) {
       mayFitNowhere = true;
     } else {
       add(output, true);
+      spots.getLast().amidUnordered = unordered && action.isUnpinnedRead;
     }
+  }
+
+  /** Whether its own last probe saw that commit, as that of a row's next writer does. */
+  private static boolean saw(CapturedTransaction later, long xid) {
+    return xid != 0
+        && later.actions.reversed().stream()
+            .map(it -> it.call.after)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .filter(it -> it.sees(xid))
+            .isPresent();
   }
 
   /** Takes any other end of a transaction whose locks it may have skipped. */
@@ -161,18 +182,22 @@ final class Placement {
   }
 
   private void add(StepOutput output, boolean ofSnapshot) {
-    if (spots.size() < (action.bindsItsSnapshot ? MAX_BINDS : MAX_TRIES)) {
+    if (spots.size() < (takesSnapshotAtBind() ? MAX_BINDS : MAX_TRIES)) {
       spots.add(new Spot(output.reserve(action.transaction.client), ofSnapshot));
     } else {
       mayFitNowhere = true;
     }
   }
 
+  private boolean takesSnapshotAtBind() {
+    return action.bindsItsSnapshot || action.isUnpinnedRead;
+  }
+
   /** One that skips locked rows meets them as they are by then, so its Bind settles nothing. */
   private Snapshot latestSnapshot() {
     Exchange call = action.call;
     return Objects.requireNonNull(
-        (action.bindsItsSnapshot && action.claims.isEmpty() && call.bound != null)
+        (takesSnapshotAtBind() && action.claims.isEmpty() && call.bound != null)
             ? call.bound
             : call.after);
   }

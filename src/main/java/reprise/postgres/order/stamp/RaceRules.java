@@ -21,6 +21,10 @@ record RaceRules(Doubts doubts, @Nullable Mender mender) {
    * Gives the race that has an aftermath, if any. In a doubtful statement it is one more reason.
    */
   Race classify(Action action, boolean raced, @Nullable Placement placement, Set<Doubt> reasons) {
+    if (placement != null && action.isUnpinnedRead) {
+      doubtRead(placement, reasons);
+      return Race.NONE;
+    }
     boolean open =
         raced || action.stamping.metDoubledKey || (action.stamping.waited && action.loose);
     boolean claims = placement != null && !action.claims.isEmpty();
@@ -58,6 +62,10 @@ record RaceRules(Doubts doubts, @Nullable Mender mender) {
       Race race,
       @Nullable Placement placement,
       Set<Doubt> reasons) {
+    if (placement != null && action.isUnpinnedRead) {
+      directRead(step, placement);
+      return;
+    }
     if (!action.claims.isEmpty()) {
       step.directions.flags.add(Directions.Flag.SKIPS_LOCKED);
     }
@@ -78,13 +86,8 @@ record RaceRules(Doubts doubts, @Nullable Mender mender) {
       }
       return;
     }
-    boolean misleads =
-        !reasons.isEmpty()
-            || !action.footprint.values.unknown.isEmpty()
-            || action.footprint.takesAnyRows()
-            || !LockedRows.raisedNothing(action.call);
     placement.mayFitNowhere |=
-        (misleads && new PlacedSteps(placement).hasEarlierSteps())
+        hasMisleadingTries(placement, reasons)
             || (action.stamping.waited && action.loose && !action.bindsItsSnapshot);
     action.stamping.inDoubt |= placement.mayFitNowhere;
   }
@@ -94,6 +97,33 @@ record RaceRules(Doubts doubts, @Nullable Mender mender) {
     if (placement.action.stamping.contained && placement.mayFitNowhere) {
       doubt(step, placement.action);
     }
+  }
+
+  /** A read that fits none of its places is a mismatch, unless it may have had another. */
+  private static void doubtRead(Placement placement, Set<Doubt> reasons) {
+    Action read = placement.action;
+    if (read.stamping.metDoubledKey
+        || hasMisleadingTries(placement, reasons)
+        || (placement.mayFitNowhere && !placement.fitsAtStart())) {
+      reasons.add(read.stamping.raceDoubt());
+    }
+  }
+
+  private static void directRead(PendingStep step, Placement placement) {
+    if (new PlacedSteps(placement).hasEarlierSteps()) {
+      step.directions.action = Directions.Action.LAST_TRY;
+      step.directions.flags.add(Directions.Flag.PLACES_A_READ);
+    }
+  }
+
+  /** Whether a try in the right place may fail to fit. */
+  private static boolean hasMisleadingTries(Placement placement, Set<Doubt> reasons) {
+    Action action = placement.action;
+    return (!reasons.isEmpty()
+            || !action.footprint.values.unknown.isEmpty()
+            || action.footprint.takesAnyRows()
+            || !LockedRows.raisedNothing(action.call))
+        && new PlacedSteps(placement).hasEarlierSteps();
   }
 
   private void doubt(PendingStep step, Action action) {

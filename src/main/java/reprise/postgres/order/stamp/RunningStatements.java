@@ -172,7 +172,7 @@ final class RunningStatements {
     return !action.failed()
         && action.footprint.needs.isEmpty()
         && action.needs.isEmpty()
-        && !action.floats();
+        && (action.isUnpinnedRead || !action.floats());
   }
 
   /**

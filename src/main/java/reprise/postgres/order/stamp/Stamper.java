@@ -63,6 +63,10 @@ public final class Stamper {
   private final OpenTransactions open;
   private final Places places;
   private final RaceRules raceRules;
+
+  /** How many reads have had several places. */
+  public long placedReads;
+
   private final Deferrals deferrals = new Deferrals(this);
   private final LateCauses lateCauses;
   private final DeferredCode deferredCode = new DeferredCode();
@@ -213,6 +217,7 @@ public final class Stamper {
   private void place(Placement placement) {
     Action action = placement.action;
     var steps = new PlacedSteps(placement);
+    placedReads += action.isUnpinnedRead && steps.hasEarlierSteps() ? 1 : 0;
     StepOutput.Place place = steps.lastPlace(output);
     PendingStep last = run(action, placement.raced || steps.runsPastItsSnapshot(), placement);
     steps.fillEarlier(placement.fitsAtStart() ? opening(action, last) : last);

@@ -297,6 +297,7 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenApply(
             judged -> {
               answer.provisional = !judged.sameResultAs(work.expected());
+              answer.undone = answer.provisional;
               answer.misordered = judged.isUndecided();
               return tried;
             });
