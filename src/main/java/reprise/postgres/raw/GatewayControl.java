@@ -152,14 +152,19 @@ public final class GatewayControl {
   /**
    * @param rehearsal like the start that will follow
    * @param seat the gateway's in that capture. Its own cluster.toml may be older than the others'.
+   * @param rowChanges whether they are known to be recorded
    */
-  public record Survey(Hints hints, Hazards hazards, Start rehearsal, Seat seat) {
+  public record Survey(Hints hints, Hazards hazards, Start rehearsal, Seat seat, boolean rowChanges) {
     public Survey(Hints hints, Hazards hazards, Start rehearsal) {
-      this(hints, hazards, rehearsal, new Seat(0));
+      this(hints, hazards, rehearsal, new Seat(0), false);
+    }
+
+    public Survey withRowChanges(boolean recorded) {
+      return new Survey(hints, hazards, rehearsal, seat, recorded);
     }
 
     public Survey forSeat(int number) {
-      return new Survey(hints, hazards, rehearsal, new Seat(number));
+      return new Survey(hints, hazards, rehearsal, new Seat(number), rowChanges);
     }
   }
 

@@ -19,6 +19,8 @@ import reprise.postgres.sql.text.Tokens;
  * @param outgoing the routines that may reach outside the database, and are not replayed
  * @param plainText false if a column's collation counts different strings as equal
  * @param plainTables those that can be read without running any code
+ * @param views the relations whose rows are another's
+ * @param keys by table, the first column of its primary key
  * @param changing the routines and operators that are volatile
  * @param deallocating the routines that may drop the session's prepared statements
  */
@@ -30,6 +32,8 @@ public record Hints(
     Set<String> outgoing,
     boolean plainText,
     Set<String> plainTables,
+    Set<String> views,
+    Map<String, String> keys,
     Set<String> changing,
     Set<String> deallocating) {
   /** These touch a sequence without drawing from it, after which {@code currval} may fail. */

@@ -83,6 +83,15 @@ final class HintFinder {
         outgoing,
         plainText,
         plainTables(),
+        catalog.relations().stream()
+            .filter(it -> it.kind().equals("v"))
+            .map(Catalog.Relation::name)
+            .collect(Collectors.toSet()),
+        catalog.relations().stream()
+            .filter(it -> !it.key().isEmpty())
+            .collect(
+                Collectors.toMap(
+                    Catalog.Relation::name, it -> it.key().getFirst(), (first, _) -> first)),
         catalog.routines().stream()
             .filter(routine -> routine.volatility().equals("v"))
             .map(Catalog.Routine::name)

@@ -133,7 +133,8 @@ final class Start {
     Set<Long> contended = TableScans.families(database, tries.contended, copy);
     Map<String, SurvivingRows.Wanted> wanted = SurvivingRows.wanted(new Schema(earlier.catalog()));
     var base = new BaseCopy(loop, vault, folder, RowCopy.encodingOf(database));
-    Begun begun = beginRecording(new GatewayControl.Survey(hints, hazards, startNow()), patience);
+    var survey = new GatewayControl.Survey(hints, hazards, startNow());
+    Begun begun = beginRecording(survey.withRowChanges(noChanges.isEmpty()), patience);
     long xid = begun.snapshot.xmax();
     var scans =
         new TableScans(

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.text.Tokens;
-import reprise.sqltext.Token;
 
 /**
  * Tells from a plain query's earlier runs whether the next may go unpinned, in one round trip. A
@@ -30,7 +29,7 @@ public final class ReadHistory {
   /** Identifies the query's text. */
   public final long hash;
 
-  /** Whether it asks for rows by a value, so that most commits leave them alone. */
+  /** Whether it is among the {@link NarrowReads}. */
   private final boolean narrow;
 
   private int pinsDue;
@@ -43,14 +42,13 @@ public final class ReadHistory {
   }
 
   /** Null for a query that calls code which may have effects, since no replay can try that. */
-  static @Nullable ReadHistory of(String text, Tokens query, Hints hints) {
+  static @Nullable ReadHistory of(String text, Tokens query, Hints hints, boolean rowChanges) {
     boolean callsCode =
         IntStream.range(0, query.size())
             .anyMatch(i -> query.is(i + 1, "(") && mayHaveEffects(query.name(i), hints));
-    boolean narrow =
-        !query.has("from")
-            || IntStream.range(0, query.size()).anyMatch(i -> comparesWithAParameter(query, i));
-    return callsCode ? null : new ReadHistory(Hashes.of(text), narrow);
+    return callsCode
+        ? null
+        : new ReadHistory(Hashes.of(text), NarrowReads.include(query, hints, rowChanges));
   }
 
   public boolean needsAPin() {
@@ -94,13 +92,5 @@ public final class ReadHistory {
         || WITH_EFFECTS.contains(function)
         || hints.atomic().contains(function)
         || hints.changing().contains(function);
-  }
-
-  private static boolean comparesWithAParameter(Tokens sql, int at) {
-    if (sql.is(at, "=")) {
-      return sql.is(at - 1, Token.Kind.PARAMETER)
-          || sql.is(at + (sql.is(at + 1, "any", "(") ? 3 : 1), Token.Kind.PARAMETER);
-    }
-    return sql.is(at, "in", "(") && sql.is(at + 2, Token.Kind.PARAMETER);
   }
 }

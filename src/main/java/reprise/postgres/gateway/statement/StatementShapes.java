@@ -186,6 +186,7 @@ public final class StatementShapes {
   }
 
   private final Hints hints;
+  private final boolean rowChanges;
   private final Hazards.Sequences sequences;
 
   /** Large ones that are in use. They count against the gateway's {@link MemoryBudget}. */
@@ -197,6 +198,7 @@ public final class StatementShapes {
 
   public StatementShapes(GatewayControl.Survey survey) {
     hints = survey.hints();
+    rowChanges = survey.rowChanges();
     sequences = survey.hazards().sequences();
     atomic = hints.atomic();
   }
@@ -300,7 +302,7 @@ public final class StatementShapes {
         new Sorting(tokens, hints.plainText()),
         RowVersions.ofTables(tokens, hints.plainTables()),
         verb == Verb.QUERY && drawn.isEmpty() && !peeks(tokens)
-            ? ReadHistory.of(text, tokens, hints)
+            ? ReadHistory.of(text, tokens, hints, rowChanges)
             : null);
   }
 

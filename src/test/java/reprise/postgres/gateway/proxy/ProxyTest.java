@@ -38,6 +38,8 @@ public class ProxyTest {
               Set.of(),
               true,
               Set.of("t"),
+              Set.of("v"),
+              Map.of("t", "id"),
               Set.of(),
               Set.of()),
           new Hazards(
