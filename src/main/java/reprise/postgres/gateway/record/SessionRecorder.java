@@ -487,7 +487,8 @@ public final class SessionRecorder {
       }
     } else if (running.verb() == Verb.COPY) {
       return false;
-    } else if (type == 'S' || type == 'H') {
+    } else if (type == 'H' || (type == 'S' && !running.withholdsProbe())) {
+      // A probe behind the Sync would begin a transaction that nothing ends.
       return true;
     }
     if (!flushed) {
