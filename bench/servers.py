@@ -94,7 +94,7 @@ def proxy(stack, port, *command):
 
 
 class Server:
-    def __init__(self, stack, folder, port, connections):
+    def __init__(self, stack, folder, port, connections, cores=()):
         self.port, self.data = port, folder / str(port)
         initdb = (sorted(glob.glob(f"{POSTGRES}/initdb")) or [shutil.which("initdb")])[-1]
         control = [*UNPRIVILEGED, pathlib.Path(initdb).with_name("pg_ctl"), "-D", self.data]
@@ -104,7 +104,8 @@ class Server:
                 conf.write(f"port = {port}\nunix_socket_directories = ''\nmax_connections = {connections}\n")
                 conf.write("shared_buffers = 512MB\nlogging_collector = on\nlog_destination = csvlog\n")
                 conf.write("log_filename = 'log'\nlog_rotation_size = 0\nlog_error_verbosity = terse\n")
-        self.control = [*control, "-l", self.data / "start.log", "-m", "fast"]
+        pin = ["taskset", "-c", ",".join(map(str, cores))] if cores else []
+        self.control = [*pin, *control, "-l", self.data / "start.log", "-m", "fast"]
         run(*self.control, "start")
         stack.callback(run, *self.control, "stop")
 
@@ -139,7 +140,10 @@ class Rig:
         self.folder.mkdir(exist_ok=True)
         if UNPRIVILEGED:
             shutil.chown(self.folder, "nobody")
-        self.production = Server(stack, self.folder, options.base_port, max(300, options.clients + 100))
+        cores = sorted(os.sched_getaffinity(0))
+        own = cores[:getattr(options, "server_cores", 0)]
+        os.sched_setaffinity(0, cores[len(own):])
+        self.production = Server(stack, self.folder, options.base_port, max(300, options.clients + 100), own)
         self.test = Server(stack, self.folder, options.base_port + 1, max(300, options.clients + 100))
         stack.callback(self.reprise, "down", "--allow-gap", "--disconnect")
         self.reprise("up", "--production", entrance(self), "--test", self.test.url(), "--base-port",

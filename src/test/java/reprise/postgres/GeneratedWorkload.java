@@ -103,6 +103,10 @@ record GeneratedWorkload(
       return new GeneratedWorkload(
           seed, schema, statements, isolations, 6, 24, bypassing, inTurns, exact, true);
     }
+    if (kind == WorkloadKind.READS) {
+      return new GeneratedWorkload(
+          seed, schema, statements, ISOLATIONS.getFirst(), 16, 12, 0, inTurns, exact, (seed & 6) != 6);
+    }
     return new GeneratedWorkload(
         seed,
         schema,

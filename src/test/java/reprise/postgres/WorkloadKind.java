@@ -16,7 +16,8 @@ enum WorkloadKind {
   DOUBTS(200_000, "applications", "doubts"),
   DEPLOYS(210_000, "applications", "deploys"),
   DEFAULTS(220_000, "applications", "defaults"),
-  UNIQUE_VALUES(230_000, "unique-values");
+  UNIQUE_VALUES(230_000, "unique-values"),
+  READS(240_000, "reads");
 
   private final long firstSeed;
   private final String rules;

@@ -46,15 +46,17 @@ final class WorkloadRig implements AutoCloseable {
    */
   record Result(
       long requests,
+      long placedReads,
       long undecidable,
       List<String> taints,
       HostileReplay.Result hostile,
       String planted) {
     @Override
     public String toString() {
-      return "%d requests, 0 mismatches, %d undecidable%s; hostile: %d moved, %d undecidable; planted: %s"
+      return "%d requests, %d placed reads, 0 mismatches, %d undecidable%s; hostile: %d moved, %d undecidable; planted: %s"
           .formatted(
               requests,
+              placedReads,
               undecidable,
               taints.isEmpty() ? "" : ", tainted by " + taints,
               hostile.early(),
@@ -158,7 +160,7 @@ final class WorkloadRig implements AutoCloseable {
       assertThat(hostile.undecided()).as("undecidable in a hostile order").isEmpty();
       assertThat(verdict).as(() -> account("planted", planted)).isEqualTo("regressions");
     }
-    return new Result(requests, undecidable, taints, hostile, verdict);
+    return new Result(requests, manifest.closing().placedReads(), undecidable, taints, hostile, verdict);
   }
 
   private String account(String what, Ran replay) {
