@@ -27,6 +27,7 @@
 </div>
 <p class="note">
   ${Words.count(report.requests())} requests replayed and ${Words.count(report.matched() + report.mismatches())} compared, with ${Words.count(report.readsCompared())} of ${Words.count(report.reads())} reads.
+  @if(report.placedReads() > 0)The capture's reads that are placed by trying: ${Words.count(report.placedReads())}.@endif
   Final state: ${Words.lower(report.finalState())}.
   Longest stall: ${Words.count(report.longestStallMs())} ms.
   ${Words.count(report.takeovers(), "takeover", "takeovers")}, ${Words.count(report.attempts(), "attempt", "attempts")}.

@@ -76,6 +76,7 @@ record EndedRun(
         counts.interrupted(),
         counts.reads(),
         counts.readsCompared(),
+        closing.placedReads(),
         closing.endsEarly() && result.finalState() == RunResult.FinalState.EQUAL
             ? RunResult.FinalState.UNKNOWN
             : result.finalState(),

@@ -24,6 +24,7 @@ import reprise.run.Slice;
  * @param pace how the run was paced, in words
  * @param fault what {@code --inject} planted, or empty
  * @param values false if parameters, literals, rows and error messages are left out
+ * @param placedReads those of the whole capture that may match in any of several places
  * @param undecidableStatements in the order of their first requests
  * @param untested what a change may reach, and the run could not test
  * @param notTested what no run on this back end can test, whatever has changed
@@ -55,6 +56,7 @@ public record Report(
     long interrupted,
     long reads,
     long readsCompared,
+    long placedReads,
     FinalState finalState,
     List<String> differingTables,
     double seconds,

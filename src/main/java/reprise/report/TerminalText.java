@@ -61,6 +61,9 @@ public final class TerminalText {
         report.reads(),
         Words.lower(report.finalState()),
         report.differingTables().isEmpty() ? "" : " in " + names(report.differingTables()));
+    if (report.placedReads() > 0) {
+      line(out, "The capture's reads that are placed by trying: %,d.", report.placedReads());
+    }
     if (report.speed().limit().isWarning()) {
       line(out, "%s", report.speed().limit().sentence);
     }

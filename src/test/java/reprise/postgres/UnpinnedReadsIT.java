@@ -91,8 +91,10 @@ class UnpinnedReadsIT {
                 }
               }
             });
-    assertThat(placedReads(capture)).isPositive();
-    rig.expectConsistent(capture);
+    String run = rig.expectConsistent(capture).get("run").asString();
+    assertThat(rig.cluster.json("report", run).get("placed_reads").asLong())
+        .isPositive()
+        .isEqualTo(placedReads(capture));
     JsonNode planted = rig.replayAfter(capture, OFF_BY.formatted(-1)).expect(1).json();
     assertThat(planted.get("undecidable").asLong()).isZero();
     assertThat(planted.get("mismatches").asLong()).isEqualTo(ROUNDS);
