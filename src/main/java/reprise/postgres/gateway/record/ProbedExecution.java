@@ -1,6 +1,7 @@
 package reprise.postgres.gateway.record;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
@@ -49,6 +50,9 @@ public final class ProbedExecution {
   private @Nullable WithheldProbe withheld;
 
   private @Nullable ProbedExecution displaced;
+
+  /** For a read, the last write ahead of it in its round trip. */
+  private @Nullable ProbedExecution writeAhead;
 
   /**
    * A simple query's, which come only with its rows, after its notices and never with its error.
@@ -106,6 +110,16 @@ public final class ProbedExecution {
   /** Whether it has been sent to run, and has not ended. */
   private boolean isUnderWay() {
     return stepsLeft > 0;
+  }
+
+  /** The one that stands for its round trip if no answer comes: others may meet a write's locks. */
+  ProbedExecution standIn() {
+    return Objects.requireNonNullElse(lastWrite(), this);
+  }
+
+  private @Nullable ProbedExecution lastWrite() {
+    ProbedExecution write = verb() == Verb.DATA ? this : writeAhead;
+    return write != null && write.isUnderWay() ? write : null;
   }
 
   /** Whether it is a part of a Query, or a fast-path call. */
@@ -245,6 +259,7 @@ public final class ProbedExecution {
     if (recorder.running != null) {
       batched = true;
       recorder.running.batched = true;
+      writeAhead = verb() == Verb.QUERY ? recorder.running.lastWrite() : null;
     }
     recorder.binding = null;
     recorder.running = this;
@@ -736,6 +751,7 @@ public final class ProbedExecution {
   private void end() {
     stepsLeft = 0;
     withheld = null;
+    writeAhead = null;
     limit.stop();
     recorder.release(this);
   }

@@ -136,7 +136,7 @@ public final class SessionLog {
     ProbedExecution statement = running.get();
     if (statement != null && (statement.verb().commitsUnseen() || statement.verb().isProbed())) {
       appendLast();
-      append(statement.unanswered());
+      append(statement.standIn().unanswered());
     } else if (silent) {
       sayGoodbye(true);
     }

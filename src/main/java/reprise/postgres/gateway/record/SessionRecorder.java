@@ -272,7 +272,7 @@ public final class SessionRecorder {
 
   /** Whether its open transaction has written, or runs a statement that may. */
   public boolean isWriting() {
-    return sessionLog.transaction.hasWritten() || (running != null && running.verb() != Verb.QUERY);
+    return sessionLog.transaction.hasWritten() || (running != null && running.standIn().verb() != Verb.QUERY);
   }
 
   /** Takes a message that no request waits for. Returns false if it goes to the client. */
@@ -336,7 +336,7 @@ public final class SessionRecorder {
   public void leave(boolean ended) {
     ProbedExecution unanswered = running != null || binding == null ? running : binding.execution;
     if (unanswered != null) {
-      unanswered.lose();
+      unanswered.standIn().lose();
     }
     probes.endCommand();
     sequenceResets.undone();
