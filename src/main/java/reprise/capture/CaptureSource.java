@@ -171,7 +171,15 @@ public interface CaptureSource {
                 .toList();
       }
       return new Closing(
-          streams, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged, Objects.requireNonNullElse(placedReads, 0L));
+          streams,
+          wallMicros,
+          digests,
+          gaps,
+          caveats,
+          commits,
+          uncertainties,
+          salvaged,
+          Objects.requireNonNullElse(placedReads, 0L));
     }
 
     /** Its uncertainties that have this effect. */
@@ -201,7 +209,8 @@ public interface CaptureSource {
     }
 
     Closing withStreams(List<String> all) {
-      return new Closing(all, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged, placedReads);
+      return new Closing(
+          all, wallMicros, digests, gaps, caveats, commits, uncertainties, salvaged, placedReads);
     }
   }
 

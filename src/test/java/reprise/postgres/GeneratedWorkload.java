@@ -105,7 +105,16 @@ record GeneratedWorkload(
     }
     if (kind == WorkloadKind.READS) {
       return new GeneratedWorkload(
-          seed, schema, statements, ISOLATIONS.getFirst(), 16, 12, 0, inTurns, exact, (seed & 6) != 6);
+          seed,
+          schema,
+          statements,
+          ISOLATIONS.getFirst(),
+          16,
+          12,
+          0,
+          inTurns,
+          exact,
+          (seed & 6) != 6);
     }
     return new GeneratedWorkload(
         seed,

@@ -19,8 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.LocalCluster;
-import reprise.host.PostgresServer;
 import reprise.harness.Running;
+import reprise.host.PostgresServer;
 import reprise.host.TestHosts;
 import reprise.pgwire.Frontend;
 import reprise.pgwire.WireClient;
@@ -40,13 +40,14 @@ class UnpinnedReadsIT {
       """;
 
   private static final String OFF_BY =
-      "CREATE OR REPLACE FUNCTION shown(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n + %d'";
+      "CREATE OR REPLACE FUNCTION shown(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n +"
+          + " %d'";
   private static final String BY_KEY = "SELECT @@@ n FROM counters, gate WHERE id = $1";
-  private static final String BY_SHELF =
-      "SELECT id, @@@ n FROM counters, gate WHERE shelf = $1";
+  private static final String BY_SHELF = "SELECT id, @@@ n FROM counters, gate WHERE shelf = $1";
 
   private static final String HOLDER =
-      "SELECT pid FROM pg_locks WHERE relation = 'counters'::regclass AND mode = 'RowExclusiveLock'";
+      "SELECT pid FROM pg_locks WHERE relation = 'counters'::regclass AND mode ="
+          + " 'RowExclusiveLock'";
 
   /** A stalled server may get one round pinned. */
   private static final int ROUNDS = 3;

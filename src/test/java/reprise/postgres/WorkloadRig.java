@@ -160,7 +160,8 @@ final class WorkloadRig implements AutoCloseable {
       assertThat(hostile.undecided()).as("undecidable in a hostile order").isEmpty();
       assertThat(verdict).as(() -> account("planted", planted)).isEqualTo("regressions");
     }
-    return new Result(requests, manifest.closing().placedReads(), undecidable, taints, hostile, verdict);
+    return new Result(
+        requests, manifest.closing().placedReads(), undecidable, taints, hostile, verdict);
   }
 
   private String account(String what, Ran replay) {

@@ -154,7 +154,8 @@ public final class GatewayControl {
    * @param seat the gateway's in that capture. Its own cluster.toml may be older than the others'.
    * @param rowChanges whether they are known to be recorded
    */
-  public record Survey(Hints hints, Hazards hazards, Start rehearsal, Seat seat, boolean rowChanges) {
+  public record Survey(
+      Hints hints, Hazards hazards, Start rehearsal, Seat seat, boolean rowChanges) {
     public Survey(Hints hints, Hazards hazards, Start rehearsal) {
       this(hints, hazards, rehearsal, new Seat(0), false);
     }

@@ -43,7 +43,8 @@ public final class DrawQueries {
   }
 
   /** What a statement drew between two such probes. */
-  public Probes.Drawn between(long sequence, SnapshotProbe.Tally ahead, SnapshotProbe.Tally behind) {
+  public Probes.Drawn between(
+      long sequence, SnapshotProbe.Tally ahead, SnapshotProbe.Tally behind) {
     boolean counted = ahead.reads() >= 0 && behind.reads() >= 0;
     return drawn(
         sequence,

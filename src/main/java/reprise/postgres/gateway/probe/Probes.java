@@ -187,7 +187,11 @@ public final class Probes {
 
   /** {@code parts} are those of a {@link SnapshotProbe}. Most need no {@code sequence}. */
   public void snapshot(
-      Observer observer, int parts, long sequence, Consumer<Frame> failed, Consumer<Reading> found) {
+      Observer observer,
+      int parts,
+      long sequence,
+      Consumer<Frame> failed,
+      Consumer<Reading> found) {
     long floor = observer.earliestServerTime();
     int sent = keepsCommand() ? SnapshotProbe.ALL : parts;
     run(

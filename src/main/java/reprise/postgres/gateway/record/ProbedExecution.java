@@ -419,7 +419,8 @@ public final class ProbedExecution {
     var block = new WriteBlock(recorder);
     block.begin(failed(piece));
     boolean probedAhead = rules.isProbed() && !sessionLog.transaction.hasOneSnapshot();
-    if ((!shape.sequences().isEmpty() || shape.ofTarget() != null) && !(probedAhead && mayTally())) {
+    if ((!shape.sequences().isEmpty() || shape.ofTarget() != null)
+        && !(probedAhead && mayTally())) {
       lockTables(piece);
     }
     if (probedAhead) {

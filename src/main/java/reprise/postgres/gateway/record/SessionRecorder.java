@@ -35,8 +35,8 @@ import reprise.postgres.sql.text.Verb;
 
 /**
  * Stands between a recorded session's client and its server. It lets one statement or {@link
- * PipelinedStatements} through at a time, so that it always knows the state of the transaction that it
- * sends a probe into.
+ * PipelinedStatements} through at a time, so that it always knows the state of the transaction that
+ * it sends a probe into.
  */
 public final class SessionRecorder {
   static final OutgoingMessage OWN_SYNC =
@@ -272,7 +272,8 @@ public final class SessionRecorder {
 
   /** Whether its open transaction has written, or runs a statement that may. */
   public boolean isWriting() {
-    return sessionLog.transaction.hasWritten() || (running != null && running.standIn().verb() != Verb.QUERY);
+    return sessionLog.transaction.hasWritten()
+        || (running != null && running.standIn().verb() != Verb.QUERY);
   }
 
   /** Takes a message that no request waits for. Returns false if it goes to the client. */

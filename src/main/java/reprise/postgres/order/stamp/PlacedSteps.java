@@ -15,9 +15,9 @@ import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 
 /**
- * Fills a statement's places. A write or a plain read is tried in each, and stays in the first where
- * it does what it did in production. A locking query is bound in each, and runs where it ended: under each of
- * those snapshots, and with the newest versions of the rows that it locks.
+ * Fills a statement's places. A write or a plain read is tried in each, and stays in the first
+ * where it does what it did in production. A locking query is bound in each, and runs where it
+ * ended: under each of those snapshots, and with the newest versions of the rows that it locks.
  */
 record PlacedSteps(Placement placement) {
   /** Has a query take its snapshot in an earlier step than the one that runs it, and gives that. */

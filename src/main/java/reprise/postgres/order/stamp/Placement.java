@@ -12,7 +12,8 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 
 /**
- * The places in the order that the probes allow a statement, under READ COMMITTED. Each lies just before another transaction's end, which the statement may not have seen.
+ * The places in the order that the probes allow a statement, under READ COMMITTED. Each lies just
+ * before another transaction's end, which the statement may not have seen.
  */
 final class Placement {
   /** Counts the places that turn out to be of no use too. */

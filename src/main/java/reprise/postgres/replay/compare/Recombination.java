@@ -6,9 +6,9 @@ import reprise.model.Outcome;
 
 /**
  * A query's results around commits that have no known order. A replay makes them in one order, and
- * production's snapshot may have had any subset of them. A digest is a sum over rows, so each commit
- * adds a difference. If some of those give production's digest, then the test server has returned
- * each of production's rows, and has shown which commits add or remove it.
+ * production's snapshot may have had any subset of them. A digest is a sum over rows, so each
+ * commit adds a difference. If some of those give production's digest, then the test server has
+ * returned each of production's rows, and has shown which commits add or remove it.
  */
 public final class Recombination {
   private static final int MAX_COMMITS = 12;
