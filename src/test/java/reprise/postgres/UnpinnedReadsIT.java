@@ -7,6 +7,7 @@ import static reprise.postgres.Rig.run;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -45,9 +46,10 @@ class UnpinnedReadsIT {
   private static final String BY_KEY = "SELECT @@@ n FROM counters, gate WHERE id = $1";
   private static final String BY_SHELF = "SELECT id, @@@ n FROM counters, gate WHERE shelf = $1";
 
-  private static final String HOLDER =
-      "SELECT pid FROM pg_locks WHERE relation = 'counters'::regclass AND mode ="
-          + " 'RowExclusiveLock'";
+  private static final Frontend EXECUTE = new Frontend.Execute("", 0);
+  private static final String WAITER = "SELECT pid FROM pg_locks WHERE NOT granted";
+  private static final String WRITER =
+      "SELECT pid FROM pg_locks WHERE relation = '%s'::regclass AND mode =" + " 'RowExclusiveLock'";
 
   /** A stalled server may get one round pinned. */
   private static final int ROUNDS = 3;
@@ -115,7 +117,7 @@ class UnpinnedReadsIT {
                 for (int shelf = 0; shelf < ROUNDS; shelf++) {
                   int first = 2 * shelf;
                   execute(slow, "BEGIN; UPDATE counters SET n = 1 WHERE id = " + first);
-                  int process = (int) run(watcher, HOLDER).getFirst();
+                  int process = (int) run(watcher, WRITER.formatted("counters")).getFirst();
                   Running.halt(process);
                   Future<?> sent = threads.submit(() -> run(slow, "COMMIT"));
                   List<String> rows =
@@ -136,6 +138,63 @@ class UnpinnedReadsIT {
     JsonNode planted = rig.replayAfter(capture, OFF_BY.formatted(-1)).json();
     assertThat(planted.get("undecidable").asLong() + planted.get("mismatches").asLong())
         .isEqualTo(ROUNDS);
+  }
+
+  @Test
+  void aReadThatWaitsForAMigrationRunsBehindIt() throws Exception {
+    String capture =
+        rig.capture(
+            () -> {
+              try (Connection deploy = rig.cluster.connect(Rig.OTHER_GATEWAY);
+                  Connection watcher = rig.production.connect()) {
+                for (String change :
+                    List.of("ALTER TABLE counters ADD note text", "UPDATE counters SET n = 5")) {
+                  WireClient reader = readerOf(BY_KEY);
+                  execute(deploy, "BEGIN; ALTER TABLE counters ALTER n SET DEFAULT 1;" + change);
+                  var reply = say(reader, WireClient.bind("", "read", 1), EXECUTE);
+                  LocalCluster.awaitUntil("the Bind waits", () -> finds(watcher, WAITER));
+                  execute(deploy, "COMMIT");
+                  assertThat(reply.join().rows())
+                      .containsExactly(change.startsWith("ALTER") ? "0" : "5");
+                  TestHosts.on(env, () -> reader.send(Frontend.Signal.TERMINATE));
+                }
+              }
+            });
+    rig.expectConsistent(capture);
+  }
+
+  /** The server comes to the pipeline's end while the gateway is paused. */
+  @Test
+  void aPipelineOfReadsAndWritesTakesOneRoundTrip() throws Exception {
+    String capture =
+        rig.capture(
+            () -> {
+              WireClient client = readerOf(BY_KEY);
+              var messages = new ArrayList<>(WireClient.extended("BEGIN"));
+              for (int id = 1; id < 4; id++) {
+                messages.addAll(List.of(WireClient.bind("", "read", id), EXECUTE));
+                messages.addAll(WireClient.extended("UPDATE counters SET n = n + 1"));
+              }
+              messages.addAll(WireClient.extended("DELETE FROM gate"));
+              try (Connection locker = rig.production.connect();
+                  Connection watcher = rig.production.connect()) {
+                execute(locker, "BEGIN; LOCK gate");
+                var reply = say(client, messages.toArray(Frontend[]::new));
+                LocalCluster.awaitUntil("the Bind waits", () -> finds(watcher, WAITER));
+                rig.cluster.pause(Rig.GATEWAY);
+                try {
+                  execute(locker, "ROLLBACK");
+                  LocalCluster.awaitUntil(
+                      "the last has run", () -> finds(watcher, WRITER.formatted("gate")));
+                } finally {
+                  rig.cluster.resume(Rig.GATEWAY);
+                }
+                assertThat(reply.join().rows()).containsExactly("0", "1", "2");
+              }
+              TestHosts.on(env, () -> client.query("COMMIT"));
+              TestHosts.on(env, () -> client.send(Frontend.Signal.TERMINATE));
+            });
+    rig.expectConsistent(capture);
   }
 
   /** Among a hot row's places, one too low would often fit. */
@@ -167,23 +226,26 @@ class UnpinnedReadsIT {
     return rig.cluster.json("capture", "show", capture).get("placed_reads").asLong();
   }
 
-  /**
-   * Runs a query that its gateway knows to be brief. Both works run between its probes, one on each
-   * side of its snapshot.
-   */
-  private static List<String> readAmid(String sql, int argument, Rig.Work seen, Rig.Work unseen)
-      throws Exception {
+  /** A session with the statement {@code read}, which its gateway knows to be brief. */
+  private static WireClient readerOf(String sql) {
     WireClient reader = FixedConversations.logIn(env, rig, rig.cluster.node(Rig.GATEWAY).data());
     say(reader, new Frontend.Parse("read", sql, List.of())).join();
     for (int i = 0; i < 100; i++) {
-      say(reader, WireClient.bind("", "read", -1), new Frontend.Execute("", 0)).join();
+      say(reader, WireClient.bind("", "read", -1), EXECUTE).join();
     }
+    return reader;
+  }
+
+  /** Both works run between the query's probes, one on each side of its snapshot. */
+  private static List<String> readAmid(String sql, int argument, Rig.Work seen, Rig.Work unseen)
+      throws Exception {
+    WireClient reader = readerOf(sql);
     TestHosts.on(env, () -> reader.query("BEGIN"));
     try (Connection locker = rig.production.connect();
         Connection watcher = rig.production.connect()) {
       execute(locker, "BEGIN; LOCK gate");
       var bound = say(reader, WireClient.bind("rows", "read", argument));
-      LocalCluster.awaitUntil("the Bind waits", () -> isAnyWaiting(watcher));
+      LocalCluster.awaitUntil("the Bind waits", () -> finds(watcher, WAITER));
       seen.run();
       execute(locker, "ROLLBACK");
       bound.join();
@@ -200,9 +262,9 @@ class UnpinnedReadsIT {
         .thenCompose(reply -> reply);
   }
 
-  private static boolean isAnyWaiting(Connection watcher) {
+  private static boolean finds(Connection watcher, String query) {
     try {
-      return !run(watcher, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty();
+      return !run(watcher, query).isEmpty();
     } catch (SQLException error) {
       throw new AssertionError(error);
     }
