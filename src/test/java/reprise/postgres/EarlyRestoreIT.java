@@ -100,21 +100,74 @@ class EarlyRestoreIT {
     rig.replay(name, "--no-restore").expect(1);
   }
 
-  @Test
-  void anEditedRowIsRefusedAsAfterAnyRestore() {
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void anEditedRowIsRefusedAsAfterAnyRestore(String counted) {
     startAndRestore();
-    onTest("UPDATE account SET cents = -1 WHERE id = 3");
+    onTest("SET track_counts = %s; UPDATE account SET cents = -1 WHERE id = 3".formatted(counted));
     workAndStop();
     assertRefused(rig.replay(name), "was changed after its restore");
   }
 
   @Test
-  void anEditThatNoStatisticCountedIsFoundByTheDigests() {
+  void whatHasNoGuardIsStillRead() {
     startAndRestore();
-    onTest("SET track_counts = off; UPDATE account SET cents = -1 WHERE id = 3");
+    onTest("SET track_counts = off; SELECT lo_create(0)");
     workAndStop();
-    assertRefused(rig.replay(name), "are not the capture's base, in public.account");
+    assertRefused(rig.replay(name), "are not the capture's base");
     rig.expectConsistent(name);
+  }
+
+  /** The replay has taken the database by then, and waits for its plan. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE account SET cents = -1 WHERE id = 3",
+        "ALTER TABLE account ALTER cents TYPE int USING cents + 1",
+        "ALTER TABLE account DISABLE TRIGGER USER; DELETE FROM account; ALTER TABLE account ENABLE"
+            + " ALWAYS TRIGGER reprise_guard"
+      })
+  void anUncountedEditJustBeforeTheRunIsFound(String edit) {
+    startAndRestore();
+    workAndStop();
+    List<String> planners = List.of("planner-1", "planner-2");
+    planners.forEach(rig.cluster::pause);
+    try (Running replay = rig.cluster.start("replay", name, "--speed", "max", "--json")) {
+      try {
+        LocalCluster.awaitUntil(
+            "it is taken", () -> replay.errSoFar().contains("which was restored while"));
+        onTest("SET track_counts = off; " + edit);
+      } finally {
+        planners.forEach(rig.cluster::resume);
+      }
+      assertRefused(replay.await(), "are not the capture's base, in public.account");
+    }
+  }
+
+  @Test
+  void onlyTheLastRowsAreReadAfterTheStop() {
+    startAndRestore();
+    String scans = "SELECT pg_stat_get_numscans('cache'::regclass)";
+    String others =
+        "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND"
+            + " application_name ^@ 'reprise'";
+    LocalCluster.awaitUntil("its sessions have reported", () -> onTest(others).equals("0"));
+    long before = Long.parseLong(onTest(scans));
+    workAndStop();
+    rig.expectConsistent(name);
+    LocalCluster.awaitUntil("its sessions have reported", () -> onTest(others).equals("0"));
+    assertThat(Long.parseLong(onTest(scans))).isEqualTo(before + 1);
+  }
+
+  @Test
+  void aStretchTakesItToo() {
+    String early = startAndRestore();
+    for (int id = 1; id <= 6; id++) {
+      client("UPDATE account SET cents = cents + 1 WHERE id <= " + id);
+    }
+    workAndStop();
+    rig.expectConsistent(rig.replay(name, "--from", "5"));
+    assertThat(testDatabase()).isEqualTo(early);
   }
 
   /** None of these shows in the rows or definitions, and a new restore has none of them. */

@@ -13,6 +13,7 @@ import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.replay.change.Users;
 import reprise.postgres.replay.database.AsRestored;
+import reprise.postgres.replay.database.CheckedTables;
 import reprise.postgres.replay.database.EarlyRestore;
 import reprise.postgres.replay.database.OldRestores;
 import reprise.postgres.replay.database.Restored;
@@ -93,7 +94,11 @@ final class Restorer {
       throw failure;
     }
     requireNotAborted();
-    complete(it -> EarlyRestore.keep(it, leftOut, bases.repeatableUnder().orElse(""), roles));
+    complete(
+        it -> {
+          CheckedTables.check(it, capture);
+          EarlyRestore.keep(it, leftOut, bases.repeatableUnder().orElse(""), roles);
+        });
   }
 
   /** An abort frees production, so it deletes the capture without waiting for this command. */

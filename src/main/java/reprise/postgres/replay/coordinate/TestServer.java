@@ -39,6 +39,7 @@ import reprise.postgres.replay.change.Users;
 import reprise.postgres.replay.compare.Races;
 import reprise.postgres.replay.compare.RowFunctions;
 import reprise.postgres.replay.database.AsRestored;
+import reprise.postgres.replay.database.CheckedTables;
 import reprise.postgres.replay.database.Contents;
 import reprise.postgres.replay.database.ControlServer;
 import reprise.postgres.replay.database.EarlyRestore;
@@ -288,7 +289,10 @@ public final class TestServer implements TestDatabase {
       loop.call(() -> new Runs(env, vault).note(asked.wholeRun(), Runs.TRUSTS + code));
     }
     new UndoubtedLanguages(beginning.format(), trusted).requireTrustIn(database);
+    Optional<CheckedTables> proof = CheckedTables.take(database);
     Disturbances.watch(database, token);
+    // After a change by hand, the same rows may print otherwise.
+    boolean checked = asked.restore() && proof.filter(it -> it.areUnchanged(database)).isPresent();
     AsRestored.followUpgrade(database, () -> definitionsOf(stored.start));
     var asRestored = new AsRestored(database);
     if (asked.restore()) {
@@ -334,7 +338,7 @@ public final class TestServer implements TestDatabase {
                     .map(Slice::until)
                     .orElseGet(() -> slicer.open(capture).end - 1));
     if (start == null) {
-      requireBase(database, BaseState.of(database, stored), layout);
+      requireBase(database, BaseState.of(database, stored), layout, checked);
     } else {
       slicer.requireStart(database, capture, layout, start);
     }
@@ -442,7 +446,8 @@ public final class TestServer implements TestDatabase {
     return new Baselines(new Runs(env, vault), capture.folder());
   }
 
-  private static void requireBase(Database database, BaseState base, TableMapping layout) {
+  private static void requireBase(
+      Database database, BaseState base, TableMapping layout, boolean tablesAreChecked) {
     if (base.position() > 1) {
       throw Failure.refused(
           "%s is a clone from inside the capture, so a replay on it must begin at request %d or later"
@@ -454,7 +459,10 @@ public final class TestServer implements TestDatabase {
               throw Failure.refused(why);
             });
     List<String> differing =
-        new Contents(database, base.first(), layout, layout.added()).differingRows();
+        (tablesAreChecked
+                ? Contents.besidesTables(database, base.first(), layout)
+                : new Contents(database, base.first(), layout, layout.added()))
+            .differingRows();
     if (!differing.isEmpty()) {
       throw Failure.refused(
           ("the rows of %s are not the capture's base, in %s: restore it first. A change to be"

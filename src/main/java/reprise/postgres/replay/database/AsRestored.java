@@ -79,6 +79,7 @@ public final class AsRestored {
   public static void keep(Database database, List<String> leftOut) {
     begin(database);
     write(database, leftOut);
+    UntestedChange.keep(database);
     database.execute("COMMIT");
   }
 
@@ -103,7 +104,6 @@ public final class AsRestored {
         what -> database.rows("INSERT INTO reprise.left_out VALUES (?) RETURNING 1", what));
     RestoredSequences.keep(database);
     Authentication.keep(database);
-    UntestedChange.keep(database);
   }
 
   /** The names of the settings that each role had a default for. */

@@ -31,6 +31,21 @@ public final class Contents {
    */
   public Contents(
       Database database, TableDigests expected, TableMapping layout, Set<String> added) {
+    this(database, expected, layout, added, true);
+  }
+
+  /** For {@link CheckedTables}. It reads only what has no guard, such as large objects. */
+  public static Contents besidesTables(
+      Database database, TableDigests expected, TableMapping layout) {
+    return new Contents(database, expected, layout, layout.added(), false);
+  }
+
+  private Contents(
+      Database database,
+      TableDigests expected,
+      TableMapping layout,
+      Set<String> added,
+      boolean readsTables) {
     this.expected = expected;
     var sources = new TreeMap<String, ContentDigests.Source>();
     var spelling = new ProductionNames(expected.tables().keySet());
@@ -53,7 +68,9 @@ public final class Contents {
           boolean comparable =
               added.containsAll(layout.addedColumns(name)) && !unread.contains(source.oid());
           found.put(name, comparable ? ContentDigests.EMPTY : ContentDigests.UNKNOWN);
-          if (comparable) {
+          if (comparable && !readsTables && expected.tables().containsKey(name)) {
+            found.put(name, expected.tables().get(name));
+          } else if (comparable) {
             names.put(source, name);
           }
         });

@@ -47,6 +47,7 @@ public record EarlyRestore(String terms, HeldRoles roles, String writes, List<St
   /** As {@link AsRestored#keep}, for a restore that cannot know the capture's end. */
   public static void keep(Database database, List<String> leftOut, String terms, HeldRoles roles) {
     AsRestored.begin(database);
+    UntestedChange.keep(database);
     List<String> earlier = database.column(OWN_TABLES);
     AsRestored.write(database, leftOut);
     List<String> kept =
@@ -72,8 +73,8 @@ public record EarlyRestore(String terms, HeldRoles roles, String writes, List<St
   }
 
   /**
-   * Why a new restore might give another database, if it might. A replay still compares every row
-   * with the base's digests, so nothing rests on the counts alone.
+   * Why a new restore might give another database, if it might. No row rests on the counts alone: a
+   * replay compares all with the base's digests, or has {@link CheckedTables}.
    */
   public Optional<String> whyUnfit(Database database, String termsNow) {
     if (terms.isEmpty()) {
@@ -97,7 +98,10 @@ public record EarlyRestore(String terms, HeldRoles roles, String writes, List<St
 
   /** The sessions come first: one that has gone has reported its counts. */
   boolean isUnwritten(Database database) {
-    return !writes.isEmpty() && database.rows(USERS).isEmpty() && writes.equals(writesTo(database));
+    return !writes.isEmpty()
+        && database.rows(USERS).isEmpty()
+        && writes.equals(writesTo(database))
+        && !CheckedTables.wereWritten(database);
   }
 
   /**
@@ -115,7 +119,7 @@ public record EarlyRestore(String terms, HeldRoles roles, String writes, List<St
     database.execute("COMMIT");
   }
 
-  private static String writesTo(Database database) {
+  static String writesTo(Database database) {
     return String.join("", database.column(WRITES));
   }
 }
