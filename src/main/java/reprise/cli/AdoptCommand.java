@@ -70,7 +70,7 @@ final class AdoptCommand extends ClusterCommand {
                     List.of(Reservation.TEST_DATABASE, Reservation.capture(name)),
                     _ ->
                         new Captures(env, vault)
-                            .requireComplete(name)
+                            .requireUsable(name)
                             .thenCompose(it -> adopt(context, vault, it))))
         .thenApply(it -> new Reply(0, it, text(it)));
   }
@@ -114,6 +114,10 @@ final class AdoptCommand extends ClusterCommand {
   }
 
   private String text(Clones.Adopted it) {
+    if (!it.finished()) {
+      return "Verified %s, and applied the %s that it lacked. Leave it alone, and adopt it again after 'reprise capture stop %s'."
+          .formatted(it.database(), Words.count(it.commitsApplied(), "commit", "commits"), name);
+    }
     return "Adopted %s, and applied the %s that it lacked.%s Replay it with 'reprise replay %s%s'."
         .formatted(
             it.database(),

@@ -74,7 +74,7 @@ public final class RowLog {
   private final Seal seal;
   private final int parts;
 
-  private RowLog(OffLoop loop, Vault vault, String folder, Seal seal) {
+  RowLog(OffLoop loop, Vault vault, String folder, Seal seal) {
     this.loop = loop;
     this.vault = vault;
     this.folder = folder;

@@ -5,7 +5,8 @@ import reprise.postgres.connection.OffLoop;
 import reprise.vault.Vault;
 
 /**
- * The row changes that were stored before the rest were lost. It needs the capture's raw folder.
+ * The row changes that are stored so far, or were before the rest were lost. It needs the capture's
+ * raw folder.
  */
 public final class RowPrefix {
   private final Bookmark end;
@@ -40,6 +41,11 @@ public final class RowPrefix {
    */
   public void saveAs(OffLoop loop, Vault vault, String folder, RowKeys later) {
     loop.put(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC.encode(asWhole(later)));
+  }
+
+  /** To read it while the capture still records. {@code later} are the keys now. */
+  public RowLog asLog(OffLoop loop, Vault vault, String folder, RowKeys later) {
+    return new RowLog(loop, vault, folder, asWhole(later));
   }
 
   RowLog.Seal asWhole(RowKeys later) {

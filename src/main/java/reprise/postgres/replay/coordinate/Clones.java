@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.postgres.connection.Database;
@@ -27,8 +29,10 @@ public record Clones(TestServer test, OffLoop loop, Cluster cluster) {
   /**
    * @param database the clone's name by now
    * @param firstRequest where its replays begin
+   * @param finished false while the capture records: another adoption must follow its stop
    */
-  public record Adopted(String capture, String database, long commitsApplied, long firstRequest) {}
+  public record Adopted(
+      String capture, String database, long commitsApplied, long firstRequest, boolean finished) {}
 
   /**
    * @param database the clone's name, or null for production's
@@ -46,22 +50,37 @@ public record Clones(TestServer test, OffLoop loop, Cluster cluster) {
               server,
               ServerUrl.find(cluster, Node.Side.PRODUCTION).orElse(null),
               capture.opening().database());
+          Consumer<String> stages =
+              stage -> loop.env().execute(() -> progress.update(stage, 0, 0, ""));
+          if (capture.state() == Manifest.State.RECORDING) {
+            return prepare(server, test.startOf(capture), database, trusted, stages);
+          }
           StoredCapture stored = test.stored(capture);
           new UndoubtedLanguages(stored.start.format(), trusted).requireTrustIn(stored);
           var templates = new Templates(cluster);
-          var adoption =
-              Adoption.begin(
-                  server,
-                  stored,
-                  database,
-                  stage -> loop.env().execute(() -> progress.update(stage, 0, 0, "")));
+          var adoption = Adoption.begin(server, stored, database, stages);
           String name = Objects.requireNonNullElse(database, adoption.usualName());
-          BaseState state = adoption.run(templates, name, trusted, !inPlace);
+          BaseState state = adoption.run(stored, templates, name, trusted, !inPlace);
           if (inPlace) {
             name = useUp(server, templates, stored.start, state);
           }
-          return new Adopted(capture.name(), name, state.commits(), state.position());
+          return new Adopted(capture.name(), name, state.commits(), state.position(), true);
         });
+  }
+
+  private Adopted prepare(
+      Database server,
+      CaptureStart capture,
+      @Nullable String database,
+      Set<String> trusted,
+      Consumer<String> stages) {
+    new UndoubtedLanguages(capture.format(), trusted).requireTrustIn(Stream.of(capture.moment()));
+    var adoption =
+        Adoption.beginWhileRecording(
+            server, capture, ServerUrl.of(cluster, Node.Side.PRODUCTION), database, stages);
+    String name = Objects.requireNonNullElse(database, adoption.usualName());
+    BaseState state = adoption.prepare(name, trusted);
+    return new Adopted(capture.name(), name, state.commits(), state.position(), false);
   }
 
   private String useUp(

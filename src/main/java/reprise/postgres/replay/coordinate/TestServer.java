@@ -161,6 +161,11 @@ public final class TestServer implements TestDatabase {
     return known;
   }
 
+  /** For a capture that may still record. */
+  CaptureStart startOf(Manifest capture) {
+    return new CaptureStart(loop, vault, capture);
+  }
+
   /** Lets a restore keep these functions, languages or extensions, which may reach outside. */
   public void trust(Set<String> code) {
     trusted = code;
@@ -175,7 +180,7 @@ public final class TestServer implements TestDatabase {
         server -> {
           requireWanted.run();
           if (capture.state() == Manifest.State.RECORDING) {
-            var start = new CaptureStart(loop, vault, capture);
+            CaptureStart start = startOf(capture);
             acceptWhileRecording(server, start);
             new Restorer(server, cluster, start, trusted, requireWanted, progress).whileRecording();
             return Done.DONE;
@@ -611,7 +616,7 @@ public final class TestServer implements TestDatabase {
     acceptBase(server, capture);
     if (!capture.beginning().hasRows()) {
       throw Failure.refused(
-          "%s has no copy of the rows, and a clone can be adopted only after 'reprise capture stop %1$s'"
+          "%s has no copy of the rows, so it can be restored only after its stop. `reprise adopt %1$s` can begin now"
               .formatted(capture.name()));
     }
     new UndoubtedLanguages(capture.format(), trusted).requireTrustIn(Stream.of(capture.moment()));

@@ -16,7 +16,9 @@ import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.connection.SessionPool;
+import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.base.EventTriggers;
 import reprise.postgres.state.base.NewDatabase;
 import reprise.postgres.state.base.Remotes;
@@ -29,11 +31,13 @@ import reprise.postgres.state.describe.RecoveryPoint;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.ScanRange;
 import reprise.postgres.state.scan.ScanSession;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.StoredCapture;
 
 /**
  * Makes a physical clone of production a capture's base. It changes nothing on a server until that
- * is proved to be such a clone. Once the clone is topped up, it may be killed and repeated.
+ * is proved to be such a clone. Once the clone is topped up, it may be killed and repeated. All but
+ * production's last rows can be had while the capture records.
  */
 public final class Adoption {
   private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
@@ -41,11 +45,11 @@ public final class Adoption {
       "SET default_transaction_read_only = off; SET session_replication_role = replica";
 
   private final Database server;
-  private final StoredCapture capture;
+  private final CaptureStart start;
   private final Consumer<String> progress;
   private final Beginning beginning;
   private final RecoveryPoint point;
-  private final RecoveryLimit limit;
+
   private final History history;
   private final TopUp topUp;
   private final UnwatchedCommits unwatched;
@@ -61,55 +65,55 @@ public final class Adoption {
       StoredCapture capture,
       @Nullable String database,
       Consumer<String> progress) {
-    RecoveryPoint point = capture.start.beginning().recovery();
+    RecoveryPoint point = pointOf(capture.start);
+    CloneCheck.requireOrigin(server, point, capture.end.recoveryLimit());
+    return new Adoption(server, capture.start, KnownCommits.of(capture), database, progress);
+  }
+
+  /** As {@link #begin}, for {@link #prepare} alone. It needs production only for a moment. */
+  public static Adoption beginWhileRecording(
+      Database server,
+      CaptureStart capture,
+      ServerUrl production,
+      @Nullable String database,
+      Consumer<String> progress) {
+    CloneCheck.requireOrigin(server, pointOf(capture), null);
+    KnownCommits known;
+    try (var live = new Database(production)) {
+      known = KnownCommits.soFar(capture, live);
+    }
+    return new Adoption(server, capture, known, database, progress);
+  }
+
+  private static RecoveryPoint pointOf(CaptureStart capture) {
+    RecoveryPoint point = capture.beginning().recovery();
     if (point == null) {
       throw Failure.refused(
-          capture.start.name()
+          capture.name()
               + " was started without --no-copy, and so has its own rows: just replay it");
     }
-    CloneCheck.requireOrigin(server, point, capture.end.recoveryLimit());
-    CloneCheck.requireUnused(server, point, Objects.requireNonNullElse(database, point.database()));
-    var unwatched = UnwatchedCommits.upToNow(server);
-    progress.accept("making the clone harmless");
-    new CloneQuarantine(server).impose();
-    return new Adoption(server, capture, unwatched, progress);
+    return point;
   }
 
   private Adoption(
       Database server,
-      StoredCapture capture,
-      UnwatchedCommits unwatched,
+      CaptureStart start,
+      KnownCommits known,
+      @Nullable String database,
       Consumer<String> progress) {
-
     this.server = server;
-    this.capture = capture;
-    beginning = capture.start.beginning();
-    this.unwatched = unwatched;
+    this.start = start;
     this.progress = progress;
-
-    point = Objects.requireNonNull(beginning.recovery());
-    limit = capture.end.recoveryLimit();
+    beginning = start.beginning();
+    point = pointOf(start);
+    CloneCheck.requireUnused(server, point, Objects.requireNonNullElse(database, point.database()));
+    unwatched = UnwatchedCommits.upToNow(server);
+    progress.accept("making the clone harmless");
+    new CloneQuarantine(server).impose();
     progress.accept("reading the row changes");
-    history =
-        new History(
-            capture
-                .whole
-                .rowLog()
-                .orElseThrow(
-                    () ->
-                        Failure.refused(
-                            capture.start.name()
-                                + " has lost its row changes, so no clone can be brought to its"
-                                + " start: capture again")),
-            beginning.moment().snapshot(),
-            point.files().keySet());
-    topUp =
-        new TopUp(
-            history,
-            point,
-            beginning.moment().snapshot(),
-            capture.end.moment().snapshot(),
-            () -> new Cuts(capture));
+    Snapshot first = beginning.moment().snapshot();
+    history = new History(known.log().get(), first, point.files().keySet());
+    topUp = new TopUp(history, point, first, known.last(), known.cuts());
   }
 
   /** The name of production's database. */
@@ -117,12 +121,8 @@ public final class Adoption {
     return point.database();
   }
 
-  /**
-   * Leaves the database as the capture's template.
-   *
-   * @param mayCopy false if the server may have no room for a second one
-   */
-  public BaseState run(Templates templates, String name, Set<String> trusted, boolean mayCopy) {
+  /** Verifies the clone, tops it up and digests it, unless an earlier command has. */
+  public BaseState prepare(String name, Set<String> trusted) {
     requireOwned(name);
     RowUse.requireAllowed(server);
     var target = new NewDatabase(server, name, beginning.shell());
@@ -139,15 +139,33 @@ public final class Adoption {
         state.saveIn(clone);
       }
     }
+    return state;
+  }
+
+  /**
+   * Prepares the database, and leaves it as the capture's template.
+   *
+   * @param mayCopy false if the server may have no room for a second one
+   */
+  public BaseState run(
+      StoredCapture capture,
+      Templates templates,
+      String name,
+      Set<String> trusted,
+      boolean mayCopy) {
+    BaseState state = prepare(name, trusted);
+    var target = new NewDatabase(server, name, beginning.shell());
     if (state.last().equals(TableDigests.NONE)) {
       progress.accept("working out production's last rows");
       state =
-          state.withDigests(state.first(), mayCopy ? lastByCopy(name, state) : last(target, state));
+          state.withDigests(
+              state.first(),
+              mayCopy ? lastByCopy(capture, name, state) : last(capture, target, state));
       try (var clone = new Database(target.url)) {
         mendAndSave(clone, state);
       }
     }
-    templates.adopt(server, name, capture.start);
+    templates.adopt(server, name, start);
     if (state.unverified() != null) {
       LOG.warn(
           "the clone has commits that may be edits, and its statistics may no longer show those. So"
@@ -185,7 +203,7 @@ public final class Adoption {
 
   private Optional<BaseState> toppedUp(Database clone) {
     Optional<BaseState> state =
-        BaseState.read(clone, capture.start)
+        BaseState.read(clone, start)
             .filter(_ -> clone.text("SELECT to_regclass('reprise.restored_on')").isEmpty())
             .filter(_ -> !BaseState.hasOtherDefinitions(clone));
     if (state.isEmpty() && !clone.text("SELECT to_regnamespace('reprise')").isEmpty()) {
@@ -215,7 +233,7 @@ public final class Adoption {
   private void mendAndSave(Database clone, BaseState state) {
     if (BaseState.lostUnloggedRows(clone)) {
       clone.execute(WRITING);
-      Unlogged.restore(clone, beginning, capture.start.base());
+      Unlogged.restore(clone, beginning, start.base());
     }
     state.saveIn(clone);
   }
@@ -225,12 +243,12 @@ public final class Adoption {
     var check = new CloneCheck(clone, point);
     check.requireReadable();
     String system = clone.text("SELECT system_identifier::text || '/' FROM pg_control_system()");
-    boolean upgraded = !capture.start.opening.database().startsWith(system);
+    boolean upgraded = !start.opening.database().startsWith(system);
     check.requireSameSchema(beginning.moment(), upgraded);
     boolean counted = check.requireNoCountedWrites();
     ClonePosition.Found found = new ClonePosition(clone, history, point).find();
     int count = found.count();
-    long end = capture.end.moment().snapshot().clock();
+    long end = topUp.last().clock();
     boolean unverified =
         (counted ? unwatched.butCountedIn(clone, upgraded, point, end) : unwatched)
             .anyAfter(clone, found.genuine());
@@ -261,10 +279,10 @@ public final class Adoption {
     }
     // Those commits may have added a job, or turned one on.
     new CloneQuarantine(server).impose();
-    Unlogged.restore(clone, beginning, capture.start.base());
+    Unlogged.restore(clone, beginning, start.base());
     var state =
         new BaseState(
-            Templates.idOf(capture.start.folder),
+            Templates.idOf(start.folder),
             position,
             missing.size(),
             TableDigests.NONE,
@@ -308,19 +326,20 @@ public final class Adoption {
   }
 
   /** Keeps the dead rows of that work out of the template. */
-  private TableDigests lastByCopy(String name, BaseState state) {
+  private TableDigests lastByCopy(StoredCapture capture, String name, BaseState state) {
     var scratch = new NewDatabase(server, Restore.scratchName(), beginning.shell());
     Templates.endWorkers(server, name);
     scratch.copy(name);
     try {
       scratch.open().close();
-      return last(scratch, state);
+      return last(capture, scratch, state);
     } finally {
       scratch.drop();
     }
   }
 
-  private TableDigests last(NewDatabase at, BaseState state) {
+  private TableDigests last(StoredCapture capture, NewDatabase at, BaseState state) {
+    RecoveryLimit limit = capture.end.recoveryLimit();
     try (var database = new Database(at.url)) {
       boolean changesSchema = capture.whole.needs().changesSchema();
       var digests = new FinalDigests(database, history, point, limit);

@@ -60,15 +60,17 @@ record CloneCheck(Database database, RecoveryPoint point) {
   /**
    * Production has the stop's signature, and so has any server that followed it until then. One
    * that lacks the start's may be an older copy with another use.
+   *
+   * @param limit null while the capture records
    */
-  static void requireOrigin(Database server, RecoveryPoint point, RecoveryLimit limit) {
+  static void requireOrigin(Database server, RecoveryPoint point, @Nullable RecoveryLimit limit) {
     if (server.text("SELECT pg_is_in_recovery()::text").equals("true")) {
       throw Failure.refused(
           server.url()
               + " is a standby, or is still recovering. Leave production's standbys alone. A clone"
               + " must have ended its recovery, as with recovery_target_action = promote");
     }
-    if (limit.signature().isIn(server)) {
+    if (limit != null && limit.signature().isIn(server)) {
       throw point.refuse(
           server.url() + " has production's commits from after the capture's end" + LEFT_LIVE);
     }
