@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import reprise.postgres.analysis.tables.Table;
 
 /** The values that a statement has the database make up, and its other uses of sequences. */
 public final class Generation {
@@ -22,6 +23,9 @@ public final class Generation {
 
   /** The names of the relations that it inserts into. */
   public final Set<String> targets = new HashSet<>(0);
+
+  /** The tables that it inserts into from code, amid a statement's own insert there. */
+  public final Set<Table> interleaved = new HashSet<>(0);
 
   /** It may read or set a sequence without drawing from it. */
   public boolean peeksAtSequences;

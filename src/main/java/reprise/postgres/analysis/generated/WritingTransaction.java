@@ -382,6 +382,7 @@ public final class WritingTransaction {
     return ownsEach(effects, value)
         && !effects.command.is(0, "reset", "all")
         && adopted(table, effects).isEmpty()
+        && !effects.generation.interleaved.contains(table)
         && (effects.count(table, Effects.Mode.INSERT) == 0
             || (!effects.writing.mayDropRows.contains(table)
                 && !effects.generation.given.contains(value)));

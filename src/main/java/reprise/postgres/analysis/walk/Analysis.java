@@ -48,6 +48,7 @@ public final class Analysis {
   final Schema schema;
   public final Effects effects = new Effects();
   final RowOrderEffects repeats = new RowOrderEffects(effects);
+  final NestedInserts nested = new NestedInserts(effects);
   final Builtins builtins;
   final Choices choices;
   final ApproximateSearches approximate;
@@ -378,7 +379,7 @@ public final class Analysis {
         continue;
       }
       own = step.command();
-      ResultFacts rows = run(own, scope, Locking.NONE);
+      ResultFacts rows = nested.statement(() -> run(step.command(), scope, Locking.NONE));
       effects.result.parts = own instanceof Command.Query && !recurses ? rows.parts() : null;
       effects.result.totallyOrdered = rows.order() == ResultFacts.Order.FIXED;
       effects.result.orderOpen = rows.order() == ResultFacts.Order.OPEN;

@@ -169,12 +169,11 @@ public final class Routines {
 
   private CodeEffects once(List<Object> key, Supplier<ResultFacts> follow) {
     CodeEffects known = traces.get(key);
-    if (known != null) {
-      return analysis.trace(known, () -> {});
-    }
-    var trace = new CodeEffects();
+    CodeEffects trace = known == null ? new CodeEffects() : known;
     traces.put(key, trace);
-    return analysis.trace(trace, () -> trace.rows = follow.get());
+    analysis.trace(trace, () -> trace.rows = known == null ? follow.get() : known.rows);
+    analysis.nested.runs(trace);
+    return trace;
   }
 
   /** Gives the order of the rows that the routine returns. */
@@ -277,9 +276,11 @@ public final class Routines {
     var returned = new ArrayList<Scale>();
     for (Code.Step step : code.steps()) {
       ResultFacts rows =
-          step.command() instanceof Command.Dynamic dynamic
-              ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
-              : analysis.run(step.command(), new Scope(context), Locking.NONE);
+          analysis.nested.statement(
+              () ->
+                  step.command() instanceof Command.Dynamic dynamic
+                      ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
+                      : analysis.run(step.command(), new Scope(context), Locking.NONE));
       context.floats().assign(step.targets(), rows);
       context.decimals().assign(step.targets(), rows);
       analysis.terms.texts.assign(step, rows, code, context);

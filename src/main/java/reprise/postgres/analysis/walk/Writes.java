@@ -85,6 +85,7 @@ public final class Writes {
         effects.generation.given.add(generated(table, column));
       }
     }
+    analysis.nested.inserts(table);
     effects.generation.targets.add(insertion.insert.target().name());
     if (insertion.mayDropRows()
         || (effects.verb == Verb.COPY && effects.command.has("on_error"))
@@ -232,8 +233,13 @@ public final class Writes {
     }
     new TableRoutines(analysis).onWrite(table, event);
     for (Catalog.Trigger trigger : table.all(Catalog.Relation::triggers)) {
-      if (trigger.is(event)) {
+      if (!trigger.is(event)) {
+        continue;
+      }
+      if (trigger.is(Catalog.Trigger.BEFORE) || trigger.is(Catalog.Trigger.INSTEAD)) {
         fire(table, trigger);
+      } else if (followsAfterTriggers) {
+        analysis.nested.afterwards(() -> fire(table, trigger));
       }
     }
     analysis.routines.tablesBehind(table).forEach(this::any);
@@ -299,11 +305,6 @@ public final class Writes {
   }
 
   private void fire(Table table, Catalog.Trigger trigger) {
-    if (!followsAfterTriggers
-        && !trigger.is(Catalog.Trigger.BEFORE)
-        && !trigger.is(Catalog.Trigger.INSTEAD)) {
-      return;
-    }
     effects.writing.indirect |=
         !trigger.is(Catalog.Trigger.ROW) || new Triggers(schema, table).maySkipRow(trigger);
     CodeEffects trace =
