@@ -17,7 +17,8 @@ enum WorkloadKind {
   DEPLOYS(210_000, "applications", "deploys"),
   DEFAULTS(220_000, "applications", "defaults"),
   UNIQUE_VALUES(230_000, "unique-values"),
-  READS(240_000, "reads");
+  READS(240_000, "reads"),
+  AUDITS(250_000, "audits");
 
   private final long firstSeed;
   private final String rules;
