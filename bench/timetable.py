@@ -5,11 +5,14 @@ import math
 import re
 import statistics
 
+from machine import ROLE
+
 RESTORED = re.compile(r"restored \S+ into the new database \S+@([^:/]+:\d+)")
 BEGUN = re.compile(r"slice (\d+) begins on test database")
 FINISHED = re.compile(r"slice (\d+) is finished on test database (\d+): ([0-9.]+) s of replay")
 PROGRESS = re.compile(r"([a-z][a-z' ]+)(:|;|$)")
 STATES = {"computing": "Computing", "network": "Network interrupts", "disk": "On disk", "stolen": "Taken by the host", "idle": "Idle"}
+SERVERS = ("postgres", "pgbouncer", "pg_dump", "pg_restore")
 LOADS = {"direct": "Direct", "unrecorded": "Through gateways that do not record", "recording": "Recording"}
 Slice = collections.namedtuple("Slice", "number host loaded ended")
 
@@ -26,6 +29,14 @@ def marks(times):
     """When half of them were reached, 90%, and the last."""
     times = sorted(times)
     return [times[math.ceil(share * len(times)) - 1] for share in (0.5, 0.9, 1)]
+
+
+def programs(sample):
+    """Their seconds, with those that are no part of the job as one."""
+    used = collections.Counter()
+    for name, seconds in sample["programs"].items():
+        used[name if name in SERVERS or ROLE.fullmatch(name) else "others"] += seconds
+    return used
 
 
 class Use:
@@ -50,7 +61,7 @@ class Use:
             return ", ".join(f"{name} {value:.1f}" for name, value in self.rates(figures).most_common(count) if value >= least)
 
         return [*(f"{self.rate(lambda sample: sample[state]):.1f}" for state in STATES),
-                largest(lambda sample: sample["programs"], 4, 0.1),
+                largest(programs, 4, 0.1),
                 largest(lambda sample: {thread: used for used, thread in sample["threads"].values()}, 1, 0.3),
                 f"{self.rate(lambda sample: sample['sent_mb']):.0f}",
                 largest(lambda sample: {name: count * (sample["to"] - sample["from"]) for name, count in sample["waits"].items()}, 3, 0.1)]
@@ -77,7 +88,7 @@ class Job:
 
     def note(self, phase, began, ended, **groups):
         """Groups on the same machines get one row."""
-        for hosts, group in {tuple(sorted(set(hosts))): group for group, hosts in reversed(groups.items())}.items():
+        for hosts, group in reversed({tuple(sorted(set(hosts))): group for group, hosts in reversed(groups.items())}.items()):
             self.usage.append([phase, f"{group}, {len(hosts)} × {self.cores(hosts) // len(hosts)}", *self.use(hosts, began, ended).cells()])
 
     def server_micros(self, load):
@@ -117,16 +128,21 @@ class Job:
         began, report = replay["from"], replay["report"]
         slices = [Slice(found[1], self.tests[int(found[2]) - 1], time - float(found[3]), time) for time, found in matches(FINISHED)]
         slices = slices or [Slice("1", self.tests[0], replay["to"] - report["seconds"], replay["to"])]
-        hosts, restored = [each.host for each in slices], {found[1]: time for time, found in reversed(matches(RESTORED))}
-        loaded, ended = marks(each.loaded for each in slices), marks(each.ended for each in slices)
-        self.note("Plan, restore and load", began, loaded[1], **{"test servers": hosts}, recorders=self.roles["recorders"], command=self.commands)
-        self.note("Replay", loaded[1], ended[1], **{"test servers": hosts}, command=self.commands)
+        hosts, restored = self.tests[:len(slices)], {found[1]: time for time, found in reversed(matches(RESTORED))}
+        loaded, ended = marks(each.loaded for each in slices)[0], marks(each.ended for each in slices)[1]
+        self.note("Until half were loaded", began, loaded, **{"test servers": hosts}, recorders=self.roles["recorders"], command=self.commands)
+        self.note("Then until 90% had replayed", loaded, ended, **{"test servers": hosts}, command=self.commands)
         last = max(slices, key=lambda each: each.ended)
         self.note("The last slice's replay", last.loaded, last.ended, **{"its server": [last.host]})
-        repeated = len(matches(BEGUN)) - len(slices)
+        tries = collections.Counter(found[1] for _, found in matches(BEGUN))
+        why = self.why_last(last, slices)
+        if tries.total() > len(slices):
+            stolen = max(self.use([host], loaded, ended).rate(lambda sample: sample["stolen"]) for host in hosts)
+            why += (f" It had {tries[last.number]} tries, and all slices {tries.total()}."
+                    f" The most that a host took from a server was {stolen:.1f} cores.")
         return [*([row("Base restored", restored.values())] if restored else []),
                 row("Planned, and loaded to the cut", [each.loaded for each in slices]),
-                row("Replayed", [each.ended for each in slices], self.why_last(last, slices) + f" Second tries: {repeated}." * (repeated > 0)),
+                row("Replayed", [each.ended for each in slices], why),
                 ["Verdict", "", "", f"{replay['to'] - began:,.0f}", f"`{report['verdict']}`, with {report['mismatches']:,} mismatches and"
                  f" {report['undecidable']:,} of {report['requests']:,} undecidable"]]
 
@@ -165,6 +181,6 @@ class Job:
             late = report["speed"]["behind_schedule"]
             parts.append(f"{report['requests']:,} requests {report['pace']} took {report['seconds']:.0f} s. The typical one ran"
                          f" {late['p50_micros'] / 1000:,.1f} ms late, and the slowest 1% over {late['p99_micros'] / 1000:,.1f} ms.")
-        parts.append(table(["Until 90% had finished", "Machines × cores", *STATES.values(), "Cores by program", "Busiest thread",
+        parts.append(table(["Phase", "Machines × cores", *STATES.values(), "Cores by program", "Busiest thread",
                             "MB/s sent", "Sessions on the server"], self.usage))
         return "\n\n".join(parts)

@@ -39,6 +39,12 @@ public record Speed(
   /** A server that is this much slower than at its best has queues, which make any chain long. */
   private static final int QUEUED_SLOWDOWN = 10;
 
+  /**
+   * A mean wait of this many times the median comes from bursts, as when a commit frees hundreds of
+   * sessions. A loop that is the limit keeps the typical request waiting too.
+   */
+  private static final int BURSTY_MEAN = 10;
+
   /** A distribution of durations, in brief. */
   public record Latency(
       long count,
@@ -149,8 +155,10 @@ public record Speed(
       return Limit.DATABASE;
     }
     // Replies wait about as long for a busy loop as ready requests do, and pass for database time.
-    long ready = Latency.of(timings.readyToSent()).totalMicros;
-    if (ready > database - ready) {
+    Latency readyToSent = Latency.of(timings.readyToSent());
+    long ready = readyToSent.totalMicros;
+    boolean steadily = BURSTY_MEAN * readyToSent.p50Micros * readyToSent.count >= ready;
+    if (steadily && ready > database - ready) {
       return Limit.REPLAYER;
     }
     // Sessions that seldom wait for each other form chains too, of the database's own time.

@@ -61,6 +61,25 @@ class TimeSpentTest {
     assertThat(Speed.limit(QUEUE, spent(READ, List.of()))).isEqualTo(Speed.Limit.DATABASE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"400, 400, REPLAYER", "20, 3820, GRAPH"})
+  void burstsOfReadyRequestsDoNotMakeTheReplayerTheLimit(long most, long rest, Speed.Limit limit) {
+    Histogram ready = Timings.histogram();
+    ready.recordValueWithCount(most, 36_000);
+    ready.recordValueWithCount(rest, 4000);
+    var timings =
+        new Timings(
+            QUEUE.shapes(),
+            QUEUE.timeline(),
+            QUEUE.databaseMicros(),
+            QUEUE.graphMicros(),
+            0,
+            ready,
+            Timings.histogram());
+
+    assertThat(Speed.limit(timings, spent(FETCH, List.of()))).isEqualTo(limit);
+  }
+
   @Test
   void aStepThatWasNotTimedCountsAtTheMeanLatency() {
     assertThat(spent("", List.of()).chainSeconds()).isCloseTo(2.6, within(0.01));
