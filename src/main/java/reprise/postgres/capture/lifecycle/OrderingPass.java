@@ -11,8 +11,6 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.capture.CaptureSource;
-import reprise.capture.Captures;
 import reprise.model.Codec;
 import reprise.model.Request;
 import reprise.postgres.analysis.actual.TableTracer;
@@ -37,12 +35,12 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.raw.TwoPhaseCommits;
-import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.base.BaseRows;
 import reprise.postgres.state.base.TimeWords;
 import reprise.postgres.state.cut.CutIndexWriter;
 import reprise.postgres.state.describe.BaseParts;
 import reprise.postgres.state.describe.Beginning;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
@@ -59,26 +57,19 @@ final class OrderingPass {
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
-  private final CaptureSource.Opening opening;
+  private final CaptureStart start;
   private final Beginning beginning;
   private final EndState ending;
   private final List<RawBlocks> streams;
   private final Snapshot first;
   private final Ordering.@Nullable Rows rows;
 
-  OrderingPass(
-      OffLoop loop,
-      Vault vault,
-      String folder,
-      CaptureSource.Opening opening,
-      Beginning beginning,
-      EndState ending,
-      List<RawBlocks> streams) {
-    this.loop = loop;
-    this.vault = vault;
-    this.folder = folder;
-    this.opening = opening;
-    this.beginning = beginning;
+  OrderingPass(CaptureStart start, EndState ending, List<RawBlocks> streams) {
+    this.start = start;
+    loop = start.loop;
+    vault = start.vault;
+    folder = start.folder;
+    beginning = start.beginning();
     this.ending = ending;
     this.streams = streams;
     first = beginning.moment().snapshot();
@@ -91,7 +82,7 @@ final class OrderingPass {
     var schema =
         Schema.during(beginning.moment().catalog(), ending.moment().catalog(), statements());
     if (rows != null) {
-      TableTracer.apply(schema, rows.index().log, first, new BaseRows(loads(), base()));
+      TableTracer.apply(schema, rows.index().log, first, new BaseRows(loads(), start.base()));
     }
     var survivors =
         new SurvivingRows(
@@ -114,7 +105,7 @@ final class OrderingPass {
             new StoredTimes(
                 schema,
                 beginning.hasRows()
-                    ? new TimeWords(loads(), base())::in
+                    ? new TimeWords(loads(), start.base())::in
                     : TimeWords.anywhereIn(beginning.moment().catalog())),
             ending.surroundings() == null ? List.of() : ending.surroundings().unlogged(),
             batches);
@@ -169,11 +160,6 @@ final class OrderingPass {
   private List<BaseParts.Load> loads() {
     BaseParts parts = beginning.parts();
     return parts == null ? List.of() : parts.loads();
-  }
-
-  private Archive base() {
-    return new Archive(
-        opening.baseParts() - 1, part -> loop.require(vault, folder, Captures.baseKey(part + 1)));
   }
 
   private UnseenLockers unseenLockers() {
@@ -248,7 +234,7 @@ final class OrderingPass {
             .orElse(null);
     boolean known =
         lookAlikes == null
-            ? !opening.digests().tables().containsKey(table.qualified())
+            ? !start.opening.digests().tables().containsKey(table.qualified())
             : last - first.xmax() <= WrittenRows.LOOK_AHEAD;
     return known ? rows.load(table, written, lookAlikes) : Stream.empty();
   }

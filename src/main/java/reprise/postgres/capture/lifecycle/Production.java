@@ -146,8 +146,7 @@ public final class Production implements CaptureSource {
     return env.offload(
         () -> {
           try {
-            return new Stop(loop, url(), vault, gateways, rehearsal, folder, opening, progress)
-                .run();
+            return stopOf(folder, opening, progress).run();
           } catch (RuntimeException error) {
             throw unlessAborted(folder, error);
           }
@@ -159,17 +158,12 @@ public final class Production implements CaptureSource {
     return env.offload(
         () ->
             new Salvage(loop, vault, capture, folder, progress)
-                .run(
-                    new Stop(
-                        loop,
-                        url(),
-                        vault,
-                        gateways,
-                        rehearsal,
-                        folder,
-                        capture.opening(),
-                        progress),
-                    limits));
+                .run(stopOf(folder, capture.opening(), progress), limits));
+  }
+
+  private Stop stopOf(String folder, Opening opening, Progress progress) {
+    return new Stop(
+        new CaptureStart(loop, vault, folder, opening), url(), gateways, rehearsal, progress);
   }
 
   /** An abort ends the command's sessions first, and deletes the folder a moment later. */

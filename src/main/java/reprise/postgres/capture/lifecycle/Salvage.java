@@ -94,7 +94,7 @@ final class Salvage {
    *     another, it adds that and fails with {@link CaptureSource.TryAgain}.
    */
   Closing run(Stop stop, List<Limit> found) {
-    Beginning beginning = Beginning.read(loop, vault, folder);
+    Beginning beginning = stop.start.beginning();
     boolean bridges = RowLog.open(loop, vault, capture.folder()).isPresent();
     RowPrefix prefix =
         bridges
@@ -127,7 +127,7 @@ final class Salvage {
             .filter(key -> !onPrefix || !key.equals(RowLog.SEAL)));
     if (prefix != null && onPrefix) {
       prefix.saveAs(loop, vault, folder, stop.visit(it -> it.read(RowKeys::read)));
-      stop.endRowChanges(beginning);
+      stop.endRowChanges();
     }
     loop.put(vault, folder, End.KEY, EndState.CODEC.encode(end));
     copy(
@@ -144,7 +144,6 @@ final class Salvage {
     }
     Closing closing =
         stop.order(
-            beginning,
             end,
             streams,
             write -> {

@@ -42,6 +42,7 @@ import reprise.postgres.state.describe.FailedBypasses;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.Sequences;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.runtime.Progress;
 import reprise.vault.Agreement;
 import reprise.vault.Vault;
@@ -58,6 +59,7 @@ final class Stop {
   private static final Codec<CaptureSource.Closing> CLOSING_CODEC =
       Codec.json(CaptureSource.Closing.class);
 
+  final CaptureStart start;
   private final OffLoop loop;
   private final ServerUrl url;
   private final Vault vault;
@@ -69,21 +71,19 @@ final class Stop {
   private final List<Gap> gaps = new ArrayList<>();
 
   Stop(
-      OffLoop loop,
+      CaptureStart start,
       ServerUrl url,
-      Vault vault,
       Gateways gateways,
       TrialRestore rehearsal,
-      String folder,
-      CaptureSource.Opening opening,
       Progress progress) {
-    this.loop = loop;
+    this.start = start;
+    loop = start.loop;
     this.url = url;
-    this.vault = vault;
+    vault = start.vault;
     this.gateways = gateways;
     this.rehearsal = rehearsal;
-    this.folder = folder;
-    this.opening = opening;
+    folder = start.folder;
+    opening = start.opening;
     this.progress = progress;
   }
 
@@ -113,8 +113,8 @@ final class Stop {
 
   private CaptureSource.Closing close() {
     gateways.requireAllKnown();
-    Beginning beginning = Beginning.read(loop, vault, folder);
-    EndState ending = once(End.KEY, EndState.CODEC, () -> end(beginning));
+    Beginning beginning = start.beginning();
+    EndState ending = once(End.KEY, EndState.CODEC, this::end);
     var roster = Roster.of(loop, vault, gateways, folder, beginning);
     Roster.Answers answers =
         once(
@@ -142,7 +142,7 @@ final class Stop {
     }
     if (gaps.isEmpty() || !visit(SnapshotReader::isOnAStandby)) {
       // After a crash or a failover, that LSN may be of another history.
-      endRowChanges(beginning, gaps.isEmpty() ? ending.lsn() : null);
+      endRowChanges(gaps.isEmpty() ? ending.lsn() : null);
     }
     Remains.save(
         loop,
@@ -160,7 +160,6 @@ final class Stop {
     if (gaps.isEmpty()) {
       try {
         return order(
-            beginning,
             ending,
             streams,
             it -> gap.accept(Cause.UNRECORDED_COMMIT, Objects.requireNonNull(it.gap())));
@@ -186,7 +185,8 @@ final class Stop {
    * The gateways record on until this is saved. So a stop that is killed before then has ended
    * nothing, and the next one takes a later snapshot.
    */
-  private EndState end(Beginning beginning) {
+  private EndState end() {
+    Beginning beginning = start.beginning();
     report("digesting production's tables", 0, 0);
     return new LastSnapshot(loop, url, vault, folder, beginning.hasRows())
         .take(
@@ -201,13 +201,13 @@ final class Stop {
                     Roster.of(loop, vault, gateways, folder, beginning).streams()));
   }
 
-  void endRowChanges(Beginning beginning) {
-    endRowChanges(beginning, null);
+  void endRowChanges() {
+    endRowChanges(null);
   }
 
-  private void endRowChanges(Beginning beginning, @Nullable Long lsn) {
+  private void endRowChanges(@Nullable Long lsn) {
     report("reading the row changes", 0, 0);
-    if (!beginning.hasRows()) {
+    if (!start.beginning().hasRows()) {
       once(
           RecoveryLimit.KEY,
           RecoveryLimit.CODEC,
@@ -223,13 +223,9 @@ final class Stop {
 
   /** Writes the capture's stream. {@code gap} hears of a write that it cannot hold. */
   CaptureSource.Closing order(
-      Beginning beginning,
-      EndState ending,
-      List<RawBlocks> streams,
-      Consumer<BypassCheck.Finding> gap) {
+      EndState ending, List<RawBlocks> streams, Consumer<BypassCheck.Finding> gap) {
     var saved = new SavedOrder(loop, vault, folder, ending, streams);
-    SavedOrder.Order order =
-        saved.find().orElseGet(() -> runPass(beginning, ending, streams, saved));
+    SavedOrder.Order order = saved.find().orElseGet(() -> runPass(ending, streams, saved));
     Ordering.Summary summary = order.summary();
     report("looking for writes that bypassed the gateways", 0, 0);
     var trail = new WalCommits(loop, vault, GatewayControl.rawFolder(folder));
@@ -243,7 +239,7 @@ final class Stop {
                         ending,
                         () -> streams.stream().flatMap(RawBlocks::texts),
                         order.decodedTables())
-                    .find(trail, beginning));
+                    .find(trail, start.beginning()));
     if (bypass.gap() != null) {
       gap.accept(bypass);
     }
@@ -274,13 +270,12 @@ final class Stop {
         summary.placedReads());
   }
 
-  private SavedOrder.Order runPass(
-      Beginning beginning, EndState ending, List<RawBlocks> streams, SavedOrder saved) {
+  private SavedOrder.Order runPass(EndState ending, List<RawBlocks> streams, SavedOrder saved) {
     var draft = new DraftStream(loop, vault, folder);
     // No gateway knew those that dynamic SQL or a bypassing session has set.
     var passwords = new KnownPasswords(visit(reader -> reader.read(Passwords::keptBy)));
     List<RawBlocks> censored = streams.stream().map(it -> it.without(passwords)).toList();
-    var pass = new OrderingPass(loop, vault, folder, opening, beginning, ending, censored);
+    var pass = new OrderingPass(start, ending, censored);
     Ordering.Summary summary =
         pass.run(draft::append, (phase, done, total, _) -> report(phase, done, total));
     String stream = draft.seal(ending.moment().snapshot().clock());

@@ -32,6 +32,7 @@ import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Needs;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.runtime.Progress;
 import reprise.vault.MemoryVault;
 import reprise.vault.TappedVault;
@@ -152,11 +153,7 @@ public final class OrderingInput {
 
   private static OrderingPass pass(OffLoop loop, Vault vault, String folder, Opening opening) {
     return new OrderingPass(
-        loop,
-        vault,
-        folder,
-        opening,
-        Beginning.read(loop, vault, folder),
+        new CaptureStart(loop, vault, folder, opening),
         Codec.json(EndState.class).decode(loop.require(vault, folder, End.KEY)),
         streams(loop, vault, folder));
   }
