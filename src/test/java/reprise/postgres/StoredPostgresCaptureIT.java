@@ -58,7 +58,7 @@ class StoredPostgresCaptureIT {
     JsonNode result =
         switch (capture) {
           case "postgres-3" -> judgeChanges(capture);
-          case "postgres-4", "postgres-11" -> settle(capture);
+          case "postgres-4", "postgres-11", "postgres-12" -> settle(capture);
           default -> expectMatching(rig, capture);
         };
     assertThat(result.get("reads_compared").asLong()).isGreaterThanOrEqualTo(30);

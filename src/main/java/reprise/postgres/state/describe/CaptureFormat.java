@@ -21,7 +21,7 @@ public record CaptureFormat(int version) {
 
   /** Whether its stop may have made mistakes of order, or lacked doubts, that are since fixed. */
   public boolean hasEarlierOrder() {
-    return version < 12;
+    return version < 13;
   }
 
   /** Whether it has the server's notices about schema changes. */
