@@ -21,6 +21,9 @@ final class Placement {
 
   private static final int MAX_BINDS = 64;
 
+  /** A read's tries hold nothing. It may lose its core for long, just ahead of its snapshot. */
+  private static final int MAX_READS = 512;
+
   /** One such place. */
   static final class Spot {
     final StepOutput.Place place;
@@ -183,7 +186,8 @@ final class Placement {
   }
 
   private void add(StepOutput output, boolean ofSnapshot) {
-    if (spots.size() < (takesSnapshotAtBind() ? MAX_BINDS : MAX_TRIES)) {
+    int most = action.isUnpinnedRead ? MAX_READS : action.bindsItsSnapshot ? MAX_BINDS : MAX_TRIES;
+    if (spots.size() < most) {
       spots.add(new Spot(output.reserve(action.transaction.client), ofSnapshot));
     } else {
       mayFitNowhere = true;
