@@ -41,6 +41,9 @@ A replay makes them in one order, and the read may have seen only the second.
 
 So a read can still be undecidable. That takes two such commits to different rows of one result between its probes, with its snapshot between them, and a result that is neither wide nor hot.
 
+As a test, a build that pinned no plain read recorded 24 sessions on 64 hot rows, with totals, `LIMIT`s, ties, pipelines and migrations. Of 78,126 requests, 2,448 had several places, and none was a mismatch or undecidable (one run).
+Nor did that build give a mismatch on 24 generated workloads.
+
 ## Sequence probes
 
 The plan was to drop them where row changes are recorded. But a rolled-back insert leaves no row change, and its `currval` and its row are read all the same. A lost slot takes all row changes away afterwards. Both would put ordinary SQL in doubt.
