@@ -8,12 +8,23 @@ import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Hashes;
 import reprise.model.Sensitive;
 
 /** The latest that the row changes so far say of some rows with unique keys. */
 public final class Versions {
   /** A row of a table or partition. */
   public record Row(String table, Map<String, @Nullable String> key) {
+    /** A map's own hash adds up its cells', so keys of several small numbers would share a few. */
+    @Override
+    public int hashCode() {
+      long hash = table.hashCode();
+      for (Map.Entry<String, @Nullable String> cell : key.entrySet()) {
+        hash += Hashes.of(cell.getKey().hashCode(), Objects.hashCode(cell.getValue()));
+      }
+      return Long.hashCode(hash);
+    }
+
     @Override
     public String toString() {
       return table + " " + Versions.show(key);
