@@ -13,6 +13,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import reprise.postgres.order.doubt.SessionDoubts;
 import reprise.postgres.order.model.Action;
@@ -107,6 +108,18 @@ class LayersTest {
             belongToAnyOf(CapturedSession.class, CapturedTransaction.class, Action.class))
         .should()
         .beFinal()
+        .check(MAIN);
+  }
+
+  /** A record can be saved and compared, and a lambda cannot. */
+  @Test
+  void noWorkWaitsInTheOrdererAsALambda() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("..order.model", "..order.bypass", "..order.stamp", "..order.merge")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Runnable.class, Callable.class)
         .check(MAIN);
   }
 

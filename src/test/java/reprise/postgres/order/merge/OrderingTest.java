@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import reprise.capture.block.BlockBuilder;
 import reprise.harness.Running;
 import reprise.host.TestHosts;
+import reprise.model.Json;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.postgres.capture.lifecycle.OrderingInput;
@@ -32,7 +34,8 @@ import reprise.postgres.raw.Exchange;
 
 /**
  * Orders saved raw streams, with no server. {@code tools/random-workloads} leaves such an {@code
- * input.zip} for each seed that fails, so a race needs to happen only once.
+ * input.zip} for each seed that fails, so a race needs to happen only once. {@code
+ * bench/postgres-order} saves those of whole loads.
  */
 class OrderingTest {
   private static final Path SAMPLES = Path.of("src/test/resources/reprise/postgres/order/merge");
@@ -179,6 +182,29 @@ class OrderingTest {
             last(Listing.ofRequests(requests), ".*INSERT INTO b .*\\[3, 1, 4, 3, 's1', 4, 0].*"));
     assertThat(Directions.decode(write.call().context()).edits).isNotEmpty();
     assertThat(Directions.decode(write.call().context()).race).isNotEqualTo(Directions.Race.NONE);
+  }
+
+  /** A queue's takes run beside each other, so each has several places. */
+  @Test
+  void eachTryOfAMendedWriteHasAllItsEdits() throws IOException {
+    var tries = new HashMap<Long, List<byte[]>>();
+    int compared = 0;
+    for (Request it : requests("queue.zip")) {
+      Directions directions = Directions.decode(it.call().context());
+      if (directions.is(Directions.Flag.PROVISIONAL)) {
+        tries.computeIfAbsent(it.session(), _ -> new ArrayList<>()).add(directions.edits);
+      } else if (it.kind() == Request.Kind.WRITE) {
+        List<byte[]> earlier = Objects.requireNonNullElse(tries.remove(it.session()), List.of());
+        assertThat(earlier).allSatisfy(edits -> assertThat(edits).isEqualTo(directions.edits));
+        if (directions.edits.length > 0) {
+          assertThat(Json.MAPPER.readTree(directions.edits).valueStream())
+              .map(edit -> edit.get("table").asString())
+              .isSubsetOf(directions.writtenTables);
+          compared += earlier.size();
+        }
+      }
+    }
+    assertThat(compared).isGreaterThan(10);
   }
 
   private static List<String> allOutput() throws IOException {
