@@ -19,7 +19,7 @@ All figures are processor seconds on four cores of a virtual machine whose other
 | Change | By itself |
 |---|---|
 | Warm commands | Six leased cases, without their nodes: 19.4 s each with cold commands, and 7.5 in JVMs that had served 70 other cases. The first case in a new JVM gains nothing: 20 to 30 s. |
-| Leases for 184 more cases, 778 in all | By the table above, each saves `up`, `down` and most of its nodes' time, about 15 s. We did not run the same cases both ways. |
+| Leases for 178 more cases, about 780 in all | By the table above, each saves `up`, `down` and most of its nodes' time, about 15 s. We did not run the same cases both ways. |
 | Emptying a leased cluster with warm commands | Two commands of about 1.3 s each a case. Not measured apart. |
 | Leased cases last and together, and more idle clusters | Not measured, since it needs a large machine. On four cores, 111 cases of mixed kinds started 31 clusters, and half of all time went to the pool. |
 | Building old releases beside this one | Not measured on a new machine. One took about 30 s, during which no test ran. |
@@ -44,7 +44,7 @@ What we had not expected:
   that starts empty is now emptied, found by reflection, so that a new one needs no entry.
 - The check for leftover threads ended a JVM after one stop in eight. `LockGuard`'s watcher slept for up to a second after its close. It is now woken.
   Some sliced replays leave connections and threads to the process's end, and still cost a JVM.
-- That check first read `/proc/net/tcp` and all of `/proc`, which on a busy machine took a quarter of a JVM's time. It now reads only its own process.
+- That check first read `/proc/net/tcp` and all of `/proc`, which on a busy machine took about a fifth of a JVM's time. It now reads only its own process.
 - A shell function in the background does not ignore `SIGINT`, so that cannot tell which commands are jobs. A pattern over the case does.
 
 The price: a bug that only a new JVM has, such as a cycle of class initialisers, now shows only in cold cases and in the tests of `reprise.cli`. `--cold` runs all the old way.
@@ -58,8 +58,8 @@ The trivial job, with all its JVMs cold:
 | As it is | 41, 37 | |
 | Loading all classes of Reprise, the driver and the grammar for the cache (d4807457) | 47, 40 | No gain, and 94 MB in place of 66. |
 | Training the cache on a PostgreSQL job too (91c873e6) | 33, 35 | About an eighth, most of it in `capture start` and the nodes. Not taken yet: it adds 19 s to each build, needs a server where the cache is made, and gives gateways profiles whose effect under load we have not measured. |
-| The usual compile thresholds | 51 without `up` | Worse, as [before](compiling-later.md). |
-| Not compiling from the cache's profiles | 39 | No gain. |
+| The usual compile thresholds | 52 without `up` | Worse, as [before](compiling-later.md). |
+| Not compiling from the cache's profiles | 40 | No gain. |
 
 So a stop's fixed work is unchanged for users.
 
