@@ -114,6 +114,9 @@ public final class Action {
     boolean skips = effects.skipsLockedRows();
     isUnpinnedRead =
         !call.is(Exchange.Flag.PINNED)
+            // One whose pin has failed may have a plan from ahead of a migration, so it is tried
+            // there.
+            && call.bound == null
             && footprint.isDecidedAtBind()
             && canRunInSeveralPlaces()
             && !exportsSnapshot();

@@ -194,15 +194,11 @@ final class Placement {
     }
   }
 
-  private boolean takesSnapshotAtBind() {
-    return action.bindsItsSnapshot || action.isUnpinnedRead;
-  }
-
   /** One that skips locked rows meets them as they are by then, so its Bind settles nothing. */
   private Snapshot latestSnapshot() {
     Exchange call = action.call;
     return Objects.requireNonNull(
-        (takesSnapshotAtBind() && action.claims.isEmpty() && call.bound != null)
+        (action.bindsItsSnapshot && action.claims.isEmpty() && call.bound != null)
             ? call.bound
             : call.after);
   }
