@@ -44,6 +44,9 @@ So a read can still be undecidable. That takes two such commits to different row
 As a test, a build that pinned no plain read recorded 24 sessions on 64 hot rows, with totals, `LIMIT`s, ties, pipelines and migrations. Of 78,126 requests, 2,448 had several places, and none was a mismatch or undecidable (one run).
 Nor did that build give a mismatch on 24 generated workloads.
 
+**A wrong guess:** that a read whose pin has failed can have the same places. One that waited for a migration may have kept a plan from ahead of it, and no place lies there. So it keeps its earlier tries, which begin
+where it began, and its doubt. An unpinned read that keeps such a plan, as behind `NO INHERIT`, can be undecidable.
+
 ## Sequence probes
 
 The plan was to drop them where row changes are recorded. But a rolled-back insert leaves no row change, and its `currval` and its row are read all the same. A lost slot takes all row changes away afterwards. Both would put ordinary SQL in doubt.

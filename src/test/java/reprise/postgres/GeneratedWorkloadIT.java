@@ -22,7 +22,7 @@ class GeneratedWorkloadIT {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 5, 7, 9})
+  @ValueSource(longs = {1, 5, 7, 9, 240_001})
   void sideBySideNearlyAllIsComparedAndAPlantedChangeIsCaught(long seed) throws Exception {
     WorkloadRig.Result result = check(seed);
     assertThat(result.taints()).isEmpty();
