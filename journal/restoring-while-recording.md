@@ -3,7 +3,7 @@
 ## The problem
 
 Nothing began before `capture stop`, though the base is whole once `capture start` ends. On a database of 3 GB, the restore and the check of its rows were
-half of the time from the stop to the verdict. They grow with the database, so no work on ordering or replay would have shortened them.
+two fifths of the time from the stop to the verdict. They grow with the database, so no work on ordering or replay would have shortened them.
 
 The code hid why. Replays passed `loop, vault, folder` around and read the capture's records anew at each use, so no signature told what needs the end.
 The capture got a type first: `CaptureStart`, `Segment` and `CaptureEnd`, in `postgres/state/stored`. The compiler then showed that a restore needed the end for only two things:
@@ -54,8 +54,14 @@ The proof's own share was not timed at this size. It spares one scan, which took
 I expected nothing, since a restore only reads from the recorders. But in those runs, with production on cores of its own, its slowest 1% of transactions took 2.0, 0.37 and 0.50 s during the restore, and 6 to 7 ms outside it.
 It kept its rate, and the median rose from 3.5, 3.8 and 3.2 ms to 3.7, 6.1 and 3.7. Both servers had one disk, and a restore ends with gigabytes of syncs.
 
-With production and the recorders in memory and the test server on the disk (`--folder /dev/shm/v --test-disk DIR --scale 40 --rate 300`, four cores of a busy machine, two runs), the stalls were gone.
-The median was 2.5 and 2.6 ms during the restore against 2.4 and 2.5, and the slowest 1% took 21 and 12 ms against 13 and 10. The guide says to give the test server its own disk. Recorders whose disk or link is already full were not tried.
+The same runs with the test server's files in memory (`--test-disk /dev/shm --no-replay`) had no stalls, so the disk was the cause, and not the recorders' reads:
+
+| Production's milliseconds | Outside the restore | During it |
+|---|---|---|
+| Median | 3.3, 3.0, 3.0 | 3.3, 3.0, 2.9 |
+| Slowest 1% | 6.7, 5.7, 5.5 | 7.0, 6.5, 6.4 |
+
+The guide says to give the test server its own disk. A production at its full rate, and recorders whose disk or link is already full, were not tried.
 
 ### What is left
 
