@@ -450,3 +450,16 @@ A model that wrote none of them read each. It ran five cases.
 | The new `salvage-spans-a-crash-behind-a-pooler` waits 2 s between its crashes, after its control failed once. | It still tests its fix. That failure's cause is only inferred, and is a known issue with no test. |
 
 The race that was added last above, and the narrowed wait of `cancel-ends-a-replay-that-prepares`, were read too, and are sound.
+
+## Changes since 48cd55a
+
+A model that wrote none of them read each, and ran none.
+
+| Change | Is it as strict? |
+|---|---|
+| `compare-says-why` reads values from the JSON file, and demands that a pipe gets none. | Stricter. |
+| `StoredPostgresCaptureIT` treats version 12 as an earlier order. | It asserts more, but the promise is weaker: a real break there is `inconclusive` until one clean run. The changelog says so. |
+| A trigger's clock in `RowChangesIT` is wrapped in `coalesce`, so that it is still mended. | Yes. `mend-beside-chance.sql` needed the same. |
+| `OrderingTest` compares more across thread counts, and only the blobs that the pass saved. | Stricter. |
+| `report-with-accept-exits-0-on-regressions`, `SlicesIT`, `LayersTest`, `SlotIT`, `DoubtRulesIT`, and one marker that is gone | Stricter. |
+| Cases run their commands in [warm JVMs](warm-commands.md). | No assertion changed. But a fault of the harness exits 1, which a bare `! r …` would accept, and a command that leaks threads only retires its JVM. The mutants were not run. |
