@@ -12,10 +12,12 @@ import reprise.postgres.analysis.walk.DeepStack;
 import reprise.postgres.analysis.walk.InsertSiteFinder;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.connection.Database;
+import reprise.postgres.sql.text.Tokens;
 
 /**
  * Gives a trigger to each table that has {@link InsertedValues}. It replaces a value only if that
- * is what its function gives on the test server, so code that now stores anything else shows.
+ * is what its function gives on the test server, so code that now stores anything else shows. Its
+ * name has it run after any that the change under test adds.
  */
 public final class InsertTriggers {
   private InsertTriggers() {}
@@ -64,7 +66,7 @@ public final class InsertTriggers {
       }
     }
     long number = Long.parseLong(oid);
-    String body =
+    String giving =
         """
         DECLARE
           given jsonb := reprise.take(%d, %s);
@@ -73,19 +75,56 @@ public final class InsertTriggers {
             RETURN NEW;
           END IF;
           %s
-          RETURN NEW;
-        END
+        END;
         """
             .formatted(number, Database.literal(InsertedValues.ROWS), replacements);
+    String body =
+        mayRouteRows(database, number, sites)
+            ? rerouting(database, table, giving)
+            : "BEGIN " + giving + " RETURN NEW; END";
     database.execute(
         """
         CREATE OR REPLACE FUNCTION reprise.inserted_%1$d() RETURNS trigger LANGUAGE plpgsql
         SET search_path = pg_catalog, pg_temp AS %3$s;
-        DROP TRIGGER IF EXISTS reprise_inserted_%1$d ON %2$s;
-        CREATE TRIGGER reprise_inserted_%1$d BEFORE INSERT ON %2$s FOR EACH ROW EXECUTE FUNCTION reprise.inserted_%1$d();
-        ALTER TABLE %2$s ENABLE ALWAYS TRIGGER reprise_inserted_%1$d
+        DROP TRIGGER IF EXISTS "~reprise_inserted_%1$d" ON %2$s;
+        CREATE TRIGGER "~reprise_inserted_%1$d" BEFORE INSERT ON %2$s FOR EACH ROW EXECUTE FUNCTION reprise.inserted_%1$d();
+        ALTER TABLE %2$s ENABLE ALWAYS TRIGGER "~reprise_inserted_%1$d"
         """
             .formatted(number, table, Database.literal(body)));
+  }
+
+  /** Whether the change under test has put such a column into a partition key. */
+  private static boolean mayRouteRows(Database database, long table, List<Site> sites) {
+    List<String> keys =
+        database.column(
+            "SELECT pg_get_partkeydef(relid) FROM pg_partition_tree(?::oid) WHERE NOT isleaf",
+            table);
+    return keys.stream()
+        .flatMap(key -> Tokens.of(key).list().stream())
+        .anyMatch(word -> sites.stream().anyMatch(it -> it.column().equals(word.name())));
+  }
+
+  /** No trigger may move a row to another partition, so this inserts it anew in its place. */
+  private static String rerouting(Database database, String table, String giving) {
+    List<String> columns =
+        database.column(
+            "SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = ?::regclass"
+                + " AND attnum > 0 AND NOT attisdropped AND attgenerated = ''",
+            table);
+    return """
+    BEGIN
+      IF current_setting('reprise.rerouted', true) = 'on' THEN
+        SET LOCAL reprise.rerouted = '';
+        RETURN NEW;
+      END IF;
+      %s
+      SET LOCAL reprise.rerouted = 'on';
+      INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (NEW.%s);
+      SET LOCAL reprise.rerouted = '';
+      RETURN NULL;
+    END
+    """
+        .formatted(giving, table, String.join(", ", columns), String.join(", NEW.", columns));
   }
 
   /** The clock of the database's code may stand still, for another trigger's sake. */

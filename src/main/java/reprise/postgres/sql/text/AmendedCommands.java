@@ -19,7 +19,8 @@ public record AmendedCommands(String before, String after) {
 
   /** An heir of several parents counts too, since their defaults must be made alike first. */
   private static final String ALTERS =
-      "^\\s*(alter\\s+table\\W(.*\\Walter\\W|(?!.*\\W(?:concurrently|finalize)\\s*\\Z).*\\W(at|de)tach\\s+partition\\W)"
+      "^\\s*(alter\\s+table\\W(.*\\Walter\\W|.*\\Wdisable\\s+trigger\\s+(?:all|user)(?:\\W|\\Z)"
+          + "|(?!.*\\W(?:concurrently|finalize)\\s*\\Z).*\\W(at|de)tach\\s+partition\\W)"
           + "|create(\\s+\\w+){0,2}\\s+table\\W.*\\Winherits\\s*[(][^)]*,)";
 
   private static final String COPIES =

@@ -13,5 +13,5 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
 WHERE relkind = 'r' AND relpersistence = 'p' AND c.oid >= 16384
   AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')
-  AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('A', 'R') AND tgname !~ '^reprise_(guard|placed|inserted_[0-9]+)$')
+  AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('A', 'R') AND tgname !~ '^(reprise_guard|reprise_placed|~reprise_inserted_[0-9]+)$')
   AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND ev_enabled IN ('A', 'R'))

@@ -79,7 +79,7 @@ BEGIN
         OR oid IN (SELECT relid FROM pg_partition_ancestors(relation) UNION SELECT indexrelid FROM pg_index WHERE indrelid = relation)
       UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = relation
       UNION ALL SELECT tableoid, oid FROM pg_trigger WHERE tgrelid = relation AND tgenabled IN ('A', 'R')
-        AND tgname !~ '^reprise_(guard|placed|inserted_[0-9]+)$'
+        AND tgname !~ '^(reprise_guard|reprise_placed|~reprise_inserted_[0-9]+)$'
       UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = relation OR contypid <> 0
         AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND atttypid >= 16384)
       UNION ALL SELECT f.tableoid, f.oid FROM pg_attrdef f JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
@@ -331,7 +331,7 @@ CREATE OR REPLACE FUNCTION reprise.turn_triggers_off(edits jsonb) RETURNS void L
 DECLARE
   tables oid[] := ARRAY(SELECT DISTINCT to_regclass(edit->>'table') FROM jsonb_array_elements(edits) AS edit);
 BEGIN
-  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (tables) AND tgname !~ '^reprise_(guard|placed|inserted_[0-9]+)$')
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (tables) AND tgname !~ '^(reprise_guard|reprise_placed|~reprise_inserted_[0-9]+)$')
     OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = ANY (tables)) THEN
     PERFORM set_config('session_replication_role', 'replica', true);
   END IF;

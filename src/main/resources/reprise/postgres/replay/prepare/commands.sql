@@ -14,7 +14,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     UNION SELECT reprise.slot(seqrelid, '') FROM pg_sequence
     UNION SELECT reprise.slot('-', unnest('{clock, object}'::text[]))
     UNION SELECT reprise.slot('-', 'calls' || page::text) FROM pages
-    UNION SELECT reprise.slot(tgrelid, E'\x1erows') FROM pg_trigger WHERE tgname ^@ 'reprise_inserted_'
+    UNION SELECT reprise.slot(tgrelid, E'\x1erows') FROM pg_trigger WHERE tgname ^@ '~reprise_inserted_'
     UNION SELECT 'reprise.now') AS heads (head),
     LATERAL (SELECT head UNION ALL SELECT head || '_' || depth::text
       FROM generate_series(1, substring(current_setting(head, true), E'\x1e[+]([0-9]+)\\Z')::int) AS depth) AS slots (slot)
@@ -190,6 +190,20 @@ BEGIN
   END LOOP;
 END $$;
 
+-- A client's DISABLE TRIGGER ALL or USER also reaches the triggers that hand out values.
+CREATE OR REPLACE PROCEDURE reprise.enable_stand_ins(relation regclass) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  command text;
+BEGIN
+  FOR command IN
+    WITH RECURSIVE family (oid) AS (SELECT relation::oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = family.oid)
+    SELECT format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER %I', tgrelid::regclass, tgname)
+    FROM family JOIN pg_trigger ON tgrelid = family.oid WHERE tgname ^@ '~reprise_inserted_' AND tgenabled <> 'A'
+  LOOP
+    EXECUTE command;
+  END LOOP;
+END $$;
+
 -- The words are a command's, without its strings and comments. The database's own event triggers do not see this work.
 -- Anyone may call it, since it only exchanges an identity and its stand-in, or alters what the caller has just made.
 CREATE OR REPLACE PROCEDURE reprise.attend(words text, done boolean, path name[], home name)
@@ -219,6 +233,7 @@ BEGIN
     CALL reprise.fit_partition(relation, reprise.named(moved[2], path, 0), lower(moved[1]) = 'at', done);
   ELSIF alters AND done THEN
     CALL reprise.convert_reverted();
+    CALL reprise.enable_stand_ins(relation);
   ELSIF alters THEN
     CALL reprise.revert_altered(relation, words);
     CALL reprise.lift_casts(relation, words);

@@ -68,7 +68,7 @@ FROM relations WHERE relrowsecurity
 UNION ALL
 SELECT 'trigger', format('%s.%I', tgrelid::regclass, tgname), relname,
   concat_ws(' ', pg_get_triggerdef(g.oid), tgenabled)
-FROM pg_trigger g JOIN relations c ON c.oid = tgrelid WHERE NOT tgisinternal AND tgname !~ '^reprise_(guard|placed|inserted_[0-9]+)$'
+FROM pg_trigger g JOIN relations c ON c.oid = tgrelid WHERE NOT tgisinternal AND tgname !~ '^(reprise_guard|reprise_placed|~reprise_inserted_[0-9]+)$'
 UNION ALL
 SELECT 'rule', format('%s.%I', ev_class::regclass, rulename), relname,
   concat_ws(' ', pg_get_ruledef(r.oid), ev_enabled, reloptions)

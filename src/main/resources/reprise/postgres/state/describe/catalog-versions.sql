@@ -9,7 +9,7 @@ WITH spaces AS (
       (c.oid, ARRAY(SELECT xmin FROM pg_attrdef WHERE adrelid = c.oid ORDER BY oid))::text,
       (c.oid, ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = c.oid AND contype <> 'n' ORDER BY oid))::text,
       (c.oid, ARRAY(SELECT xmin FROM pg_index WHERE indrelid = c.oid ORDER BY indexrelid))::text,
-      (c.oid, ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = c.oid AND tgname !~ '^reprise_(guard|placed|inserted_[0-9]+)$' ORDER BY oid))::text,
+      (c.oid, ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = c.oid AND tgname !~ '^(reprise_guard|reprise_placed|~reprise_inserted_[0-9]+)$' ORDER BY oid))::text,
       (c.oid, ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY oid))::text,
       (c.oid, ARRAY(SELECT xmin FROM pg_policy WHERE polrelid = c.oid ORDER BY oid))::text,
       (c.oid, ARRAY(SELECT xmin FROM pg_sequence WHERE seqrelid = c.oid))::text],

@@ -23,7 +23,7 @@ objects (catalog, id, name, whole_catalog, whole) AS (
       -- Versions differ in those that a foreign key adds for the partitions that it refers to.
       AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = k.conparentid AND confrelid <> k.confrelid)
     UNION ALL SELECT tableoid, oid, 'trigger', tgname, tgrelid FROM pg_trigger
-      WHERE (NOT tgisinternal OR tgparentid <> 0 AND tgname !~ '_[0-9]+$') AND tgname !~ '^reprise_(guard|placed|inserted_[0-9]+)$'
+      WHERE (NOT tgisinternal OR tgparentid <> 0 AND tgname !~ '_[0-9]+$') AND tgname !~ '^(reprise_guard|reprise_placed|~reprise_inserted_[0-9]+)$'
     UNION ALL SELECT tableoid, oid, 'rule', rulename, ev_class FROM pg_rewrite
     UNION ALL SELECT tableoid, oid, 'policy', polname, polrelid FROM pg_policy
   ) AS part (catalog, oid, kind, name, relation) JOIN relations r ON r.oid = relation
