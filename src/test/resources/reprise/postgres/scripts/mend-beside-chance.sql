@@ -19,7 +19,7 @@ CREATE FUNCTION trim_cents() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 CREATE TRIGGER absolute BEFORE UPDATE ON stamped FOR EACH ROW EXECUTE FUNCTION trim_cents();
 CREATE TABLE audited (id int PRIMARY KEY, kg int);
 CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-  INSERT INTO log VALUES (price(NEW.kg), clock_timestamp()); RETURN NULL; END $$;
+  INSERT INTO log VALUES (price(NEW.kg), coalesce(clock_timestamp())); RETURN NULL; END $$;
 CREATE TRIGGER audit AFTER INSERT ON audited FOR EACH ROW EXECUTE FUNCTION audit();
 CREATE FUNCTION bill(which int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE began timestamptz; BEGIN
   began := clock_timestamp(); UPDATE t SET cents = price(kg), at = began WHERE id = which; END $$;
