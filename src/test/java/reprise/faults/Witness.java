@@ -234,7 +234,9 @@ public final class Witness {
       if (directions.is(Directions.Flag.TAKE_SNAPSHOT)) {
         marks.add(Fact.Mark.TAKES_SNAPSHOT);
       }
-      if (directions.action == Directions.Action.TRY) {
+      if (directions.action == Directions.Action.TRY
+          || (directions.is(Directions.Flag.PLACES_A_READ)
+              && directions.is(Directions.Flag.PROVISIONAL))) {
         marks.add(Fact.Mark.EARLY_TRY);
       }
     }
