@@ -48,6 +48,13 @@ class GeneratedWorkloadIT {
     assertThat(result.undecidable()).isLessThan(result.requests() / 5);
   }
 
+  /** An audited write that is rolled back to a savepoint has no row changes, and so taints. */
+  @Test
+  void auditedWritesAreComparedAndAPlantedChangeIsCaught() throws Exception {
+    WorkloadRig.Result result = check(250_002);
+    assertThat(result.undecidable()).isLessThan(result.requests() / 20);
+  }
+
   private static void assertTaintsOnlyFor(Doubt cause, WorkloadRig.Result result) {
     assertThat(result.taints())
         .allMatch(it -> it.endsWith(cause.reason) || it.endsWith(Doubt.INHERITED.reason));

@@ -1,0 +1,15 @@
+# The change under test partitions an audit table by its UUID, and the trigger takes a value back from its insert.
+# With CONTROL=1 the key is another column. Right: no mismatch.
+# Cause: InsertTriggers inserts the row anew to reach its partition, so the trigger's own insert returns no row.
+. "$CASES_LIB"; . "${CASES_LIB%/*}/_verdicts.sh"
+servers "$ROWS"; setup <<'SQL'
+CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE audit (id uuid, k int);
+CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE kept int; BEGIN
+  INSERT INTO audit VALUES (gen_random_uuid(), NEW.id) RETURNING k INTO STRICT kept; RETURN NULL; END $$;
+CREATE TRIGGER a AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f();
+SQL
+capture -c 'INSERT INTO t VALUES (1)'
+key=k; trigger declare -g key=id
+change -c "DROP TABLE audit; CREATE TABLE audit (id uuid, k int) PARTITION BY HASH ($key); CREATE TABLE a0 PARTITION OF audit FOR VALUES WITH (MODULUS 1, REMAINDER 0)"
+any
+jq -e '.mismatches == 0' "$W/run.json" >/dev/null || fail "a harmless change has mismatches"
