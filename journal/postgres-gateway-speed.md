@@ -60,7 +60,7 @@ gave no throughput, so a production gateway in front of PostgreSQL now sleeps.
 ## The result
 
 `bench/postgres cost --seconds 5 --clients 32 --rounds 1` on 32 idle cores, the two commits in turn, three times each.
-[The manual](../docs/reference/postgres-speed.md#recording) has the newer commit's other rows.
+[Another entry](postgres-figures-up-to-48cd55a3.md#recording) has the newer commit's other rows.
 
 | Median (range) | f1a6460 | 53f002c | PgBouncer |
 |---|---|---|---|

@@ -9,3 +9,129 @@ show that, since its clients, production and eight test servers would take each 
 2. What share of the direct rate does production keep while it is recorded, with its server on a machine of its own?
 3. After an hour of recording, how long is it from `capture stop` to the verdict on eight servers, against the limit, and where does that time go?
 4. How late do single requests run at production's pace?
+
+## The machines
+
+Virtual machines on shared hosts, about 2 ms apart, joined by tunnels that use their own cores. All ran PostgreSQL 15. Production had 8 cores, and so had the machine of the clients and commands.
+Two gateways had 4 each, and three recorders 2. Eight test machines had 8 each, for a server, a gateway, an agent and a planner. The study took 196 core-hours.
+
+**Every figure is one run, and the hosts were noisy.** They took up to half of a machine's cores for minutes, which the tables show. A first production machine for the short jobs gave 5,800 requests a second directly,
+and a first test machine replayed 2,300 a second. Each lost 4 of its 8 cores. We replaced those two, and no others, before either had a part in the runs below.
+
+6,000 server processes need about 40 GB, and a machine had 32. So **the 6,000 clients shared 600 connections, through four PgBouncers in front of the gateways.** Reprise saw 600 sessions.
+The load is `orders` with `--rows 100000`, a database of 320 MB. `bench/postgres-hosts` ran each step, and its `table` step gave the figures.
+
+## 1. The load by itself
+
+| Directly, paced at 25,000 a second | Requests a second | p99 | Server's µs a request |
+|---|---|---|---|
+| 6,000 sessions for 8 minutes, with clients and server on one machine of 32 cores | 25,300 in each minute | 98 ms in the first minute, then 1.9 to 2.5 | 370, then 240 to 297 |
+| 500 sessions for an hour, on a server of 8 cores | 24,000. Stretches of 5 minutes had 18,400 to 36,900. | 30 to 67 ms | 157 to 235 |
+
+Eight cores **did not hold the pace.** The rate fell whenever the host took a core, and the load then stayed minutes behind. Growth was not the cause: the last 5 minutes, after 75 million requests, were the fastest and the cheapest.
+Multixact waits stayed under 0.2 sessions. Two hours have not been run, and nor has an hour with 6,000 sessions.
+
+## 2. Recording
+
+300 sessions ran flat out for 40 s, with no pooler. The builds took turns, and each share is of the direct rate just before it.
+
+| Round | 48cd55a3: direct, recording | Share | 6d25d60b: direct, not recording, recording | Share |
+|---|---|---|---|---|
+| 1 | 18,900; 12,700 | 67%, of a disturbed direct rate | 31,000; 28,300; 17,900 | 58% |
+| 2 | 32,900; 11,600 | 35% | 20,600; 11,800; 5,700 | 27%, as the host took 3 of the server's cores |
+| 3 | 28,900; 13,100 | 45% | 28,100; 20,800; 12,500 | 45% |
+| 4 | 25,300; 8,700 | 35%, as the host took 1.7 | 23,000; not run; 14,900 | 65% |
+| Median | | 40% | | 51% |
+
+The ranges overlap, so these runs do not prove the gain. [Quieter ones on one machine](reads-in-one-round-trip.md#figures) show it for `shop`. A recorded request cost the server 353 to 445 µs before and 305 to 531 after, against about 200 directly.
+On both builds the server **sent about 1,300 bytes a request, against 210 directly.** We did not split that between probes and row changes.
+
+## 3. An hour's capture, on 48cd55a3
+
+**This is a fifth of the full size:** 36,058,556 requests in an hour, paced at 10,000 a second, which was about all that recording allowed through the poolers. The clients' p50 was 64 ms and their p99 1.2 s.
+The start took 65 s. Then came `capture stop` and `replay --speed max --slices 8`. A few minutes passed between the two, which are not counted.
+The recorders' machines also served the short runs meanwhile.
+
+| Seconds from its command's start | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| Stop | | | 619 | One machine, which all others wait for. Ordering took 544 s. Of that, 53 s passed with almost no progress near its start, for a cause that we did not trace. |
+| Plan, beside the restores | | | about 40 | |
+| Base restored | 43 | 63 | 63 | |
+| Loaded to the cut | 120 | 185 | 185 | Slice 7 was ready 65 s after the median. Slice 8 had more to load and was sooner, so it was probably a slower machine. |
+| Replayed | 757 | 910 | 910 | Slice 7 again. It began late, and ran for 725 s against the median's 643. Its server computed 13% longer. No slice had a second try. |
+| Verdict | | | 922 | |
+| **From the stop to the verdict** | | | **1,540** | |
+| **The limit** | | | **111** | The direct 196 µs a request, on all 64 cores, with ordering done while recording. The true chains were not counted. |
+
+That is **14 times the limit.** By extrapolation, 180 million take over two hours here. Of eight machines the 90% mark is the last one. The seventh ended after about 845 s, so the tail is some 65 s.
+Half of the requests had run after about 475 s, and 90% after 745 s.
+
+The verdict was **`inconclusive`**, with no mismatch, an equal final state and 16 undecidable requests. Ten were calls of `pay_invoice`. The one that we looked at wrote 3 rows in the replay and none in production, where it had probably lost a race.
+Six were the queue's `SKIP LOCKED` fetch.
+
+| Mean cores | Machines × cores | Computing | Network interrupts | On disk | Taken by the host | Idle | By program | MB/s sent | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| Recording | production, 1 × 8 | 4.7 | 0.1 | 0.0 | 0.6 | 2.4 | server 3.7 | 17 | 200 sessions in a transaction, for their next message |
+| | gateways, 2 × 4 | 1.3 | 0.1 | 0.0 | 0.8 | 1.8 | gateway 0.8 | 6 | |
+| | recorders, 3 × 2 | 0.1 | 0.0 | 0.0 | 0.1 | 1.8 | | 0 | |
+| Stop | command, 1 × 8 | 3.1 | 0.0 | 0.0 | 0.5 | 4.3 | its `stamping` thread 0.7, with 7.2 GiB | 12 | That thread |
+| Until half were loaded | test, 8 × 8 | 2.7 | 0.1 | 0.0 | 0.9 | 4.3 | server 1.1, gateway 0.8, planner 0.5 | 7 | |
+| Then until 90% had replayed | test, 8 × 8 | 3.9 | 0.2 | 0.0 | 0.6 | 3.2 | server 1.9, gateway 1.4, agent 0.4 | 0 | The graph, and other slices |
+| While all eight replayed | test, 8 × 8 | 4.8 | 0.3 | 0.0 | 0.7 | 2.2 | server 2.3, gateway 1.7, agent 0.4 | 0 | The graph |
+
+A replayed request cost 365 µs in the server, 264 in the gateway and 66 in the agent, with the loading. That is 3.5 times the direct 196.
+Requests spent 61,500 s in the database and 2,788,000 s waiting on the graph. The critical path had 1,789,908 steps, 5% of the requests. 59% of them ran `reserve_stock`, and they waited for all of `stock` (53%) or all of `order_lines` (23%).
+The report named the replayer as the limit, [which was wrong](a-true-limit.md#a-second-wrong-answer).
+
+## Five minutes, before and after this release
+
+Both ran on the same machines, 40 minutes apart, and were paced at 10,000 a second. While the first recorded, its hosts took more from production (1.4 cores against 0.4) and from a gateway.
+
+| | 48cd55a3 | 6d25d60b |
+|---|---|---|
+| Requests | 2,336,416, behind the pace | 3,100,399 |
+| Clients' p50 and p99, ms | 740; 2,163 | 8.6; 515 |
+| Server's µs a recorded request | 511 | 359 |
+| Stop, and its ordering, s | 61; 32 | 51; 28 |
+| Base restored: half, last | 26; 39 | 29; 46 |
+| Loaded to the cut: half, last | 47; 106 | 60; 155 |
+| Replayed: half, last | 92; 140 | 114; 214 |
+| The median slice, requests a second | 6,800 | 6,900 |
+| Why the last was last | A further try. A host took 2.6 cores from a server. | A second try. A host took 3.1. |
+| Cores of 8 until 90%: computing, network, disk, taken, idle | 3.7; 0.2; 0.0; 0.6; 3.5 | 2.9; 0.2; 0.0; 1.0; 3.9 |
+| Critical path, of the requests | 6.1% | 4.2% |
+| Verdict | `inconclusive`, 1 undecidable | `consistent` |
+| **From the stop to the verdict, s** | **203** | **269** |
+| That for each million | 87 | 87 |
+| **The limit,** at the direct 188 µs | **7** | **9** |
+
+So the time to verdict **did not improve.** Ordering went from 14 to 9 s a million, and slices replay as fast as before. A job this short is mostly fixed work and its slowest machine.
+It did not use a restore during the recording. The path is shorter, but an overloaded production also makes a longer one.
+
+## 4. Single requests
+
+Each is a stretch on one test server, from a cold start. That of 6d25d60b was another machine of the same size. One server replays about 7,000 a second, so at production's pace the lateness mostly grows with the stretch.
+
+| Build and capture | Speed | Requests | Typical lateness | The slowest 1% |
+|---|---|---|---|---|
+| 48cd55a3, the hour | 1 | 491,000 | 7.8 s | 8.7 s |
+| 48cd55a3, five minutes | 1 | 482,000 | 20.7 s | 27.7 s |
+| 6d25d60b, five minutes | 1 | 493,000 | 26.9 s | 31.6 s |
+| 48cd55a3, five minutes | 0.4 | 242,000 | 0.5 ms | 2.7 s |
+| 6d25d60b, five minutes | 0.4 | 245,000 | 0.14 ms | 283 ms |
+
+## Wrong guesses
+
+- From a rehearsal of a million requests we expected a stop of 35 to 50 s a million, and nearly cut the hour short. Warm, it took 17.
+- When the direct hour slowed by a quarter, we suspected a growing scan. It was the host.
+
+## The worst gaps, in order
+
+| | Gap | Its size | What stands in the way |
+|---|---|---|---|
+| 1 | Nothing begins until the stop | 619 s of 1,540, and 185 more until the last slice is loaded | One thread stamps. It already orders 6 times faster than this production ran, so it could follow the capture. |
+| 2 | A replayed request costs 3.5 times the direct one | About 390 s on 64 cores, against 111 | The gateway and the agent take almost as much as the server, and the server 1.9 times its direct time. Not profiled. |
+| 3 | Routines take whole tables | Servers are 28% idle while all replay, and one cannot keep a pace of 10,000 a second | `reserve_stock` finds its rows by an argument and a loop's record. |
+| 4 | Recording takes half of production | 51% kept, against a target of 80% | About 1.7 times the server's time, and 6 times its bytes |
+| 5 | An hour of ordinary SQL is `inconclusive` | 16 requests | A race inside a procedure is mended and not placed. A `SKIP LOCKED` fetch stays in doubt. |
+| 6 | A slow machine decides a short run | 100 s of 218 | A second try loads and replays its slice from the beginning. |
