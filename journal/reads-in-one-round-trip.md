@@ -77,4 +77,26 @@ Shares are of each run's better direct rate.
 | `select-only`, share of direct | 30, 33, 32% | 45, 45, 43% |
 | Its µs in the server (directly: 42 to 54) | 154, 142, 150 | 103, 113, 101 |
 
-The targets of 70% and 50% are missed.
+A second series had `--warm-up 6 --direct 2 --seconds 5`. "Reads alone" is the same build with `mayTally` returning false. `orders --rows 5000` was not looked at before this run.
+
+| `shop` | Reads alone | Both changes |
+|---|---|---|
+| Share of direct | 68, 63, 68% | 69, 59, 67% |
+| µs in the server | 272, 288, 281 | 283, 319, 271 |
+
+| `orders` | a86fbd49 | Both changes |
+|---|---|---|
+| Share of direct | 58, 59, 64% | 67, 71, 77% |
+| µs in the server (directly: 198 to 226) | 336, 338, 321 | 302, 293, 271 |
+| Reads with several places | 0 | 103, 137 and 98, in 102,000 to 114,000 requests |
+| Critical path | 3.8, 3.8, 3.8% | 4.1, 4.1, 4.2% |
+
+So all of the gain that shows is the reads'. **Counting draws in the snapshot probes shows no gain on `shop`**, where six points were expected of dropping the probes. Runs vary by more than that,
+and how many of its inserts qualify was not counted. These captures were not replayed.
+
+The targets of 70% for `shop` and 50% for `select-only` are missed. The server's six cores are full in both, and a read by key still takes 101 to 113 µs there against about 45: two probes and the hop.
+
+| Next | Why it is not built |
+|---|---|
+| Take the latest snapshot of any session for the probe ahead of a read | It halves a read's probes, and is exact. But that snapshot can be older than the session's own last request, which the timeline cannot order. |
+| Send a simple write with no `BEGIN` and `COMMIT` | Not begun. |
