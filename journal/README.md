@@ -25,6 +25,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Writes that pass no gateway](postgres-bypass.md)
 - [Everyday events that cost a whole capture](everyday-events.md)
 - [Gateways that join a recording](gateways-join-a-recording.md)
+- [Reads in one round trip](reads-in-one-round-trip.md)
+- [Clients' logins, and a start beside a migration](logins-and-locks.md)
 
 ### Ordering on PostgreSQL
 
@@ -41,6 +43,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A stop that works by shapes, in a thinner pipeline](stop-by-shapes.md)
 - [A stop on 32 cores](stop-on-32-cores.md)
 - [A stop keeps its finished order](saved-order.md)
+- [The orderer's facts, and the stamper's state](orderer-facts-and-state.md)
+- [The stamping thread reads no rows](stamping-without-rows.md)
 
 ### Captures and recorders
 
@@ -78,6 +82,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Slices on PostgreSQL](postgres-slices.md)
 - [One run on many test databases](many-test-databases.md)
 - [Resuming at a cut](resuming-at-a-cut.md)
+- [Restoring while a capture records](restoring-while-recording.md)
 
 ### Replay on PostgreSQL
 
@@ -93,6 +98,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Resuming a PostgreSQL run after a long outage](long-outages.md)
 - [PostgreSQL across machines](postgres-across-machines.md)
 - [Loading a slice's rows beside its server](loading-beside-the-server.md)
+- [Replayed steps that cost far too much](costly-steps.md)
 
 ### Replay on the store
 
@@ -128,6 +134,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Timing many statements](many-statements.md)
 - [Timings that survive the command](saving-timings.md)
 - [Headroom](headroom.md)
+- [A true limit in the report](a-true-limit.md)
 
 ### The store
 
@@ -165,6 +172,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [What checked reads cost](costs-of-checked-reads.md)
 - [What the fixes to poolers and restores cost](costs-of-pooler-and-restore-fixes.md)
 - [PostgreSQL figures of earlier builds](earlier-postgres-figures.md)
+- [Where the time goes](where-the-time-goes.md)
+- [PostgreSQL figures up to 48cd55a3](postgres-figures-up-to-48cd55a3.md)
 
 ### Testing
 
@@ -190,6 +199,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Four fixes that were tried and undone](fixes-that-were-undone.md)
 - [A stopped backend hung a test](bug-stopped-backend-hangs-a-test.md)
 - [PostgreSQL 15.20 and `pg_upgrade` 18.6](postgres-15-20-and-pg-upgrade.md)
+- [Warm commands for the cases](warm-commands.md)
+- [Outside checks of reads in one round trip, and of early restores](outside-checks-of-one-round-trip.md)
 
 ## Bugs
 
@@ -233,6 +244,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [An indexed function that reads a table and calls into an open schema fails the start (open)](bug-indexed-function-calls-into-an-open-schema.md)
 - [A URL that may only read gave a user's code the closed catalogs](bug-reader-gave-the-closed-catalogs-away.md)
 - [A session that cannot log in as its own user has the test URL's login (open)](bug-session-without-a-login-has-the-urls.md)
+- [A build's gates printed values, and a page ignored the threshold](gates-printed-values.md)
+- [Copies of production stayed on test servers](copies-that-stayed.md)
 
 ### Production's clients on PostgreSQL
 
@@ -296,6 +309,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Reprise's settings stayed on a pooler's connections](bug-settings-stay-on-a-poolers-connection.md)
 - [A start filled a pooler's pool](bug-start-fills-a-poolers-pool.md)
 - [Harms and refusals that stay](harms-that-stay.md)
+- [The slot's reader confirmed a commit that no standby had](reader-confirmed-a-commit.md)
+- [A withheld probe followed the client's Sync](bug-probe-behind-a-sync.md)
 
 ### Lost or failed captures
 
@@ -416,6 +431,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A resumed run left some of a lost attempt's rows uncompared](bug-lost-rows-were-not-compared.md)
 - [A client's asynchronous commits spoilt a resumed run](bug-clients-async-commits-spoil-a-resumed-run.md)
 - [A cut forgot an uncommon extension's library](bug-cut-forgets-an-uncommon-library.md)
+- [An upgrade gives information_schema's types other OIDs](upgrade-renumbers-types.md)
 
 ### Hidden regressions
 
@@ -477,6 +493,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A refused try let a plain replay skip the change](bug-refused-try-lets-a-replay-skip-the-change.md)
 - [A session's record pinned its server's defaults](bug-sessions-pin-the-servers-defaults.md)
 - [The statements of an idle session with temporary tables were never checked](bug-unrun-statement-beside-a-temporary-table.md)
+- [A function's reversed rows were `consistent`](bug-function-reverses-one-rows-list.md)
 
 ### The store
 
@@ -770,3 +787,13 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A site's routine was lost in another version of its extension](bug-sites-function-in-a-newer-extension.md)
 - [A default with a stand-in compared citext as text](bug-stand-in-loses-a-hidden-operator.md)
 - [adopt missed a delete that was not counted](bug-uncounted-delete-is-missed.md)
+- [`GROUP BY coalesce(discount, 0)` was a regression](bug-coalesced-price-is-grouped.md)
+- [A large object whose OID was cast never passed](bug-large-object-with-a-cast.md)
+- [`"now()"` in a JSON argument was a regression](bug-now-in-a-json-argument.md)
+- [An outer join on a constant key was a regression](bug-outer-join-on-a-constant-key.md)
+- [A sum of a point's coordinate was a regression](bug-sum-of-a-points-coordinate.md)
+- [`TG_RELID` that went through a variable was a regression](bug-table-id-through-a-variable.md)
+- [A temporary schema's number was a regression](bug-temporary-schemas-number.md)
+- [A trigger that added half cents was a regression](bug-trigger-adds-half-cents.md)
+- [A trigger that kept the first spelling of a tag was a regression](bug-trigger-keeps-the-first-spelling.md)
+- [Nested inserts swapped their random defaults](nested-inserts-swapped-defaults.md)

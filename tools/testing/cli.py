@@ -35,7 +35,7 @@ def options():
     # Saves up to 45% of the cases' processor time. Off, since cases are to run with users' flags. Turn it on for a quick
     # look at many cases. See journal/test-time.md.
     add("--quick-compiler", action="store_true", help="run the cases' commands and nodes without the optimising compiler")
-    add("--load", type=float, default=2, help="the most declared cores for each real one, reached only while cores are idle (default: 2)")
+    add("--load", type=float, default=1.75, help="the most declared cores for each real one, reached only while cores are idle (default: 1.75)")
     add("-D", action="append", default=[], dest="properties", metavar="NAME=VALUE", help="a system property for the classes")
     return parser.parse_args()
 
