@@ -12,7 +12,9 @@ first=$!
 q "$SERVER" -v ON_ERROR_STOP=1 <<'SQL' || fail "set-up: adopt digested nothing"
 SET statement_timeout = '200s';
 DO $$BEGIN LOOP
-  PERFORM pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'app' AND state = 'active' AND query ~ 'hashtextextended.ROW.*big';
+  -- All its sessions there, since one that has just done its last piece is not missed.
+  PERFORM pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'app' AND backend_type = 'client backend'
+    AND EXISTS (SELECT FROM pg_stat_activity WHERE datname = 'app' AND state = 'active' AND query ~ 'hashtextextended.ROW.*big');
   EXIT WHEN FOUND;
   PERFORM pg_sleep(0.005), pg_stat_clear_snapshot();
 END LOOP; END$$;
