@@ -13,7 +13,7 @@ No full fix exists. Any read of a table holds `ACCESS SHARE`, and `LOCK … NOWA
 | Read on a standby | Production may have none, and the snapshot must be the primary's. |
 | Lock all tables with `NOWAIT` ahead of `pg_dump` | A client that then queues for one puts the dump behind it, in a cycle that the server cannot see. |
 
-**Test.** The marked `capture/start-fails-a-nowait`. [A later attempt](logins-and-locks.md) narrowed the deadlock.
+**Test.** The marked `capture/start-fails-a-nowait`. [A later attempt](logins-and-locks.md) staged the deadlock, and did not fix it.
 
 ## `pg_cancel_backend` is lost between a query's statements
 

@@ -15,10 +15,12 @@ The two marked cases stay marked, since they ask for `inconclusive`.
 ## Deadlocks
 
 The guard can be staged after all, by halting it. A dump that closed a cycle during its rest had a migration fail with 40P01, in one run of one on 48cd55a3.
-The server fails whichever session's check finds the cycle. So readers now log in with `deadlock_timeout` at 1 ms, fail themselves, and try again. That cuts the window from 10 to 150 ms to about one.
-`capture/dump-closes-a-cycle-while-the-guard-rests` holds it.
+The server fails whichever session's check finds the cycle. So d87797f8 had readers log in with `deadlock_timeout` at 1 ms, fail themselves, and try again. That case then passed.
 
-**Left open.** That setting takes a superuser, and a pooler refuses it at a login. Nor does it help if a third client closes the cycle after the reader has begun to wait, where the guard's own rules must act first.
+**It was taken out again.** A session checks only once in each wait. A reader that began to wait first had spent its check by the time a client closed the cycle, and with the guard late, nothing failed the reader any more.
+`ordering/read-is-a-deadlocks-victim` showed that. The wrong guess was that the guard always covers that order. Either setting protects one order, and the usual one needs no superuser.
+
+What could cover both is a reader that never waits while it holds a lock, which `pg_dump` does not offer. `capture/dump-closes-a-cycle-while-the-guard-rests` is now the marked test of this bug.
 
 ## NOWAIT
 

@@ -128,13 +128,15 @@ public record ServerUrl(
 
   /** That takes a superuser, and version 17. */
   public ServerUrl withoutEventTriggers() {
-    return withStartup("-c event_triggers=off");
-  }
-
-  /** A pooler refuses such a login. */
-  public ServerUrl withStartup(String options) {
     return new ServerUrl(
-        address, user, password, database, sslMode, rootCertificate, application, options);
+        address,
+        user,
+        password,
+        database,
+        sslMode,
+        rootCertificate,
+        application,
+        "-c event_triggers=off");
   }
 
   public boolean usesTls() {

@@ -38,34 +38,25 @@ final class LockGuard implements AutoCloseable {
       WHERE name = 'client_connection_check_interval'
       """;
 
-  /**
-   * The server fails the session whose deadlock check finds a cycle. So a reader that closes one
-   * between two looks of the guard checks at once, before any client's check falls due.
-   */
-  private static final String CHECK_AT_ONCE = "-c deadlock_timeout=1ms";
-
   /** Sees the present. It is for queries that lock no table of the user's. */
   final Database database;
 
   private final ServerUrl url;
-  private final ServerUrl readers;
   private final String name;
   private final Thread limiter;
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
 
   /** Returns once the guard is running. It fails once a reader's lock wait outlasts patience. */
   LockGuard(ServerUrl url, String folder, Duration patience) {
+    this.url = url;
     name =
         ServerUrl.applicationOf(folder)
             + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     database = new Database(url.withApplication(name + " waits"));
-    this.url = url;
     var waits = new LockWaits(database, name + " reads ", patience);
     limiter = Thread.ofVirtual().unstarted(() -> limitWaits(waits));
     Thread.ofPlatform().daemon().name("lock-guard").start(this::run);
     try {
-      boolean maySet = database.text("SHOW is_superuser").equals("on") && !database.isPooled();
-      readers = maySet ? url.withStartup(CHECK_AT_ONCE) : url;
       while (status().isEmpty()) {
         requireRunning();
         LockSupport.parkNanos(POLL.toNanos());
@@ -79,7 +70,7 @@ final class LockGuard implements AutoCloseable {
 
   /** For sessions that may block others for this long before they are ended. */
   ServerUrl readerUrl(Duration grace) {
-    return readers.withApplication(name + " reads " + grace.toMillis());
+    return url.withApplication(name + " reads " + grace.toMillis());
   }
 
   /** Changes each time that readers give way. */

@@ -103,7 +103,7 @@ public final class Dump {
     Passwords passwords = selection.containsAll(ROWS) ? new Passwords(Map.of()) : passwords(source);
     ServerUrl url = source.url().withApplication(source.url().application() + " dump");
     var reading = new AtomicBoolean();
-    try (var dump = new ClientProgram(url, command, Map.of("PGOPTIONS", url.startup()), _ -> true);
+    try (var dump = new ClientProgram(url, command);
         var watch =
             new LinkWatch(url, () -> reading.get() ? dump.work() : LinkWatch.NO_WAIT, dump::close);
         InputStream in = dump.process.getInputStream()) {
