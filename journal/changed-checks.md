@@ -463,3 +463,12 @@ A model that wrote none of them read each, and ran none.
 | `OrderingTest` compares more across thread counts, and only the blobs that the pass saved. | Stricter. |
 | `report-with-accept-exits-0-on-regressions`, `SlicesIT`, `LayersTest`, `SlotIT`, `DoubtRulesIT`, and one marker that is gone | Stricter. |
 | Cases run their commands in [warm JVMs](warm-commands.md). | No assertion changed. But a fault of the harness exits 1, which a bare `! r …` would accept, and a command that leaks threads only retires its JVM. The mutants were not run. |
+
+These were changed after they failed. Another model read them.
+
+| Change | Is it as strict? |
+|---|---|
+| The fault checker took a read's last try for its only one, and so failed a right order. It first let any try stand for each commit. | Not then: no single try had to fit all commits. It now demands one place for all of a read's order, unless no probe ordered those commits. That mending was not read again. |
+| `edit-after-a-killed-adopt` ends all of `adopt`'s sessions. It had once ended one that had just done its last piece. | Yes. |
+| `mend-beside-chance.sql` wraps its trigger's clock. It had not failed. | The same assertions. The bare clock beside a changed price has lost its count of mismatches. |
+| `GeneratedWorkloadIT` has two more seeds. | Only additions. That of audits bounds the undecidable requests, and does not check the causes of taints. |

@@ -25,7 +25,7 @@ All figures are processor seconds on four cores of a virtual machine whose other
 | Building old releases beside this one | Not measured on a new machine. One took about 30 s, during which no test ran. |
 
 With everything counted, 134 leased cases took 18.7 s each, and 37 cases with clusters of their own took 47 s each. Both samples were chosen for their use of time, and not at random.
-The earlier entry has 31 and 94 s, from other samples on a slower day. From these we expect a full run of 36 to 40 minutes.
+The earlier entry has 31 and 94 s, from other samples on a slower day. From these we expect a full run of 36 to 40 minutes. That is not confirmed: the one whole run that was begun lost up to half of the cores to its host, and was stopped.
 
 ## The design
 

@@ -239,6 +239,12 @@ public final class Witness {
               && directions.is(Directions.Flag.PROVISIONAL))) {
         marks.add(Fact.Mark.EARLY_TRY);
       }
+      if (directions.is(Directions.Flag.PLACES_A_READ)) {
+        marks.add(Fact.Mark.READS);
+      }
+      if (directions.is(Directions.Flag.AMID_UNORDERED)) {
+        marks.add(Fact.Mark.AMID_UNORDERED);
+      }
     }
     return marks;
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import reprise.faults.check.Fact.Captured;
 import reprise.faults.check.Fact.End;
 import reprise.faults.check.Fact.Mark;
@@ -48,12 +49,31 @@ final class Contents {
   /**
    * The step that takes a snapshot: the opener, or on PostgreSQL an auxiliary step before it. Only
    * a statement that is tried several times has a first and a last.
+   *
+   * @param places a read's tries, if one of them must have all of its order
    */
-  record Taking(long first, long last) {
-    static Taking of(Captured opener, Captured leadIn) {
-      return leadIn == null
-          ? new Taking(opener.id(), opener.id())
-          : new Taking(leadIn.id(), leadIn.is(Mark.EARLY_TRY) ? opener.id() : leadIn.id());
+  record Taking(long first, long last, List<Long> places) {
+    static Taking of(Captured opener, List<Captured> leadIns) {
+      if (leadIns == null) {
+        return new Taking(opener.id(), opener.id(), List.of());
+      }
+      Captured first = leadIns.getFirst();
+      List<Captured> tries = Stream.concat(leadIns.stream(), Stream.of(opener)).toList();
+      boolean onePlace =
+          first.is(Mark.READS) && tries.stream().noneMatch(it -> it.is(Mark.AMID_UNORDERED));
+      return new Taking(
+          first.id(),
+          first.is(Mark.EARLY_TRY) ? opener.id() : first.id(),
+          onePlace ? tries.stream().map(Captured::id).toList() : List.of());
+    }
+
+    /** Narrows it to the earliest place behind the last commit that it saw, or else its last. */
+    Taking behind(long commit) {
+      if (places.isEmpty()) {
+        return this;
+      }
+      long place = places.stream().filter(it -> it > commit).findFirst().orElse(last);
+      return new Taking(place, place, List.of());
     }
   }
 
@@ -87,12 +107,12 @@ final class Contents {
         .filter(Captured::closes)
         .forEach(it -> transactionsOfSession.merge(it.session(), 1, Integer::sum));
     var open = new HashMap<Long, List<Captured>>();
-    var leadIns = new HashMap<Long, Captured>();
+    var leadIns = new HashMap<Long, List<Captured>>();
     for (Captured request : requests) {
       if (request.kind().equals("auxiliary") && !request.opens() && !request.closes()) {
         if (!open.containsKey(request.session())
             && (request.is(Mark.TAKES_SNAPSHOT) || request.is(Mark.EARLY_TRY))) {
-          leadIns.putIfAbsent(request.session(), request);
+          leadIns.computeIfAbsent(request.session(), _ -> new ArrayList<>()).add(request);
         }
         continue;
       }

@@ -115,7 +115,11 @@ public sealed interface Fact {
     /** On PostgreSQL, it takes its transaction's snapshot before anything else that it does. */
     TAKES_SNAPSHOT,
     /** On PostgreSQL, an early try of a statement that raced. Any of its tries may match. */
-    EARLY_TRY
+    EARLY_TRY,
+    /** Such a try of a read. One of that read's tries must be in its true place. */
+    READS,
+    /** Unless no probe ordered the commits around this try, so that no place need be true. */
+    AMID_UNORDERED
   }
 
   /** What a request returned. */

@@ -36,7 +36,13 @@ final class Graph {
       }
     }
     capture.snapshots.forEach(
-        (work, taking) -> {
+        (work, tries) -> {
+          Contents.Taking taking =
+              tries.behind(
+                  capture.sights(work).stream()
+                      .mapToLong(sight -> capture.commits.getOrDefault(sight.saw(), 0L))
+                      .max()
+                      .orElse(0));
           for (Work.Sight sight : capture.sights(work)) {
             if (capture.commits.containsKey(sight.saw())) {
               add(observed, capture.commits.get(sight.saw()), taking.last());
