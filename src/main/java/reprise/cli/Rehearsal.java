@@ -55,7 +55,40 @@ public final class Rehearsal {
     } finally {
       PrivateFiles.delete(folder.path());
     }
+    loadAll();
     Interrupts.exit(0);
+  }
+
+  private static void loadAll() throws IOException {
+    for (String anchor :
+        new String[] {
+          "reprise.cli.Main reprise/",
+          "org.postgresql.Driver org/postgresql/",
+          "org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser"
+              + " org/pgcodekeeper/core/parsers/antlr/pg/generated/",
+          "org.antlr.v4.runtime.Parser org/antlr/v4/runtime/"
+        }) {
+      try (var jar =
+          new java.util.jar.JarFile(
+              Class.forName(anchor.split(" ")[0], false, Main.class.getClassLoader())
+                  .getProtectionDomain()
+                  .getCodeSource()
+                  .getLocation()
+                  .getPath())) {
+        for (var e :
+            jar.stream()
+                .map(it -> it.getName())
+                .filter(it -> it.endsWith(".class") && it.startsWith(anchor.split(" ")[1]))
+                .toList())
+          try {
+            Class.forName(
+                e.replace(".class", "").replace('/', '.'), false, Main.class.getClassLoader());
+          } catch (LinkageError x) {
+          }
+      } catch (ClassNotFoundException e) {
+        throw new IOException(e);
+      }
+    }
   }
 
   private static void replay(Deployment deployment) {
