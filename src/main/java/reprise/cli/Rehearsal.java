@@ -55,39 +55,72 @@ public final class Rehearsal {
     } finally {
       PrivateFiles.delete(folder.path());
     }
-    loadAll();
+    try {
+      postgres();
+    } catch (java.sql.SQLException e) {
+      throw new IOException(e);
+    }
     Interrupts.exit(0);
   }
 
-  private static void loadAll() throws IOException {
-    for (String anchor :
-        new String[] {
-          "reprise.cli.Main reprise/",
-          "org.postgresql.Driver org/postgresql/",
-          "org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser"
-              + " org/pgcodekeeper/core/parsers/antlr/pg/generated/",
-          "org.antlr.v4.runtime.Parser org/antlr/v4/runtime/"
-        }) {
-      try (var jar =
-          new java.util.jar.JarFile(
-              Class.forName(anchor.split(" ")[0], false, Main.class.getClassLoader())
-                  .getProtectionDomain()
-                  .getCodeSource()
-                  .getLocation()
-                  .getPath())) {
-        for (var e :
-            jar.stream()
-                .map(it -> it.getName())
-                .filter(it -> it.endsWith(".class") && it.startsWith(anchor.split(" ")[1]))
-                .toList())
-          try {
-            Class.forName(
-                e.replace(".class", "").replace('/', '.'), false, Main.class.getClassLoader());
-          } catch (LinkageError x) {
-          }
-      } catch (ClassNotFoundException e) {
-        throw new IOException(e);
+  private static void postgres() throws IOException, java.sql.SQLException {
+    var folder = new ClusterFolder(Files.createTempDirectory("reprise-rehearsal"));
+    var hosts = new ArrayList<Host>();
+    try (var ports = FreePorts.claim();
+        var a =
+            reprise.host.PostgresServer.start(
+                "fsync=off", "wal_level=logical", "max_slot_wal_keep_size=1GB");
+        var b = reprise.host.PostgresServer.start("fsync=off")) {
+      try (var c = a.connect();
+          var s = c.createStatement()) {
+        s.execute("create table t(id serial primary key, n int, at timestamptz default now())");
       }
+      new Layout(
+              1,
+              null,
+              1,
+              1,
+              null,
+              ports.first(),
+              Map.of(
+                  Node.Side.PRODUCTION,
+                  reprise.host.deploy.PostgresUrl.parse(a.url(), ""),
+                  Node.Side.TEST,
+                  reprise.host.deploy.PostgresUrl.parse(b.url(), "")))
+          .applyTo(folder);
+      var deployment = folder.load();
+      var started = new ArrayList<CompletableFuture<?>>();
+      for (Node node : deployment.settings().nodes()) {
+        hosts.add(
+            new Host(
+                folder.path().resolve(node.name()), deployment.credentials(node), Duration.ZERO));
+        started.add(
+            NodeMain.start(
+                hosts.getLast().startLoop("loop"), deployment, node, new NodeStatus(0, "")));
+      }
+      started.forEach(CompletableFuture::join);
+      String cl = "--cluster=" + folder.path();
+      Main.execute(new String[] {"capture", "start", "c", cl});
+      try (var c =
+              deployment
+                  .url(
+                      deployment
+                          .cluster()
+                          .nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION)
+                          .getFirst())
+                  .connect();
+          var s = c.createStatement()) {
+        s.execute("insert into t(n) values (1)");
+        s.execute("begin");
+        s.execute("update t set n = n + 1 where id = 1");
+        s.execute("select * from t order by id");
+        s.execute("commit");
+      }
+      Main.execute(new String[] {"capture", "stop", "c", cl});
+      Main.execute(new String[] {"replay", "c", "--speed", "max", cl});
+      hosts.forEach(Host::close);
+    } finally {
+      PrivateFiles.delete(folder.path());
     }
   }
 
