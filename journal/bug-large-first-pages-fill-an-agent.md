@@ -12,3 +12,5 @@ Sizes in the plan's index would spare that round trip, but need a new format, an
 **Cost.** A page of over 64 KiB is read twice by its recorder or planner. Usual pages are shorter.
 
 **Tests.** `LaneFeedTest` counts the fetches. `replay/few-large-uploads-kill-a-small-agent` is the first case, which fails without the fix only when the answers arrive together.
+
+**Left open.** That case ran out of memory again in two of six runs, both while other test runs overloaded its cores. The agent's code had not changed since 48cd55a. The cause has not been found.
