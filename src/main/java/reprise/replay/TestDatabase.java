@@ -1,6 +1,7 @@
 package reprise.replay;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,6 +57,19 @@ public interface TestDatabase {
    * that was put back from a backup, and so lacks some of the previous attempt's commits, refuses.
    */
   CompletableFuture<String> beginAttempt(Manifest capture, NextAttempt next);
+
+  /**
+   * Gets an attempt that began while its capture recorded ready for all that has been published
+   * before this call, or for the whole capture once it has stopped. No request of a later segment
+   * may start before it completes. It may be repeated, and is refused as {@link #checkReady} is.
+   *
+   * @param gateways those that have joined the attempt
+   * @return why the run must start over from a new restore, or empty
+   */
+  default CompletableFuture<Optional<String>> admit(
+      Manifest capture, String attempt, List<String> gateways) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /** Whether a run can go on in a later attempt. If not, a silent gateway is worth waiting for. */
   boolean canRepeat();

@@ -20,7 +20,6 @@ import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.capture.production.StartNotes;
 import reprise.postgres.capture.production.WrittenRows;
 import reprise.postgres.capture.stream.RawBlocks;
-import reprise.postgres.changes.logical.Authors;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.wal.WalCommits;
@@ -41,6 +40,7 @@ import reprise.postgres.state.cut.CutIndexWriter;
 import reprise.postgres.state.describe.BaseParts;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.Generation;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
@@ -147,8 +147,8 @@ final class OrderingPass {
   private Ordering.Rows rows(RowLog log) {
     return new Ordering.Rows(
         new RowIndex(log, first),
-        new Authors(loop, vault, folder),
-        new CutIndexWriter(loop, vault, folder),
+        Generation.FIRST.authors(start),
+        new CutIndexWriter(start, Generation.FIRST),
         MENDS_CODEC.decode(loop.require(vault, folder, MENDS)),
         new UpkeepFinder(beginning.moment(), ending.moment())
             .find(

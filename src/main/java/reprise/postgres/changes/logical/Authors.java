@@ -26,12 +26,15 @@ public final class Authors {
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
+  private final String prefix;
   private final BitSet emptyPlaces = new BitSet();
   private final ByteWriter part = new ByteWriter();
   private Author latest = new Author(0, 0, 0);
   private int parts;
 
-  public Authors(OffLoop loop, Vault vault, String folder) {
+  /** All its keys begin with {@code prefix}. */
+  public Authors(OffLoop loop, Vault vault, String folder, String prefix) {
+    this.prefix = prefix;
     this.loop = loop;
     this.vault = vault;
     this.folder = folder;
@@ -55,7 +58,10 @@ public final class Authors {
   public void save() {
     cut();
     loop.put(
-        vault, folder, EMPTY_PLACES, Packing.of(new ByteWriter().raw(emptyPlaces.toByteArray())));
+        vault,
+        folder,
+        prefix + EMPTY_PLACES,
+        Packing.of(new ByteWriter().raw(emptyPlaces.toByteArray())));
   }
 
   /** The ID of the request that left each version. A bypass commit's are missing. */
@@ -63,7 +69,7 @@ public final class Authors {
     Map<Long, List<Versions.Version>> byXid =
         versions.stream().collect(Collectors.groupingBy(Versions.Version::xid));
     var places = new HashMap<Versions.Version, Long>();
-    for (String key : loop.call(() -> vault.keys(folder, PARTS))) {
+    for (String key : loop.call(() -> vault.keys(folder, prefix + PARTS))) {
       ByteReader in = unpack(key);
       for (var next = new Author(0, 0, 0); in.hasMore(); ) {
         next =
@@ -75,14 +81,14 @@ public final class Authors {
         }
       }
     }
-    ByteReader bits = unpack(EMPTY_PLACES);
+    ByteReader bits = unpack(prefix + EMPTY_PLACES);
     BitSet empty = BitSet.valueOf(bits.raw(bits.remaining()));
     places.replaceAll((_, place) -> place - empty.get(0, Math.toIntExact(place)).cardinality());
     return places;
   }
 
   private void cut() {
-    loop.put(vault, folder, PARTS + "%08d".formatted(parts++), Packing.of(part));
+    loop.put(vault, folder, prefix + PARTS + "%08d".formatted(parts++), Packing.of(part));
     part.truncate(0);
     latest = new Author(0, 0, 0);
   }

@@ -62,13 +62,15 @@ public final class CutIndex {
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
+  private final String prefix;
   private final Head head;
   private final RequestIds ids;
 
   /** A slice asks about each of its cuts several times, and a part has many spans. */
   private final Cache<Long, List<Span>> openAt = Caches.ofSize(64);
 
-  private CutIndex(OffLoop loop, Vault vault, String folder, Head head) {
+  private CutIndex(OffLoop loop, Vault vault, String folder, String prefix, Head head) {
+    this.prefix = prefix;
     this.loop = loop;
     this.vault = vault;
     this.folder = folder;
@@ -77,15 +79,15 @@ public final class CutIndex {
   }
 
   /** Empty if the capture has no row changes, or is from an earlier release. */
-  public static Optional<CutIndex> open(OffLoop loop, Vault vault, String folder) {
-    return loop.call(() -> vault.get(folder, HEAD))
+  public static Optional<CutIndex> open(OffLoop loop, Vault vault, String folder, String prefix) {
+    return loop.call(() -> vault.get(folder, prefix + HEAD))
         .map(
             blob -> {
               String earlier = json(blob, EarlierHead.class).obstacle;
               if (earlier != null && !earlier.isEmpty()) {
                 throw Cuts.none(earlier);
               }
-              return new CutIndex(loop, vault, folder, json(blob, Head.class));
+              return new CutIndex(loop, vault, folder, prefix, json(blob, Head.class));
             });
   }
 
@@ -194,7 +196,7 @@ public final class CutIndex {
   }
 
   private byte[] blob(String key) {
-    return loop.require(vault, folder, key);
+    return loop.require(vault, folder, prefix + key);
   }
 
   private static <T> T json(byte[] blob, Class<T> type) {

@@ -13,6 +13,8 @@ import reprise.capture.block.Packing;
 import reprise.model.ByteWriter;
 import reprise.model.Json;
 import reprise.postgres.connection.OffLoop;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.Generation;
 import reprise.vault.Vault;
 
 /** Takes from the ordering pass what a {@link CutIndex} tells. Steps are given by their places. */
@@ -26,6 +28,7 @@ public final class CutIndexWriter {
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
+  private final String prefix;
   private final ByteWriter spans = new ByteWriter();
   private final List<CutIndex.Range> spanParts = new ArrayList<>();
   private final List<SessionChange> changes = new ArrayList<>();
@@ -37,10 +40,11 @@ public final class CutIndexWriter {
   private int changeParts;
   private @Nullable Uncertainty obstacle;
 
-  public CutIndexWriter(OffLoop loop, Vault vault, String folder) {
-    this.loop = loop;
-    this.vault = vault;
-    this.folder = folder;
+  public CutIndexWriter(CaptureStart capture, Generation order) {
+    loop = capture.loop;
+    vault = capture.vault;
+    folder = capture.folder;
+    prefix = order.prefix();
   }
 
   public void add(Span span) {
@@ -129,6 +133,6 @@ public final class CutIndexWriter {
   }
 
   private void put(String key, ByteWriter bytes) {
-    loop.put(vault, folder, key, Packing.of(bytes));
+    loop.put(vault, folder, prefix + key, Packing.of(bytes));
   }
 }

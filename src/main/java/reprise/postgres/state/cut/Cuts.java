@@ -47,7 +47,7 @@ public final class Cuts {
                       + " need"));
     }
     index =
-        CutIndex.open(start.loop, start.vault, start.folder)
+        CutIndex.open(start.loop, start.vault, start.folder, capture.whole.generation().prefix())
             .orElseThrow(() -> none("an earlier release stopped it, and noted no cuts"));
     Uncertainty obstacle = index.obstacle().orElse(null);
     if (obstacle != null && !index.hasWorkBefore(obstacle.first())) {

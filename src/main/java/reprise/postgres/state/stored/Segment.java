@@ -40,6 +40,10 @@ public final class Segment {
   }
 
   public Authors authors() {
-    return new Authors(start.loop, start.vault, start.folder);
+    return generation().authors(start);
+  }
+
+  public Generation generation() {
+    return Generation.lastOf(start);
   }
 }
