@@ -33,11 +33,11 @@ public final class RowLog {
   private static final int CHECKS_AT_ONCE = 1024;
 
   /** {@code lost} is empty if the parts hold every commit of the window, or else says why not. */
-  record Seal(int parts, RowKeys keys, String lost, List<Bookmark.Takeover> takeovers) {
+  public record Seal(int parts, RowKeys keys, String lost, List<Bookmark.Takeover> takeovers) {
     static final Codec<Seal> CODEC = Codec.json(Seal.class);
 
     /** Captures before version 9 had one reader. */
-    Seal {
+    public Seal {
       takeovers = Objects.requireNonNullElse(takeovers, List.of());
     }
 
@@ -74,7 +74,7 @@ public final class RowLog {
   private final Seal seal;
   private final int parts;
 
-  RowLog(OffLoop loop, Vault vault, String folder, Seal seal) {
+  public RowLog(OffLoop loop, Vault vault, String folder, Seal seal) {
     this.loop = loop;
     this.vault = vault;
     this.folder = folder;

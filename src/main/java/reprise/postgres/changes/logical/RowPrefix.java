@@ -48,7 +48,8 @@ public final class RowPrefix {
     return new RowLog(loop, vault, folder, asWhole(later));
   }
 
-  RowLog.Seal asWhole(RowKeys later) {
+  /** {@code later} are the keys now. */
+  public RowLog.Seal asWhole(RowKeys later) {
     return end.asLast(first.and(later)).seal().orElseThrow();
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
@@ -117,14 +118,25 @@ public final class WalCommits {
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
+  private final @Nullable List<String> only;
 
   /** The key of the last part that this has stored. */
   private String confirmed = "";
 
   public WalCommits(OffLoop loop, Vault vault, String folder) {
+    this(loop, vault, folder, null);
+  }
+
+  private WalCommits(OffLoop loop, Vault vault, String folder, @Nullable List<String> only) {
     this.loop = loop;
     this.vault = vault;
     this.folder = folder;
+    this.only = only;
+  }
+
+  /** A view that reads just the parts with these keys. */
+  public WalCommits only(List<String> parts) {
+    return new WalCommits(loop, vault, folder, parts.stream().sorted().toList());
   }
 
   /** Comes before the capture's first snapshot. Fails unless this user may read the WAL. */
@@ -230,8 +242,8 @@ public final class WalCommits {
   }
 
   /** In the order of their positions. */
-  List<String> keys() {
-    return loop.call(() -> vault.keys(folder, PARTS));
+  public List<String> keys() {
+    return only != null ? only : loop.call(() -> vault.keys(folder, PARTS));
   }
 
   private Stream<Part> parts() {
