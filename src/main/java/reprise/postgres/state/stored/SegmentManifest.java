@@ -55,7 +55,8 @@ public record SegmentManifest(
    *     long transaction holds it back.
    * @param ends whether the stream has no more blocks
    */
-  public record Stretch(String stream, List<String> blocks, int total, long horizon, boolean ends) {}
+  public record Stretch(
+      String stream, List<String> blocks, int total, long horizon, boolean ends) {}
 
   /**
    * The catalog, from no earlier than the bound. The last manifest always has it.
