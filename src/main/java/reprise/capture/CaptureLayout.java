@@ -17,6 +17,7 @@ final class CaptureLayout {
   static final String CHANGES = "changes/";
   static final String NOTES = "note/";
   static final String SEALS = "seal/";
+  static final String SEGMENTS = "segment/";
 
   /** What else a replay on PostgreSQL needs, such as the pieces of a large COPY. */
   static final String POSTGRES = "postgres/";

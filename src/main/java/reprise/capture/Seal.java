@@ -17,7 +17,7 @@ record Seal(Note totals, List<BlockInfo> blocks, long[] sessions, List<ChangeBlo
       new Codec<>(
           (key, out) -> out.signed(key.major()).signed(key.minor()),
           in -> new OrderKey(in.signed(), in.signed()));
-  private static final Codec<BlockInfo> BLOCK =
+  static final Codec<BlockInfo> BLOCK =
       new Codec<>(
           (block, out) ->
               out.string(block.key())
