@@ -12,7 +12,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
+import reprise.model.OrderKey;
 import reprise.model.Request;
+import reprise.postgres.gateway.redact.KnownPasswords;
+import reprise.postgres.order.model.Withdrawal;
+import reprise.postgres.state.stored.SegmentFacts;
+import reprise.postgres.state.stored.SegmentManifest;
 import reprise.postgres.analysis.actual.TableTracer;
 import reprise.postgres.analysis.footprint.StoredTimes;
 import reprise.postgres.analysis.generated.SurvivingRows;
@@ -59,25 +64,76 @@ final class OrderingPass {
   private final String folder;
   private final CaptureStart start;
   private final Beginning beginning;
-  private final EndState ending;
-  private final List<RawBlocks> streams;
   private final Snapshot first;
-  private final Ordering.@Nullable Rows rows;
+  private final Generation order;
+  private final KnownPasswords passwords;
+  private final Consumer<Supplier<List<Request>>> batches;
+  private @Nullable Whole whole;
 
-  OrderingPass(CaptureStart start, EndState ending, List<RawBlocks> streams) {
+  /**
+   * What has become final with a manifest.
+   *
+   * @param end all requests with lower keys have been given out, and no batch has keys on both sides
+   * @param requests how many those are, from the capture's start
+   * @param until the server's clock up to which the order has come
+   * @param holder the session whose open transaction keeps that back, or 0 if none is known to
+   */
+  record Final(OrderKey end, long requests, long until, long holder, SegmentFacts facts) {}
+
+  /** {@code batches} is as for an {@link Ordering}. */
+  OrderingPass(
+      CaptureStart start,
+      Generation order,
+      KnownPasswords passwords,
+      Consumer<Supplier<List<Request>>> batches) {
     this.start = start;
+    this.order = order;
+    this.passwords = passwords;
+    this.batches = batches;
     loop = start.loop;
     vault = start.vault;
     folder = start.folder;
     beginning = start.beginning();
-    this.ending = ending;
-    this.streams = streams;
     first = beginning.moment().snapshot();
-    rows = RowLog.open(loop, vault, folder).map(this::rows).orElse(null);
   }
 
-  /** {@code batches} is as for an {@link Ordering}. */
-  Ordering.Summary run(Consumer<Supplier<List<Request>>> batches, Progress progress) {
+  /** Takes each manifest but the last. It throws a {@link Withdrawal} if it cannot go on. */
+  Final take(SegmentManifest manifest) {
+    throw new Withdrawal("this build orders only whole captures");
+  }
+
+  /** Takes the last manifest. Only one that follows others can cause a {@link Withdrawal}. */
+  Ordering.Summary finish(SegmentManifest last, EndState ending, Progress progress) {
+    whole = new Whole(last, ending);
+    return whole.run(progress);
+  }
+
+  /** Those whose row changes the capture has. */
+  Set<String> decodedTables() {
+    return Objects.requireNonNull(whole).decodedTables();
+  }
+
+  /** Saves what the whole pass has learnt of the row changes' authors, and of cuts. */
+  void saveIndexes() {
+    Objects.requireNonNull(whole).saveIndexes();
+  }
+
+  /** Ends its threads. Call it for a pass that will not finish. */
+  void close() {}
+
+  private final class Whole {
+  private final EndState ending;
+  private final List<RawBlocks> streams;
+  private final Ordering.@Nullable Rows rows;
+
+  Whole(SegmentManifest last, EndState ending) {
+    this.ending = ending;
+    String raw = GatewayControl.rawFolder(folder);
+    streams = last.streams().stream().map(it -> new RawBlocks(loop, vault, raw, it.blocks(), passwords)).toList();
+    rows = last.rows() == null ? null : rows(new RowLog(loop, vault, folder, last.rows()));
+  }
+
+  Ordering.Summary run(Progress progress) {
     progress.update("reading the statements", 0, 0, "");
     var schema =
         Schema.during(beginning.moment().catalog(), ending.moment().catalog(), statements());
@@ -147,8 +203,8 @@ final class OrderingPass {
   private Ordering.Rows rows(RowLog log) {
     return new Ordering.Rows(
         new RowIndex(log, first),
-        Generation.FIRST.authors(start),
-        new CutIndexWriter(start, Generation.FIRST),
+        order.authors(start),
+        new CutIndexWriter(start, order),
         MENDS_CODEC.decode(loop.require(vault, folder, MENDS)),
         new UpkeepFinder(beginning.moment(), ending.moment())
             .find(
@@ -238,4 +294,5 @@ final class OrderingPass {
             : last - first.xmax() <= WrittenRows.LOOK_AHEAD;
     return known ? rows.load(table, written, lookAlikes) : Stream.empty();
   }
+}
 }

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.state.stored.Generation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -274,10 +275,9 @@ final class Stop {
     var draft = new DraftStream(loop, vault, folder);
     // No gateway knew those that dynamic SQL or a bypassing session has set.
     var passwords = new KnownPasswords(visit(reader -> reader.read(Passwords::keptBy)));
-    List<RawBlocks> censored = streams.stream().map(it -> it.without(passwords)).toList();
-    var pass = new OrderingPass(start, ending, censored);
+    var pass = new OrderingPass(start, Generation.FIRST, passwords, draft::append);
     Ordering.Summary summary =
-        pass.run(draft::append, (phase, done, total, _) -> report(phase, done, total));
+        pass.finish(WholeManifest.of(start, ending, streams), ending, (phase, done, total, _) -> report(phase, done, total));
     String stream = draft.seal(ending.moment().snapshot().clock());
     var order = new SavedOrder.Order(stream, summary, pass.decodedTables());
     if (agreedClosing().isPresent()) {

@@ -35,10 +35,6 @@ public record RawBlocks(
     this(loop, vault, folder, keys, new KnownPasswords(Set.of()));
   }
 
-  public RawBlocks without(KnownPasswords secrets) {
-    return new RawBlocks(loop, vault, folder, keys, secrets);
-  }
-
   @Override
   public Iterator<CompletableFuture<List<Exchange>>> iterator() {
     return keys.stream().map(key -> fetch(key).thenApplyAsync(this::decode)).iterator();

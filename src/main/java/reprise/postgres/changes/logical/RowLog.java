@@ -71,7 +71,7 @@ public final class RowLog {
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
-  private final Seal seal;
+  public final Seal seal;
   private final int parts;
 
   public RowLog(OffLoop loop, Vault vault, String folder, Seal seal) {

@@ -1,5 +1,8 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.state.stored.Generation;
+import reprise.postgres.gateway.redact.KnownPasswords;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,8 +82,8 @@ public final class OrderingInput {
                 folder.replace(capture.folder(), FOLDER) + "@" + key,
                 bytes,
                 (one, other) -> one.length > other.length ? one : other);
-    pass(loop, new TappedVault(vault, keep), capture.folder(), capture.opening())
-        .run(_ -> {}, Progress.NONE);
+    var start = new CaptureStart(loop, new TappedVault(vault, keep), capture);
+    finish(start, pass(start, _ -> {}));
     return input;
   }
 
@@ -122,8 +125,9 @@ public final class OrderingInput {
   /** {@code batches} is as for an {@link Ordering}. */
   public Findings run(OffLoop loop, Consumer<Supplier<List<Request>>> batches) {
     Vault vault = vault(loop);
-    OrderingPass pass = pass(loop, vault, FOLDER, OPENING_CODEC.decode(blobs.get(OPENING)));
-    Ordering.Summary summary = pass.run(batches, Progress.NONE);
+    var start = new CaptureStart(loop, vault, FOLDER, OPENING_CODEC.decode(blobs.get(OPENING)));
+    OrderingPass pass = pass(start, batches);
+    Ordering.Summary summary = finish(start, pass);
     pass.saveIndexes();
     var added = new TreeMap<String, byte[]>();
     loop.call(() -> vault.keys(FOLDER, "")).stream()
@@ -151,11 +155,14 @@ public final class OrderingInput {
     return vault;
   }
 
-  private static OrderingPass pass(OffLoop loop, Vault vault, String folder, Opening opening) {
-    return new OrderingPass(
-        new CaptureStart(loop, vault, folder, opening),
-        Codec.json(EndState.class).decode(loop.require(vault, folder, End.KEY)),
-        streams(loop, vault, folder));
+  private static OrderingPass pass(CaptureStart start, Consumer<Supplier<List<Request>>> batches) {
+    return new OrderingPass(start, Generation.FIRST, new KnownPasswords(Set.of()), batches);
+  }
+
+  private static Ordering.Summary finish(CaptureStart start, OrderingPass pass) {
+    EndState ending = EndState.CODEC.decode(start.loop.require(start.vault, start.folder, End.KEY));
+    List<RawBlocks> streams = streams(start.loop, start.vault, start.folder);
+    return pass.finish(WholeManifest.of(start, ending, streams), ending, Progress.NONE);
   }
 
   private static List<RawBlocks> streams(OffLoop loop, Vault vault, String folder) {
