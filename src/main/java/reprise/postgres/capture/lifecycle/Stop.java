@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.stored.Generation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -44,6 +43,7 @@ import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.Sequences;
 import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.Generation;
 import reprise.runtime.Progress;
 import reprise.vault.Agreement;
 import reprise.vault.Vault;
@@ -277,7 +277,10 @@ final class Stop {
     var passwords = new KnownPasswords(visit(reader -> reader.read(Passwords::keptBy)));
     var pass = new OrderingPass(start, Generation.FIRST, passwords, draft::append);
     Ordering.Summary summary =
-        pass.finish(WholeManifest.of(start, ending, streams), ending, (phase, done, total, _) -> report(phase, done, total));
+        pass.finish(
+            WholeManifest.of(start, ending, streams),
+            ending,
+            (phase, done, total, _) -> report(phase, done, total));
     String stream = draft.seal(ending.moment().snapshot().clock());
     var order = new SavedOrder.Order(stream, summary, pass.decodedTables());
     if (agreedClosing().isPresent()) {
