@@ -75,7 +75,10 @@ public final class Divergence {
     }
     return use.thenCompose(
         rows -> {
-          return rows.filter(RowUse::isApplied).isEmpty() && attempt.ticket.slice() == null
+          // A follower cannot know yet whether any rows are applied.
+          return rows.filter(RowUse::isApplied).isEmpty()
+                  && attempt.ticket.slice() == null
+                  && attempt.ticket.premises() == null
               ? completedFuture("")
               : failedBefore(position)
                   .thenApply(is -> is ? "some of production's rows are missing" : "");

@@ -47,6 +47,7 @@ import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.stored.StoredCapture;
 import reprise.replay.Cut;
 import reprise.replay.Slicer;
+import reprise.replay.Slicer.Resuming.Comparison;
 import reprise.replay.TestDatabase;
 import reprise.replay.TestDatabase.FinalState;
 import reprise.run.RunInfo;
@@ -552,12 +553,8 @@ final class ServerSlicer implements Slicer.Resuming {
                           redefiner(
                               database,
                               cuts,
-                              scratch.prepare(
-                                  database,
-                                  cuts.capture,
-                                  info.run(),
-                                  UUID.randomUUID().toString(),
-                                  null));
+                              new Preparation(scratch, database, cuts.capture.manifest, info.run())
+                                  .run(UUID.randomUUID().toString(), null));
                       approach.goTo(database, position, it -> rerun.run(database, it, redefiner));
                     }
                     return work.apply(database, approach);

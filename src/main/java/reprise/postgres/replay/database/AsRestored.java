@@ -40,9 +40,14 @@ public final class AsRestored {
   private final Map<List<String>, Definition> changed = new HashMap<>();
 
   public AsRestored(Database database) {
+    this(database, RestoredCode.of(database));
+  }
+
+  /** As it was when it had these definitions. */
+  public AsRestored(Database database, RestoredCode definitions) {
     this.database = database;
+    this.definitions = definitions;
     var restored = new HashSet<>(RestoredCode.stored(database, KEPT).all());
-    definitions = RestoredCode.of(database);
     if (restored.stream().noneMatch(AsRestored::isBuiltIn)) {
       // An earlier release made the restore.
       definitions.all().stream().filter(AsRestored::isBuiltIn).forEach(restored::add);

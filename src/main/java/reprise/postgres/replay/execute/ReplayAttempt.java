@@ -49,6 +49,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
 import reprise.vault.Vault;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The sessions of a run that are on one loop of a test gateway. */
 public final class ReplayAttempt implements ReplayBackend.Sessions {
@@ -79,6 +80,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
    * @param resumable whether the run can go on from a cut, once its server has crashed
    * @param deallocates whether code may drop prepared statements, which no reply would show
    * @param pacedRate the mean requests a second at the run's pace, or 0 flat out
+   * @param premises what it assumes of the segments to come, or null if the capture had stopped
    * @param slice null in a whole replay's first attempt
    */
   public record Ticket(
@@ -109,6 +111,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
       Boolean resumable,
       Boolean deallocates,
       Long pacedRate,
+      @Nullable Map<String, String> premises,
       @Nullable Slice slice) {
     /** A run that an earlier release began lacks some. */
     public Ticket {
@@ -135,6 +138,13 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
       tableMakers = Objects.requireNonNullElse(tableMakers, Set.of());
       borrowed = Objects.requireNonNullElse(borrowed, BorrowedRoles.Terms.NONE);
       databaseName = Objects.requireNonNullElse(databaseName, DatabaseName.UNKNOWN);
+    }
+
+    /** With what only the whole capture tells. */
+    public Ticket with(List<String> allUnlike, Overrides allOverrides) {
+      ObjectNode tree = Json.MAPPER.valueToTree(this);
+      tree.putPOJO("unlike", allUnlike).putPOJO("overrides", allOverrides);
+      return parse(Json.MAPPER.writeValueAsString(tree));
     }
 
     public boolean isChangedCodeIn(String statement) {

@@ -1,5 +1,6 @@
 package reprise.postgres.replay.execute;
 
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,13 +23,15 @@ public final class TableMakers {
 
   private TableMakers() {}
 
-  /** The names of the code that may, and of all that may run it. The capture adds {@code last}. */
-  public static Set<String> in(RestoredCode restored, Catalog last) {
+  /**
+   * The names of the code that may, and of all that may run it. The capture adds {@code routines}.
+   */
+  public static Set<String> in(RestoredCode restored, List<Catalog.Routine> routines) {
     var code =
         new RestoredCode(
             Stream.concat(
                     restored.only("routine|trigger|rule").all().stream(),
-                    last.routines().stream()
+                    routines.stream()
                         .map(it -> new Definition("routine", it.name(), it.name(), it.body())))
                 .toList());
     return code.withUsers(

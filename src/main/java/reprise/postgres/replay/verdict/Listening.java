@@ -17,6 +17,7 @@ import reprise.postgres.connection.Login;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.sql.text.Sql;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 
 /** A connection that only listens for notifications. It lives on the loop. */
 final class Listening implements Wire.Handler {
@@ -38,14 +39,29 @@ final class Listening implements Wire.Handler {
   /** {@code listener} gets each notification's channel and payload. */
   static CompletableFuture<Listening> open(
       Env env, ServerUrl url, Set<String> channels, BiConsumer<String, String> listener) {
-    String listen =
-        channels.stream()
-            .map(it -> "LISTEN " + Database.quote(it))
-            .collect(Collectors.joining(";", STAY, ""));
     return new Login(env, url)
         .open(url.database(), Map.of("client_encoding", "UTF8"))
         .thenApply(opened -> new Listening(opened.wire(), listener))
-        .thenCompose(it -> it.ask(listen).thenApply(_ -> it));
+        .thenCompose(it -> it.ask(STAY + listenOn(channels)).thenApply(_ -> it));
+  }
+
+  /** It never fails, since {@link #end} tells of a loss. */
+  CompletableFuture<Done> add(Set<String> channels) {
+    return closed
+        ? Futures.done()
+        : ask(listenOn(channels))
+            .exceptionally(
+                _ -> {
+                  wire.close();
+                  closed = true;
+                  return Done.DONE;
+                });
+  }
+
+  private static String listenOn(Set<String> channels) {
+    return channels.stream()
+        .map(it -> "LISTEN " + Database.quote(it))
+        .collect(Collectors.joining(";"));
   }
 
   /** Tells whether it has heard all. The server delivers what is committed before it answers. */

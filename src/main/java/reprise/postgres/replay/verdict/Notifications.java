@@ -2,6 +2,8 @@ package reprise.postgres.replay.verdict;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,6 +32,7 @@ import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.StoredCapture;
 import reprise.run.RunInfo;
 import reprise.run.Runs;
+import reprise.runtime.Futures;
 
 /**
  * Compares a run's notifications with those that production's sessions got. It listens on their
@@ -69,6 +72,7 @@ public final class Notifications {
   /** By channel, how many are missing that an undecidable statement may have been due to send. */
   private final Map<String, Long> excused = new TreeMap<>();
 
+  private final CaptureStart capture;
   private final OffLoop loop;
 
   /** Whether it has listened throughout. */
@@ -90,24 +94,48 @@ public final class Notifications {
 
   private @Nullable Listening listening;
 
-  /** Reads production's. Gateways record on for a while after a capture's end. */
-  public Notifications(StoredCapture capture) {
-    CaptureStart stored = capture.start;
-    loop = stored.loop;
-    List<String> keys = keysOf(stored);
-    if (keys.isEmpty()) {
+  /** The channels that it listens on, and the blobs of production's that name them. */
+  private final Set<String> channels = new HashSet<>();
+
+  private final Set<String> surveyed = new HashSet<>();
+
+  /** What the run has sent while production's are unknown, and null once they are known. */
+  private volatile @Nullable Map<String, LongList> early = new HashMap<>();
+
+  private int earlyCount;
+
+  public Notifications(CaptureStart capture) {
+    this.capture = capture;
+    loop = capture.loop;
+  }
+
+  /** Reads production's, once. Gateways record on for a while after a capture's end. */
+  public void expect(StoredCapture stopped) {
+    if (early == null) {
       return;
     }
-    long start = stored.moment().snapshot().clock();
-    long end = capture.end.moment().snapshot().clock();
-    long surelyBefore = end - LAG_MICROS - Drift.bothWays(end - start);
-    keys.stream()
-        .flatMap(
-            key ->
-                ReceivedNotifications.read(loop.require(stored.vault, stored.folder, key)).stream())
-        .filter(it -> it.time() < end)
-        .limit(MOST)
-        .forEach(it -> expect(it, it.time() < surelyBefore ? State.DUE : State.LATE));
+    List<String> keys = keysOf(capture);
+    if (!keys.isEmpty()) {
+      long start = capture.moment().snapshot().clock();
+      long end = stopped.end.moment().snapshot().clock();
+      long surelyBefore = end - LAG_MICROS - Drift.bothWays(end - start);
+      keys.stream()
+          .flatMap(this::read)
+          .filter(it -> it.time() < end)
+          .limit(MOST)
+          .forEach(it -> expect(it, it.time() < surelyBefore ? State.DUE : State.LATE));
+    }
+    loop.call(
+        () -> {
+          Map<String, LongList> sent = Objects.requireNonNull(early);
+          early = null;
+          sent.forEach((channel, hashes) -> hashes.forEach((long hash) -> take(channel, hash)));
+          return Futures.done();
+        });
+  }
+
+  private Stream<ReceivedNotifications.Notification> read(String key) {
+    return ReceivedNotifications.read(loop.require(capture.vault, capture.folder, key)).stream();
   }
 
   public static boolean areRecorded(StoredCapture capture) {
@@ -125,11 +153,26 @@ public final class Notifications {
     }
   }
 
-  /** Returns once it listens, which it does until {@link #findings} is asked. */
+  /**
+   * Returns once it listens on all channels that are known by now, which it does until {@link
+   * #findings} is asked.
+   */
   public void listen(ServerUrl url) {
-    if (!states.isEmpty()) {
-      listening = loop.call(() -> Listening.open(loop.env(), url, states.keySet(), this::take));
+    var more = new TreeSet<>(states.keySet());
+    List<String> keys =
+        early == null
+            ? List.of()
+            : keysOf(capture).stream().filter(key -> !surveyed.contains(key)).toList();
+    keys.stream().flatMap(this::read).forEach(it -> more.add(it.channel()));
+    more.removeAll(channels);
+    Listening open = listening;
+    if (!more.isEmpty() && open == null) {
+      listening = loop.call(() -> Listening.open(loop.env(), url, more, this::take));
+    } else if (!more.isEmpty() && open != null) {
+      loop.call(() -> open.add(more));
     }
+    channels.addAll(more);
+    surveyed.addAll(keys);
   }
 
   /** Nothing tells which of them a lone stretch is due to send. */
@@ -151,7 +194,7 @@ public final class Notifications {
     Listening open = listening;
     listening = null;
     if (open != null) {
-      whole = loop.call(open::end);
+      whole = loop.call(open::end) && earlyCount <= 2 * MOST;
     }
   }
 
@@ -291,8 +334,18 @@ public final class Notifications {
   }
 
   private void take(String channel, String payload) {
+    Map<String, LongList> sent = early;
+    if (sent == null) {
+      take(channel, Hashes.of(payload));
+    } else if (earlyCount <= 2 * MOST) {
+      earlyCount++;
+      sent.computeIfAbsent(channel, _ -> new LongArrayList()).add(Hashes.of(payload));
+    }
+  }
+
+  private void take(String channel, long payload) {
     Long2ObjectMap<State> payloads = states.get(channel);
-    State before = payloads == null ? null : payloads.replace(Hashes.of(payload), State.SENT);
+    State before = payloads == null ? null : payloads.replace(payload, State.SENT);
     if (before == null || before == State.SENT) {
       inexact.add(channel);
       others.merge(channel, 1L, Long::sum);

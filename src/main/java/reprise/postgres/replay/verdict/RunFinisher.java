@@ -20,12 +20,14 @@ import reprise.capture.Uncertainty.Cause;
 import reprise.model.TableDigests;
 import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Catalog;
+import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.PreparedTransactions;
 import reprise.postgres.replay.change.DefiningCode;
 import reprise.postgres.replay.change.Deviation;
 import reprise.postgres.replay.change.OmissionReach;
+import reprise.postgres.replay.change.Untested;
 import reprise.postgres.replay.compare.Races;
 import reprise.postgres.replay.compare.RowErrors;
 import reprise.postgres.replay.database.Contents;
@@ -153,6 +155,9 @@ public record RunFinisher(
     capture.end.failedBypasses().stream()
         .flatMap(table -> ticket.untested().partsOfBypass(table).stream())
         .forEach(this::leaveUntested);
+    if (ticket.premises() != null) {
+      leaveBypassesUntested();
+    }
     var positions = new RestoredSequences(database, ticket.run());
     capture
         .end
@@ -192,6 +197,16 @@ public record RunFinisher(
         leaveUntested(
             UntestedPart.of(object + ", as a schema change left it", upgrade.orElseThrow()));
       }
+    }
+  }
+
+  /** A follower's gateways could not, since only the stop tells all their tables. */
+  private void leaveBypassesUntested() {
+    for (String table : capture.whole.rowUse().map(RowUse::tables).orElse(List.of())) {
+      ticket
+          .untested()
+          .anyUpgrade()
+          .ifPresent(it -> leaveUntested(Untested.partOfBypass(table, it)));
     }
   }
 

@@ -63,7 +63,8 @@ public record BaseState(
         : state;
   }
 
-  static BaseState require(Database database, CaptureStart capture) {
+  /** Its last digests may be missing. */
+  public static BaseState require(Database database, CaptureStart capture) {
     return read(database, capture)
         .or(
             () ->

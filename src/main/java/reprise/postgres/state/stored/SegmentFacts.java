@@ -30,7 +30,7 @@ public record SegmentFacts(
   }
 
   /** Empty if no segment has been published. */
-  static Optional<SegmentFacts> newest(CaptureStart capture) {
+  public static Optional<SegmentFacts> newest(CaptureStart capture) {
     List<String> keys = capture.loop.call(() -> capture.vault.keys(capture.folder, KEYS));
     return keys.stream()
         .max(String::compareTo)

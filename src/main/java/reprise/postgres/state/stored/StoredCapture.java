@@ -1,9 +1,10 @@
 package reprise.postgres.state.stored;
 
-import java.util.List;
+import java.util.HashSet;
 import java.util.Objects;
 import reprise.capture.Manifest;
 import reprise.postgres.connection.OffLoop;
+import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.vault.Vault;
 
 /**
@@ -26,8 +27,14 @@ public final class StoredCapture {
     end = new CaptureEnd(start, Objects.requireNonNull(manifest.closing(), "it still records"));
   }
 
-  /** In their order. A stop orders all that was recorded as one. */
-  public List<Segment> segments() {
-    return List.of(whole);
+  /** Those of the whole, as its last segment would have them. */
+  public SegmentFacts facts() {
+    CaptureBoundary last = end.findMoment().orElseGet(start::moment);
+    var before = new HashSet<>(start.moment().catalog().routines());
+    return new SegmentFacts(
+        last.snapshot(),
+        whole.needs(),
+        whole.rowUse().orElse(null),
+        last.catalog().routines().stream().filter(it -> !before.contains(it)).toList());
   }
 }
