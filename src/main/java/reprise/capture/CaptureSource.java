@@ -58,6 +58,11 @@ public interface CaptureSource {
   /** Stops recording and has every gateway seal its stream. It may be repeated. */
   CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress);
 
+  /** Comes once the capture has its verdict. A stop may read on for what no follower waits for. */
+  default CompletableFuture<Done> finishReading(Progress progress) {
+    return CompletableFuture.completedFuture(Done.DONE);
+  }
+
   /**
    * Writes what can be used of a capture with gaps into a new folder, which has its base already.
    * It is refused if nothing can, and may fail with {@link TryAgain}.

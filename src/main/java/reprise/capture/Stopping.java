@@ -32,7 +32,8 @@ record Stopping(Env env, Vault vault, Opened capture, CaptureSource source, Prog
                             closing ->
                                 new Proof(env, vault, folder.path, capture.opening())
                                     .verdict(closing, progress)))
-        .thenCompose(folder::decide);
+        .thenCompose(folder::decide)
+        .thenCompose(decided -> source.finishReading(progress).thenApply(_ -> decided));
   }
 
   private CompletableFuture<Closing> closing() {

@@ -124,6 +124,15 @@ public interface TestDatabase {
     return Futures.done();
   }
 
+  /**
+   * What {@link #finish} will give, unless rows that nobody wrote have changed. Empty if it cannot
+   * tell that without scanning them.
+   */
+  default CompletableFuture<Optional<FinalState>> finishWrittenRows(
+      Manifest capture, String attempt) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
   /** Ends the run. It may be repeated. */
   CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt);
 

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -27,11 +28,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.replication.PGReplicationStream;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 import reprise.model.Failure;
@@ -285,6 +288,40 @@ public final class Database implements AutoCloseable {
           }
           return copy.endCopy();
         });
+  }
+
+  /** Gives the reader each message of a logical slot until it returns false, and confirms them. */
+  public void readSlot(String slot, Predicate<ByteBuffer> reader) {
+    try {
+      PGReplicationStream stream =
+          connection
+              .unwrap(PGConnection.class)
+              .getReplicationAPI()
+              .replicationStream()
+              .logical()
+              .withSlotName(slot)
+              .withSlotOption("skip-empty-xacts", true)
+              .withStatusInterval(2, TimeUnit.SECONDS)
+              .start();
+      for (ByteBuffer next; (next = stream.read()) != null; ) {
+        if (!reader.test(next)) {
+          return;
+        }
+        stream.setFlushedLSN(stream.getLastReceiveLSN());
+      }
+    } catch (SQLException error) {
+      throw failure(error);
+    }
+    throw Failure.failed(url + ": the server ended the stream of changes");
+  }
+
+  /** Ends it at once, from any thread. */
+  public void abort() {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException error) {
+      throw failure(error);
+    }
   }
 
   /** The one value of a query, which is a {@code bytea}. */

@@ -7,8 +7,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.analysis.footprint.RowBalance;
@@ -37,6 +39,9 @@ import reprise.postgres.state.describe.CatalogVersions;
 import reprise.postgres.state.describe.Fingerprint;
 import reprise.postgres.state.describe.MadeDefinitions;
 import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.LateDigests;
+import reprise.runtime.Futures;
 import reprise.vault.Vault;
 
 /**
@@ -53,6 +58,7 @@ final class LastSnapshot {
   static final String HAS_CLOSED_LARGE_OBJECTS =
       Database.script(LastSnapshot.class, "closed-large-objects.sql");
 
+  private final CaptureStart start;
   private final OffLoop loop;
   private final ServerUrl url;
   private final Vault vault;
@@ -65,13 +71,19 @@ final class LastSnapshot {
   /** The latest that a try has read. */
   private @Nullable Inventory inventory;
 
-  /** Unless {@code logged}, it reads only unlogged tables. */
-  LastSnapshot(OffLoop loop, ServerUrl url, Vault vault, String folder, boolean logged) {
-    this.logged = logged;
-    this.loop = loop;
+  /** That of the latest try, if it has left tables for later. */
+  private @Nullable LateScan late;
+
+  private CompletableFuture<Done> ended = Futures.done();
+
+  /** Without a copy of the rows, it reads only unlogged tables. */
+  LastSnapshot(CaptureStart start, ServerUrl url) {
+    this.start = start;
     this.url = url;
-    this.vault = vault;
-    this.folder = folder;
+    logged = start.beginning().hasRows();
+    loop = start.loop;
+    vault = start.vault;
+    folder = start.folder;
     startNotes = StartNotes.read(loop, vault, folder);
     mostRows =
         RowRecording.mayBeWhole(loop, vault, folder) ? WrittenRows.FEW_ROWS : WrittenRows.MANY_ROWS;
@@ -86,11 +98,46 @@ final class LastSnapshot {
           "the capture is of the database %s, and production's URL names %s: put that right"
               .formatted(database, url.database()));
     }
-    return tries.repeat(url, folder, reader -> take(reader, first, opening, witnesses.get()));
+    if (!logged || !LateDigests.areWanted(start) || !RowRecording.mayBeWhole(loop, vault, folder)) {
+      return tries.repeat(
+          url, folder, reader -> take(reader, first, opening, witnesses.get(), false));
+    }
+    var taken = new CompletableFuture<EndState>();
+    Function<SnapshotReader, Done> work =
+        reader -> {
+          taken.complete(take(reader, first, opening, witnesses.get(), true));
+          if (late != null) {
+            late.run(reader, writtenRows());
+          }
+          return Done.DONE;
+        };
+    ended =
+        CompletableFuture.supplyAsync(
+                () -> tries.repeat(url, folder, it -> taken.isDone() ? Done.DONE : work.apply(it)),
+                it -> Thread.ofPlatform().daemon().name("last-scan").start(it))
+            .exceptionally(
+                error -> {
+                  taken.completeExceptionally(error);
+                  return Done.DONE;
+                });
+    return OffLoop.await(taken);
+  }
+
+  /** Completes once its {@link LateScan}, if any, has let production go. It never fails. */
+  CompletableFuture<Done> ended() {
+    return ended;
+  }
+
+  private WrittenRows writtenRows() {
+    return new WrittenRows(loop, vault, GatewayControl.rawFolder(folder), mostRows);
   }
 
   private EndState take(
-      SnapshotReader reader, Snapshot first, TableDigests opening, ClockWitnesses witnesses) {
+      SnapshotReader reader,
+      Snapshot first,
+      TableDigests opening,
+      ClockWitnesses witnesses,
+      boolean isFollowed) {
     Database present = reader.present();
     Set<Long> contended = TableScans.families(present, tries.contended, logged);
     Map<String, SurvivingRows.Wanted> wanted =
@@ -108,7 +155,7 @@ final class LastSnapshot {
             Thread::startVirtualThread);
     var scans =
         new TableScans(
-            new WrittenRows(loop, vault, GatewayControl.rawFolder(folder), mostRows),
+            writtenRows(),
             new TableScans.Writers(first.xmax(), snapshot.xmax() - first.xmax(), opening),
             ContentDigests::of);
     boolean lenient = tries.failures() >= (tries.isOverdue() ? SLOW_STRICT_TRIES : STRICT_TRIES);
@@ -126,14 +173,18 @@ final class LastSnapshot {
     if (!lenient) {
       reader.requireUnchanged(change -> !change.ofFile());
     }
-    TableDigests digests = scans.all(reader, last, _ -> lenient);
+    // After a failure, clients are likely to overtake the late scan too, which has no second try.
+    late = isFollowed && tries.failures() == 0 ? LateScan.of(start, reader, snapshot, last) : null;
+    TableDigests digests = scans.all(reader, late == null ? last : late.rest(last), _ -> lenient);
     SubclassFlags flags =
         startNotes.map(it -> reader.read(db -> SubclassFlags.since(it.parents(), db))).orElse(null);
     CatalogVersions versions = reader.read(CatalogVersions::of);
     Fingerprint fingerprint = reader.read(Fingerprint::of);
     List<AlteredRelation> altered = reader.read(it -> AlteredRelation.since(first, it));
     MadeDefinitions made = reader.read(it -> MadeDefinitions.since(first.lowestUnseen(), it));
-    reader.thaw();
+    if (late == null) {
+      reader.thaw();
+    }
     return new EndState(
         new CaptureBoundary(snapshot, last.catalog(), versions, fingerprint),
         after,

@@ -10,6 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Basis;
 import reprise.capture.CaptureSource;
+import reprise.capture.CaptureSource.Closing;
+import reprise.capture.CaptureSource.Opening;
 import reprise.capture.CaptureStatus;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
@@ -54,6 +56,7 @@ public final class Production implements CaptureSource {
   private boolean trustsOwners;
   private @Nullable SnapshotAttempts starts;
   private volatile @Nullable String unchecked;
+  private volatile CompletableFuture<Done> stopsEnded = Futures.done();
 
   public Production(Env env, Cluster cluster, Vault vault) {
     this.env = env;
@@ -145,12 +148,23 @@ public final class Production implements CaptureSource {
   public CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress) {
     return env.offload(
         () -> {
+          Stop stop = stopOf(folder, opening, progress);
           try {
-            return stopOf(folder, opening, progress).run();
+            return stop.run();
           } catch (RuntimeException error) {
             throw unlessAborted(folder, error);
+          } finally {
+            stopsEnded = stopsEnded.thenCombine(stop.ended(), (done, _) -> done);
           }
         });
+  }
+
+  @Override
+  public CompletableFuture<Done> finishReading(Progress progress) {
+    if (!stopsEnded.isDone()) {
+      progress.update("digesting production's tables", 0, 0, "the capture is complete");
+    }
+    return stopsEnded.isDone() ? Futures.done() : Futures.back(env, stopsEnded);
   }
 
   @Override

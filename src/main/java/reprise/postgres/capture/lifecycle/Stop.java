@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import reprise.capture.CaptureSource;
 import reprise.capture.Gap;
 import reprise.capture.Uncertainty.Cause;
 import reprise.model.Codec;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.capture.production.SnapshotAttempts;
 import reprise.postgres.capture.production.SnapshotReader;
@@ -44,6 +46,7 @@ import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.Sequences;
 import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.Generation;
+import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.vault.Agreement;
 import reprise.vault.Vault;
@@ -70,6 +73,7 @@ final class Stop {
   private final CaptureSource.Opening opening;
   private final Progress progress;
   private final List<Gap> gaps = new ArrayList<>();
+  private @Nullable LastSnapshot lastSnapshot;
 
   Stop(
       CaptureStart start,
@@ -94,6 +98,11 @@ final class Stop {
       loop.call(() -> vault.delete(GatewayControl.rawFolder(folder)));
     }
     return closing;
+  }
+
+  /** It may still read production once it has {@linkplain #run run}. */
+  CompletableFuture<Done> ended() {
+    return lastSnapshot == null ? Futures.done() : lastSnapshot.ended();
   }
 
   /** The stop that wins deletes the raw streams under the others. */
@@ -189,17 +198,18 @@ final class Stop {
   private EndState end() {
     Beginning beginning = start.beginning();
     report("digesting production's tables", 0, 0);
-    return new LastSnapshot(loop, url, vault, folder, beginning.hasRows())
-        .take(
-            beginning.moment().snapshot(),
-            opening.digests(),
-            () ->
-                new ClockWitnesses(
-                    loop,
-                    vault,
-                    gateways,
-                    folder,
-                    Roster.of(loop, vault, gateways, folder, beginning).streams()));
+    var last = new LastSnapshot(start, url);
+    lastSnapshot = last;
+    return last.take(
+        beginning.moment().snapshot(),
+        opening.digests(),
+        () ->
+            new ClockWitnesses(
+                loop,
+                vault,
+                gateways,
+                folder,
+                Roster.of(loop, vault, gateways, folder, beginning).streams()));
   }
 
   void endRowChanges() {

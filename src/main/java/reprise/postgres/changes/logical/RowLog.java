@@ -207,6 +207,10 @@ public final class RowLog {
     return Optional.of(changes);
   }
 
+  String keyOf(int part) {
+    return seal.keyOfPart(part);
+  }
+
   int parts() {
     return parts;
   }

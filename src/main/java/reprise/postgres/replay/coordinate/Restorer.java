@@ -19,11 +19,13 @@ import reprise.postgres.replay.database.OldRestores;
 import reprise.postgres.replay.database.Restored;
 import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.advance.Bases;
+import reprise.postgres.state.advance.DerivedDigests;
 import reprise.postgres.state.advance.Templates;
 import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.describe.HeldRoles;
 import reprise.postgres.state.describe.Role;
 import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.StoredCapture;
 import reprise.runtime.Cluster;
 import reprise.runtime.Progress;
 
@@ -109,14 +111,16 @@ final class Restorer {
     }
   }
 
-  void afterStop(Users users) {
+  void afterStop(Users users, StoredCapture stopped) {
     List<String> leftOut = make();
     complete(
-        it ->
-            AsRestored.keep(
-                it,
-                Stream.concat(leftOut.stream(), users.missingRights(HeldRoles.NONE).stream())
-                    .toList()));
+        it -> {
+          DerivedDigests.saveIfDue(it, stopped);
+          AsRestored.keep(
+              it,
+              Stream.concat(leftOut.stream(), users.missingRights(HeldRoles.NONE).stream())
+                  .toList());
+        });
   }
 
   /** Does so if the test database was restored while the capture recorded, and is untouched. */

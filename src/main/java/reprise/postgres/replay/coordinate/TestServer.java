@@ -30,6 +30,7 @@ import reprise.postgres.replay.profile.Profiler;
 import reprise.postgres.replay.verdict.CapturedRepeatability;
 import reprise.postgres.replay.verdict.Notifications;
 import reprise.postgres.replay.verdict.RunFinisher;
+import reprise.postgres.replay.verdict.WrittenRowsCheck;
 import reprise.postgres.state.base.Restore;
 import reprise.postgres.state.base.RestoredCode;
 import reprise.postgres.state.describe.HeldRoles;
@@ -69,6 +70,7 @@ public final class TestServer implements TestDatabase {
   private volatile @Nullable StoredCapture opened;
   private volatile @Nullable CaptureStart recording;
   private volatile @Nullable Admitted admitted;
+  private final Map<String, WrittenRowsCheck> checksByToken = new ConcurrentHashMap<>();
 
   /** What an attempt's sessions have been checked for. */
   private record Admitted(String attempt, List<Object> needs) {
@@ -166,6 +168,7 @@ public final class TestServer implements TestDatabase {
     return onServer(
         server -> {
           requireWanted.run();
+          endChecks();
           if (capture.state() == Manifest.State.RECORDING) {
             CaptureStart start = startOf(capture);
             acceptance.requireFitWhileRecording(server, start, trusted);
@@ -177,8 +180,9 @@ public final class TestServer implements TestDatabase {
           users.requireMemberships(HeldRoles.NONE);
           var restorer =
               new Restorer(server, cluster, stored.start, trusted, requireWanted, progress);
-          if (isControl || !restorer.tookEarlyRestore(users)) {
-            restorer.afterStop(users);
+          boolean derives = stored.end.late().filter(it -> !it.toDerive().isEmpty()).isPresent();
+          if (isControl || derives || !restorer.tookEarlyRestore(users)) {
+            restorer.afterStop(users, stored);
           }
           return Done.DONE;
         });
@@ -210,6 +214,7 @@ public final class TestServer implements TestDatabase {
     }
     return inNewest(
         database -> {
+          endChecks();
           String token = Takeover.claim(database, loop, next);
           OldRestores.freeSlots(database, restored);
           ReplayAttempt.Ticket ticket =
@@ -222,9 +227,29 @@ public final class TestServer implements TestDatabase {
           notificationsByRun.clear();
           notifications.listen(database.url());
           notificationsByRun.put(next.run(), notifications);
+          if (ticket.premises() != null) {
+            WrittenRowsCheck.begin(database, startOf(capture))
+                .ifPresent(it -> checksByToken.put(token, it));
+            followRows(capture, ticket, factsOf(capture));
+          }
           profiler.begin(database, ticket, () -> factsOf(capture).needs().connections());
           return Json.MAPPER.writeValueAsString(ticket);
         });
+  }
+
+  private void followRows(Manifest capture, ReplayAttempt.Ticket ticket, SegmentFacts facts) {
+    WrittenRowsCheck check = checksByToken.get(ticket.token());
+    if (check != null && capture.state() == Manifest.State.RECORDING) {
+      check.follow(facts.snapshot());
+    } else if (check != null) {
+      check.follow(stored(capture));
+    }
+  }
+
+  /** A slot would keep its database from being dropped. */
+  private void endChecks() {
+    checksByToken.values().forEach(WrittenRowsCheck::close);
+    checksByToken.clear();
   }
 
   private Notifications notificationsOf(Manifest capture) {
@@ -247,6 +272,7 @@ public final class TestServer implements TestDatabase {
           ServerUrl own = url.withDatabase(ticket.database());
           SegmentFacts facts = factsOf(capture);
           Optional.ofNullable(notificationsByRun.get(ticket.run())).ifPresent(it -> it.listen(own));
+          followRows(capture, ticket, facts);
           Admitted wanted = Admitted.of(attempt, facts);
           if (wanted.equals(admitted)) {
             return Optional.empty();
@@ -343,6 +369,15 @@ public final class TestServer implements TestDatabase {
   }
 
   @Override
+  public CompletableFuture<Optional<FinalState>> finishWrittenRows(
+      Manifest capture, String attempt) {
+    profiler.end();
+    return checksByToken.containsKey(ReplayAttempt.Ticket.parse(attempt).token())
+        ? atEnd(capture, attempt, RunFinisher::beforeScans)
+        : CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  @Override
   public CompletableFuture<FinalState> finish(Manifest capture, String run, String attempt) {
     profiler.end();
     Slice rest = ReplayAttempt.Ticket.parse(attempt).slice();
@@ -370,9 +405,11 @@ public final class TestServer implements TestDatabase {
                 Objects.requireNonNullElseGet(
                     notificationsByRun.get(ticket.run()), () -> new Notifications(stored.start));
             notifications.expect(stored);
+            WrittenRowsCheck check = checksByToken.get(ticket.token());
+            Set<String> proved = check == null ? Set.of() : check.provedTables(database, stored);
+            ReplayAttempt.Ticket whole = forWhole(stored, ticket, database);
             return work.apply(
-                new RunFinisher(stored, forWhole(stored, ticket, database), notifications),
-                database);
+                new RunFinisher(stored, whole, notifications, proved, true), database);
           }
         });
   }

@@ -31,21 +31,22 @@ public final class Contents {
    */
   public Contents(
       Database database, TableDigests expected, TableMapping layout, Set<String> added) {
-    this(database, expected, layout, added, true);
+    this(database, expected, layout, added, _ -> true);
   }
 
   /** For {@link CheckedTables}. It reads only what has no guard, such as large objects. */
   public static Contents besidesTables(
       Database database, TableDigests expected, TableMapping layout) {
-    return new Contents(database, expected, layout, layout.added(), false);
+    return new Contents(database, expected, layout, layout.added(), _ -> false);
   }
 
-  private Contents(
+  /** A table that it is not to {@code read} counts as expected. */
+  public Contents(
       Database database,
       TableDigests expected,
       TableMapping layout,
       Set<String> added,
-      boolean readsTables) {
+      Predicate<String> read) {
     this.expected = expected;
     var sources = new TreeMap<String, ContentDigests.Source>();
     var spelling = new ProductionNames(expected.tables().keySet());
@@ -68,7 +69,7 @@ public final class Contents {
           boolean comparable =
               added.containsAll(layout.addedColumns(name)) && !unread.contains(source.oid());
           found.put(name, comparable ? ContentDigests.EMPTY : ContentDigests.UNKNOWN);
-          if (comparable && !readsTables && expected.tables().containsKey(name)) {
+          if (comparable && !read.test(name) && expected.tables().containsKey(name)) {
             found.put(name, expected.tables().get(name));
           } else if (comparable) {
             names.put(source, name);

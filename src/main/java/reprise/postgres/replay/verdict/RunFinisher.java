@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Uncertainty;
@@ -43,6 +46,7 @@ import reprise.postgres.state.describe.CaptureFormat;
 import reprise.postgres.state.describe.MadeDefinitions;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.stored.LateDigests;
 import reprise.postgres.state.stored.StoredCapture;
 import reprise.replay.TestDatabase.FinalState;
 import reprise.run.Baselines;
@@ -52,16 +56,72 @@ import reprise.run.StatementName;
 import reprise.run.Undecidable;
 import reprise.run.UntestedPart;
 
-/** Ends a run on the test database, off the loop. */
+/**
+ * Ends a run on the test database, off the loop.
+ *
+ * @param proved the late tables that have production's last rows, by a {@link WrittenRowsCheck}
+ * @param waits whether it waits for production's scan of the late tables
+ */
 public record RunFinisher(
-    StoredCapture capture, ReplayAttempt.Ticket ticket, Notifications notifications) {
+    StoredCapture capture,
+    ReplayAttempt.Ticket ticket,
+    Notifications notifications,
+    Set<String> proved,
+    boolean waits) {
+  private static final Logger LOG = LoggerFactory.getLogger(RunFinisher.class);
+
   public FinalState finalState(Database database) {
-    TableDigests expected = base(database).last();
-    return finalState(database, expected, null, _ -> true).expecting(expected);
+    var last = new TreeMap<>(base(database).last().tables());
+    Set<String> unscanned = unscanned();
+    unscanned.forEach(table -> last.put(table, ContentDigests.EMPTY));
+    var expected = new TableDigests(last);
+    FinalState state = finalState(database, expected, null, _ -> true).expecting(expected);
+    return unscanned.isEmpty() || !waits
+        ? state
+        : state.noting(
+            "Production's last scan did not end, so only the written rows were compared in %s."
+                .formatted(TableDigests.some(List.copyOf(unscanned))));
+  }
+
+  /** Empty unless all late tables are proved, so that none needs a scan. */
+  public Optional<FinalState> beforeScans(Database database) {
+    var rest = new TreeSet<>(capture.end.late().map(LateDigests::tables).orElse(Map.of()).keySet());
+    rest.removeAll(proved);
+    if (!rest.isEmpty()) {
+      LOG.warn(
+          "the verdict waits for scans, since the written rows do not prove these equal: {}",
+          TableDigests.some(List.copyOf(rest)));
+    }
+    return rest.isEmpty() && !proved.isEmpty()
+        ? Optional.of(
+            new RunFinisher(capture, ticket, notifications, proved, false).finalState(database))
+        : Optional.empty();
+  }
+
+  /** The proved tables of which production has no digest. */
+  private Set<String> unscanned() {
+    var unscanned = new TreeSet<>(proved);
+    if (!proved.isEmpty()) {
+      Map<String, TableDigests.Digest> last = productionsLast().tables();
+      unscanned.removeIf(table -> !ContentDigests.UNKNOWN.equals(last.get(table)));
+    }
+    return unscanned;
+  }
+
+  /** Those that nothing has compared, though the next restore can. */
+  private List<String> underived() {
+    return capture.end.late().filter(_ -> waits).map(LateDigests::toDerive).stream()
+        .flatMap(Set::stream)
+        .filter(table -> !proved.contains(table))
+        .toList();
+  }
+
+  private TableDigests productionsLast() {
+    return waits ? capture.end.digests() : capture.end.closing.digests();
   }
 
   private BaseState base(Database database) {
-    return BaseState.of(database, capture);
+    return BaseState.of(database, capture, productionsLast());
   }
 
   private OffLoop loop() {
@@ -91,7 +151,9 @@ public record RunFinisher(
     CaptureFormat format = format();
     Catalog last = capture.end.findMoment().map(CaptureBoundary::catalog).orElse(catalog);
     TableMapping layout = earlier != null ? earlier : new TableMapping(last, catalog);
-    var contents = new Contents(database, expected, layout, ticket.added());
+    Set<String> unscanned = unscanned();
+    var contents =
+        new Contents(database, expected, layout, ticket.added(), it -> !unscanned.contains(it));
     contents.excuseStaleViews(base(database).first(), view -> !isRefreshedAfterChange(view));
     Needs.Causes causes = capture.whole.needs().causes();
     // Such a view only repeats tables that are compared, as of a moment that is not known.
@@ -131,7 +193,8 @@ public record RunFinisher(
             .filter(table -> !covers(doubtful, table) && !isInDoubt(closing, table))
             .toList();
     var lessons = new LoginFindings(loop(), runs(), ticket);
-    if (unexplained.isEmpty()
+    if (waits
+        && unexplained.isEmpty()
         && foreignWrites == 0
         && rows.doubt().isEmpty()
         && !rows.diverged
@@ -378,7 +441,12 @@ public record RunFinisher(
             .reach()
             .fromAnywhere()
             .or(() -> ticket.untested().anyUpgrade().map("the server's version (%s)"::formatted));
-    if (!contents.unknown().isEmpty()) {
+    List<String> underived = underived();
+    if (!underived.isEmpty()) {
+      untested.add(
+          "production's last scan did not end, so its rows of %s were not compared: replay again"
+              .formatted(TableDigests.some(underived)));
+    } else if (!contents.unknown().isEmpty()) {
       changes
           .map(
               it ->

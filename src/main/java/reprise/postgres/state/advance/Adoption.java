@@ -347,10 +347,7 @@ public final class Adoption {
         digests.loseRewritten(limit);
       }
       return digests.of(
-          state.first(),
-          topUp.from(state.position()),
-          capture.end.closing.digests(),
-          changesSchema);
+          state.first(), topUp.from(state.position()), capture.end.digests(), changesSchema);
     }
   }
 

@@ -57,9 +57,14 @@ public record BaseState(
 
   /** That of a test database, with its digests at both ends. */
   public static BaseState of(Database database, StoredCapture capture) {
+    return of(database, capture, capture.end.digests());
+  }
+
+  /** {@code last} are production's own digests at the end, as far as they are known. */
+  public static BaseState of(Database database, StoredCapture capture, TableDigests last) {
     BaseState state = require(database, capture.start);
     return capture.start.beginning().hasRows()
-        ? state.withDigests(state.first, RestoredRows.atEnd(state.first, capture))
+        ? state.withDigests(state.first, RestoredRows.atEnd(state.first, capture, last))
         : state;
   }
 

@@ -52,7 +52,7 @@ final class RestoredRows {
   }
 
   /** Production's last digests, each off by as much as the restore's first one. */
-  static TableDigests atEnd(TableDigests restored, StoredCapture capture) {
+  static TableDigests atEnd(TableDigests restored, StoredCapture capture, TableDigests last) {
     var offsets = new TreeMap<String, Digest>();
     capture
         .start
@@ -66,7 +66,7 @@ final class RestoredRows {
                 offsets.put(table, new Digest(0, found.sum() - wanted.sum()));
               }
             });
-    return ContentDigests.sum(capture.end.closing.digests(), new TableDigests(offsets));
+    return ContentDigests.sum(last, new TableDigests(offsets));
   }
 
   private static Map<String, Digest> digestsOf(Database database, Catalog production) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import reprise.capture.CaptureSource.Closing;
 import reprise.model.Codec;
+import reprise.model.TableDigests;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.FailedBypasses;
@@ -16,6 +17,7 @@ public final class CaptureEnd {
   public final Closing closing;
   private final CaptureStart start;
   private final Lazy<Optional<End>> end;
+  private final Lazy<Optional<LateDigests>> late;
 
   CaptureEnd(CaptureStart start, Closing closing) {
     this.start = start;
@@ -26,6 +28,17 @@ public final class CaptureEnd {
                 start.format().hasEnd()
                     ? Optional.of(require(End.KEY, Codec.json(End.class)))
                     : Optional.empty());
+    late = new Lazy<>(() -> findMoment().map(it -> new LateDigests(start, it.snapshot())));
+  }
+
+  /** Those of production's last rows. It waits for any that are {@linkplain #late late}. */
+  public TableDigests digests() {
+    return late().map(it -> it.addTo(closing.digests())).orElseGet(closing::digests);
+  }
+
+  /** Empty in the first format. */
+  public Optional<LateDigests> late() {
+    return late.get();
   }
 
   /** Empty in the first format. */

@@ -1,0 +1,134 @@
+package reprise.postgres.capture.lifecycle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.capture.Captures;
+import reprise.model.Failure;
+import reprise.model.TableDigests;
+import reprise.postgres.capture.production.SnapshotReader;
+import reprise.postgres.capture.production.TableScans;
+import reprise.postgres.capture.production.TableScans.Inventory;
+import reprise.postgres.capture.production.WrittenRows;
+import reprise.postgres.changes.logical.RowKeys;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.state.describe.End;
+import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.scan.ScanRange;
+import reprise.postgres.state.scan.ScanSession;
+import reprise.postgres.state.scan.TableFiles;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.LateDigests;
+import reprise.vault.Agreement;
+
+/** Takes a stop's {@link LateDigests}, under its last snapshot and beside the rest of its work. */
+final class LateScan {
+  private static final Logger LOG = LoggerFactory.getLogger(LateScan.class);
+
+  private final CaptureStart capture;
+  private final LateDigests digests;
+  private final Snapshot snapshot;
+  private final Inventory inventory;
+  private volatile boolean useless;
+
+  private LateScan(CaptureStart capture, Snapshot snapshot, Inventory inventory) {
+    this.capture = capture;
+    this.snapshot = snapshot;
+    this.inventory = inventory;
+    digests = new LateDigests(capture, snapshot);
+  }
+
+  /** Takes on the decoded tables whose rows only writes have changed in the capture. */
+  static LateScan of(
+      CaptureStart capture, SnapshotReader reader, Snapshot snapshot, Inventory all) {
+    long first = capture.moment().snapshot().lowestUnseen();
+    Map<String, TableFiles> steady =
+        reader.read(
+            database -> {
+              long window = database.number("SELECT age('%d'::xid8::xid)".formatted(first));
+              Map<String, TableFiles> decoded =
+                  TableFiles.decodedIn(database, RowKeys.read(database));
+              decoded.values().removeIf(it -> it.age() <= window);
+              return decoded;
+            });
+    List<ContentDigests.Source> sources =
+        all.sources().stream().filter(it -> steady.containsKey(it.name())).toList();
+    var scan = new LateScan(capture, snapshot, new Inventory(all.catalog(), sources, Map.of()));
+    var leaves = new TreeMap<String, List<String>>();
+    sources.forEach(it -> leaves.put(it.name(), requireNonNull(steady.get(it.name())).leaves()));
+    scan.digests.promise(leaves);
+    return scan;
+  }
+
+  /** What is still to be scanned at once. */
+  Inventory rest(Inventory all) {
+    var unscanned = new TreeMap<>(all.unscanned());
+    inventory.sources().forEach(it -> unscanned.put(it.name(), ContentDigests.UNKNOWN));
+    var late = new HashSet<>(inventory.sources());
+    return new Inventory(
+        all.catalog(), all.sources().stream().filter(it -> !late.contains(it)).toList(), unscanned);
+  }
+
+  /** It never fails, and saves what it has read. {@code rows} gets none. */
+  void run(SnapshotReader reader, WrittenRows rows) {
+    Thread heart = Thread.startVirtualThread(this::beat);
+    var scans =
+        new TableScans(rows, new TableScans.Writers(0, 0, capture.opening.digests()), this::digest);
+    var found = new TreeMap<String, TableDigests.Digest>();
+    try {
+      found.putAll(scans.all(reader, inventory, _ -> true).tables());
+      found.values().removeIf(ContentDigests.UNKNOWN::equals);
+    } catch (RuntimeException error) {
+      if (!useless) {
+        LOG.warn(
+            "production's last scan was given up, so a restore will work its digests out: {}",
+            Failure.describe(error));
+      }
+    }
+    try {
+      digests.saveScanned(new TableDigests(found));
+    } catch (Failure failure) {
+      LOG.warn("production's last digests are not saved: {}", Failure.describe(failure));
+    } finally {
+      heart.interrupt();
+    }
+  }
+
+  private TableDigests.Digest digest(ScanSession scan, ScanRange piece) {
+    if (useless) {
+      throw Failure.refused("no capture needs it");
+    }
+    return ContentDigests.of(scan, piece);
+  }
+
+  private void beat() {
+    try {
+      for (int number = 0; !useless; number++) {
+        Thread.sleep(LateDigests.BETWEEN_BEATS);
+        try {
+          useless = !isNeeded();
+          digests.beat(number);
+        } catch (Failure away) {
+          LOG.info("the recorders did not hear of the last scan: {}", Failure.describe(away));
+        }
+      }
+    } catch (InterruptedException ended) {
+      // So has the scan.
+    }
+  }
+
+  /** False once the capture is deleted, or another stop's snapshot has become its last. */
+  private boolean isNeeded() {
+    OffLoop loop = capture.loop;
+    return loop.call(() -> new Captures(loop.env(), capture.vault).isLive(capture.folder))
+        && loop.call(() -> Agreement.chosen(capture.vault, capture.folder, End.KEY))
+            .map(it -> EndState.CODEC.decode(it).moment().snapshot().clock() == snapshot.clock())
+            .orElse(true);
+  }
+}
