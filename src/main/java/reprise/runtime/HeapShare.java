@@ -57,6 +57,9 @@ public enum HeapShare {
   /** Blobs that a recorder or a planner is reading, or that its callers have yet to read. */
   ANSWERS(16),
 
+  /** The most that one answer from a recorder brings. */
+  BLOB_PIECE(4),
+
   /** The plan's pages in an agent. */
   AGENT_PAGES(48);
 

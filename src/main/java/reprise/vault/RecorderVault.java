@@ -1,8 +1,10 @@
 package reprise.vault;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static reprise.vault.Protocol.QUORUM;
 import static reprise.vault.Protocol.RECORDERS;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +25,7 @@ import reprise.model.Failure;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.HeapShare;
 import reprise.runtime.Method;
 import reprise.vault.Protocol.Blob;
 import reprise.vault.Protocol.Checked;
@@ -119,16 +122,42 @@ final class RecorderVault implements Vault {
   @Override
   public CompletableFuture<Optional<byte[]>> get(
       String folder, String key, int skip, int maxBytes) {
-    var name = new Name(folder, key);
+    return getPieces(new Name(folder, key), skip, maxBytes, new ArrayList<>());
+  }
+
+  /** A hedged read may get three answers at once, so a long blob comes in pieces. */
+  private CompletableFuture<Optional<byte[]>> getPieces(
+      Name name, int from, int maxBytes, List<byte[]> pieces) {
+    long most = Math.max(MESSAGE_BYTES, HeapShare.BLOB_PIECE.of(env));
+    int to = (int) Math.min(maxBytes, from + most);
+    var get = new Protocol.Get(name, from, to);
     return patiently(
-        () ->
-            Round.search(
-                    remotes, new Protocol.Get(name, skip, maxBytes), RecorderVault::provenAbsent)
-                .thenApply(round -> found(name, round)));
+            () ->
+                Round.search(remotes, get, RecorderVault::provenAbsent)
+                    .thenApply(round -> found(name, round)))
+        .thenCompose(
+            piece -> {
+              if (piece.isEmpty()) {
+                return completedFuture(piece);
+              }
+              pieces.add(piece.get());
+              return to < maxBytes && piece.get().length == to - from
+                  ? getPieces(name, to, maxBytes, pieces)
+                  : completedFuture(Optional.of(joined(pieces)));
+            });
+  }
+
+  private static byte[] joined(List<byte[]> pieces) {
+    if (pieces.size() == 1) {
+      return pieces.getFirst();
+    }
+    var whole = ByteBuffer.allocate(pieces.stream().mapToInt(piece -> piece.length).sum());
+    pieces.forEach(whole::put);
+    return whole.array();
   }
 
   private static Optional<byte[]> found(Name name, Round<Copy> round) {
-    List<Copy> copies = round.answers();
+    List<Copy> copies = round.takeAnswers();
     if (copies.stream().anyMatch(copy -> copy.holding() == Holding.DELETED)) {
       return Optional.empty();
     }

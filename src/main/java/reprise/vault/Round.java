@@ -70,6 +70,13 @@ final class Round<R> {
     return answers;
   }
 
+  /** Lets go of them, since a late recorder's call keeps the round alive. */
+  List<R> takeAnswers() {
+    List<R> taken = List.copyOf(answers);
+    answers.clear();
+    return taken;
+  }
+
   boolean heardFrom(Remote remote) {
     return answered.contains(remote);
   }

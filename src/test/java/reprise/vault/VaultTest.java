@@ -50,6 +50,23 @@ class VaultTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3 << 20, 7 << 19})
+  void aSmallHeapGetsALongBlobInPieces(int length) {
+    Vault small = vault.client("small");
+    sim.machine("small").setHeap(32 << 20);
+    byte[] blob = blob(2, length);
+    sim.await(client.putRecomputable("f", Map.of("long", blob)));
+
+    assertThat(sim.await(small.get("f", "long"))).hasValue(blob);
+    assertThat(vault.recorders.stream().mapToDouble(it -> it.metric("recorder_read_bytes")).sum())
+        .as("each of four pieces is cut from a verified copy")
+        .isEqualTo(4.0 * length);
+    assertThat(sim.await(small.get("f", "long", 5, length - 7)))
+        .hasValue(Arrays.copyOfRange(blob, 5, length - 7));
+    assertThat(sim.await(small.get("f", "none"))).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"kill", "pause", "isolate", "full", "slow"})
   void oneFailedRecorderCostsWritersNothingAndReadersAHedge(String fault) {
     Map<String, byte[]> blobs = blobs(60);

@@ -3,6 +3,9 @@ package reprise.capture.block;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.function.IntFunction;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -72,6 +75,22 @@ public final class Packing implements AutoCloseable {
       throw Failure.refused("damaged data at byte " + start + ": " + e.getMessage());
     }
     throw Failure.refused("damaged data at byte " + start + ": wrong length");
+  }
+
+  /** At most that many of the next section's first bytes, without room for the rest. */
+  public static ByteReader unpackStart(ByteReader in, int bytes) {
+    int raw = in.smallVarint();
+    int stored = in.smallVarint();
+    int start = in.skip(stored);
+    if (stored == raw) {
+      return new ByteReader(in.array(), start, Math.min(raw, bytes));
+    }
+    try (var zstd =
+        new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(in.array(), start, stored))) {
+      return new ByteReader(zstd.readNBytes(bytes));
+    } catch (IOException e) {
+      throw Failure.refused("damaged data at byte " + start + ": " + e.getMessage());
+    }
   }
 
   public static void skip(ByteReader in) {

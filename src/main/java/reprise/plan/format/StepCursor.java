@@ -14,6 +14,7 @@ import reprise.model.Statement;
 /** A page's steps. The page stays compressed until the first step is asked for. */
 public final class StepCursor implements Iterator<Step> {
   private static final long[] NO_PREDECESSORS = {};
+  private static final int TWO_VARINTS_BYTES = 20;
 
   private final ByteReader page;
   private final StatementCache cache;
@@ -55,7 +56,7 @@ public final class StepCursor implements Iterator<Step> {
     var page = new ByteReader(pageBytes);
     readCount(page);
     Packing.skip(page);
-    ByteReader steps = Packing.unpack(page);
+    ByteReader steps = Packing.unpackStart(page, TWO_VARINTS_BYTES);
     steps.smallVarint();
     return steps.signed();
   }
