@@ -87,7 +87,8 @@ class LayersTest {
         "cuts",
         "merge",
         "stream");
-    assertLayers("reprise.postgres.capture", "production", "stream", "roster", "lifecycle");
+    assertLayers(
+        "reprise.postgres.capture", "production", "stream", "roster", "chain", "lifecycle");
     assertLayers(
         "reprise.postgres.replay",
         "database",

@@ -20,6 +20,8 @@ import reprise.runtime.Progress;
 public interface CaptureSource {
   int PATIENCE_SECONDS = 60;
 
+  int SEGMENT_SECONDS = 10;
+
   /** A start or a salvage wants another try in a new folder. */
   final class TryAgain extends RuntimeException {
     public TryAgain() {
@@ -32,6 +34,9 @@ public interface CaptureSource {
 
   /** Keeps a start from using logical decoding, if this source has that. */
   default void withoutDecoding() {}
+
+  /** Sets the time between a capture's seams. With zero it has none, and the stop orders it all. */
+  default void sealEvery(Duration time) {}
 
   /** Keeps a start and its stop from reading the rows that a physical clone has. */
   default void withoutCopy() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.block.Block;
 import reprise.model.Hashes;
+import reprise.model.OrderKey;
 import reprise.model.Request;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -54,6 +55,13 @@ public final class DraftWriter {
       stored.add(put(key, block.bytes()));
     }
     return CompletableFuture.allOf(stored.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** The blocks so far whose keys lie from one key up to another. Some may be under way. */
+  public synchronized List<BlockInfo> blocks(OrderKey from, OrderKey to) {
+    return totals.blocks.stream()
+        .filter(it -> it.lowest().compareTo(from) >= 0 && it.lowest().compareTo(to) < 0)
+        .toList();
   }
 
   /** Call it once all additions are complete. Gives the stream's name. */

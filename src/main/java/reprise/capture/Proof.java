@@ -9,11 +9,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +70,9 @@ final class Proof {
             streams ->
                 Futures.all(streams.stream().map(stream -> look(stream, QUIET_POLLS, 0)).toList()))
         .thenCompose(_ -> Inventory.save(vault, folder))
-        .thenCompose(_ -> verify(vault, folder, parts(opening, seals), progress))
+        .thenCompose(_ -> published())
+        .thenCompose(verified -> vault.stillToVerify(folder, parts(opening, seals), verified))
+        .thenCompose(keys -> verify(vault, folder, keys, progress))
         .thenApply(
             copies -> {
               List<Gap> gaps = gaps(closing, copies);
@@ -80,6 +84,18 @@ final class Proof {
                   closing.withStreams(List.copyOf(streams)),
                   gaps);
             });
+  }
+
+  /** The keys of the blocks that were verified when their segments were published. */
+  private CompletableFuture<Set<String>> published() {
+    var segments = new Segments(env, vault, folder);
+    return Refusals.orElse(segments.generation().thenCompose(it -> segments.list(it, 0)), List.of())
+        .thenApply(
+            all ->
+                all.stream()
+                    .flatMap(it -> it.blocks().stream())
+                    .map(BlockInfo::key)
+                    .collect(Collectors.toSet()));
   }
 
   /** The keys that a capture cannot do without, its manifest aside. */

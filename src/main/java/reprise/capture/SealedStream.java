@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.vault.Vault;
 
@@ -46,6 +47,13 @@ public record SealedStream(List<String> blocks, List<Gap> gaps) {
   public static CompletableFuture<List<String>> storedBlocks(
       Vault vault, String folder, String name) {
     return vault.keys(folder, CaptureLayout.BLOCKS + name + "/");
+  }
+
+  /** The keys of the first blocks of a stream whose requests come in key order. */
+  public static List<String> firstBlocks(String name, int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(number -> CaptureLayout.numbered(CaptureLayout.BLOCKS + name, number))
+        .toList();
   }
 
   /** Shortens the gap of a stream with no seal to what follows its last confirmed block. */

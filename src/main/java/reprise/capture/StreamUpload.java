@@ -33,6 +33,8 @@ final class StreamUpload {
 
   private record Room(long bytes, CompletableFuture<Done> made) {}
 
+  private record Flush(long blocks, CompletableFuture<Done> confirmed) {}
+
   final ChangeWriter changes;
 
   private final Env env;
@@ -48,6 +50,7 @@ final class StreamUpload {
       new PriorityQueue<>(Comparator.comparingLong(Batch::bytes).reversed());
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final List<Room> rooms = new ArrayList<>();
+  private final Deque<Flush> flushes = new ArrayDeque<>();
   private final StreamTotals confirmed = new StreamTotals();
   private CompletableFuture<Done> allEncoded = Futures.done();
   private long lastBlock;
@@ -113,6 +116,18 @@ final class StreamUpload {
     return room.made;
   }
 
+  /** Completes with the number of blocks begun by now, once none of those is under way. */
+  CompletableFuture<Long> flush() {
+    var flush = new Flush(lastBlock, new CompletableFuture<>());
+    flushes.add(flush);
+    advance();
+    return flush.confirmed.thenApply(_ -> flush.blocks);
+  }
+
+  boolean isWhole() {
+    return deleted == null && gaps.gaps().isEmpty();
+  }
+
   void markGap(Instant since, Cause code, String cause) {
     gaps.add(since, now(), code, cause);
     note();
@@ -135,6 +150,9 @@ final class StreamUpload {
     while (underWay < BLOCKS_UNDER_WAY && !waiting.isEmpty()) {
       underWay++;
       upload(waiting.remove());
+    }
+    while (!flushes.isEmpty() && unconfirmed.floorKey(flushes.element().blocks) == null) {
+      flushes.remove().confirmed.complete(Done.DONE);
     }
     for (Room room : List.copyOf(rooms)) {
       if (deleted != null && rooms.remove(room)) {

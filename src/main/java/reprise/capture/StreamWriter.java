@@ -94,6 +94,21 @@ public final class StreamWriter {
     return upload.encoded();
   }
 
+  /**
+   * Completes with how many blocks hold all that was appended by now. They are durable by then, if
+   * it still {@link #isWhole}.
+   */
+  public CompletableFuture<Long> flush() {
+    late.cut();
+    ordinary.cut();
+    return upload.flush();
+  }
+
+  /** Whether it has no gap so far. */
+  public boolean isWhole() {
+    return upload.isWhole();
+  }
+
   /** Says that something was served unrecorded just now. */
   public void markGap(Cause code, String cause) {
     markGap(now(), code, cause);

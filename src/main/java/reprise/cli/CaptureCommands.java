@@ -26,6 +26,7 @@ import reprise.replay.coordinator.TestGateways;
 import reprise.run.Reservation;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
+import reprise.store.backend.request.Context;
 import reprise.vault.Room;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
@@ -91,6 +92,16 @@ final class CaptureCommands {
             "On PostgreSQL, copy no rows. You recover a physical clone for `adopt` instead.")
     boolean noCopy;
 
+    @Option(
+        names = "--segment",
+        paramLabel = "SECONDS",
+        description =
+            "How often what has been recorded is sealed, for a planner to order. With 0, the stop"
+                + " orders it all. The default is "
+                + CaptureSource.SEGMENT_SECONDS
+                + ".")
+    double segment = CaptureSource.SEGMENT_SECONDS;
+
     @Mixin OwnersTrust trust = new OwnersTrust();
 
     @Override
@@ -101,6 +112,10 @@ final class CaptureCommands {
       }
       CaptureSource source = source(context);
       source.waitAtMost(Duration.ofSeconds(patience));
+      if (!(segment == 0 || (segment >= 0.001 && segment <= Duration.ofDays(1).toSeconds()))) {
+        throw Failure.badInput("--segment must be 0, or from 0.001 to 86400");
+      }
+      source.sealEvery(Duration.ofMillis(Math.round(segment * 1000)));
       if (noRowChanges) {
         source.withoutDecoding();
       }

@@ -96,12 +96,32 @@ final class CaptureText {
   static ObjectNode json(CaptureStatus status) {
     ObjectNode json = json(status.capture());
     return status.capture().state() == Manifest.State.RECORDING
-        ? json.put("row_changes_lost", status.rowChangesLost())
+        ? json.put("row_changes_lost", status.rowChangesLost()).putPOJO("lag", status.lag())
         : json;
   }
 
   static String details(CaptureStatus status) {
-    return details(status.capture()) + loss(status).map(it -> "\n  warning   " + it).orElse("");
+    return details(status.capture())
+        + lag(status).map(it -> "\n  segments  " + it).orElse("")
+        + loss(status).map(it -> "\n  warning   " + it).orElse("");
+  }
+
+  private static Optional<String> lag(CaptureStatus status) {
+    return Optional.ofNullable(status.lag()).map(CaptureText::lag);
+  }
+
+  private static String lag(CaptureStatus.Lag lag) {
+    if (lag.withdrawn() != null) {
+      return "withdrawn, so the stop will order the whole capture: " + lag.withdrawn();
+    }
+    return String.format(
+            Locale.ROOT,
+            "%,d sealed; sealing is %,d s behind, and ordering %,d s",
+            lag.segments(),
+            lag.sealingSeconds(),
+            lag.orderingSeconds())
+        + (lag.heldBy() == null ? "" : "; it waits for the open transaction of " + lag.heldBy())
+        + (lag.delay() == null ? "" : "; " + lag.delay());
   }
 
   private static Optional<String> loss(CaptureStatus status) {
@@ -118,7 +138,7 @@ final class CaptureText {
         time(capture.opening().wallMicros()),
         capture.requests(),
         capture.bytes(),
-        pace.text(),
+        pace.text() + lag(status).map(it -> "segments: " + it + "\n").orElse(""),
         Stream.concat(
                 capture.gaps().stream().map(gap -> "it has a gap " + gap), loss(status).stream())
             .map(it -> "warning: " + it + "\n")

@@ -35,7 +35,12 @@ public final class Roles {
                   : StoreBackend.startGateway(env, cluster, node, control);
           case STORE -> StoreBackend.startStore(env, cluster, node, control).thenAccept(gate);
           case RECORDER -> Recorder.start(env, cluster, node, control);
-          case PLANNER -> Planner.start(env, cluster, node, control);
+          case PLANNER -> {
+            if (cluster.usesPostgres()) {
+              PostgresBackend.hostOrdering(env, cluster, control);
+            }
+            yield Planner.start(env, cluster, node, control);
+          }
           case AGENT -> Agent.start(env, cluster, control);
         };
     return started.thenCompose(_ -> control.listen(node.control()));

@@ -8,6 +8,8 @@ import reprise.capture.CaptureSource;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.GatewayPeers;
 import reprise.gateway.Incarnation;
+import reprise.postgres.capture.chain.Sealers;
+import reprise.postgres.capture.lifecycle.OrderHost;
 import reprise.postgres.capture.lifecycle.Production;
 import reprise.postgres.capture.production.Target;
 import reprise.postgres.capture.roster.Enrolment;
@@ -75,7 +77,9 @@ public final class PostgresBackend {
               (folder, it) ->
                   proxy.accountsFor(folder, it) || (it.onlyRows() && rows.isRecording(folder)));
       rows.answer(control, alarm::check);
-      WalFollower.answer(env, url, vault, alarm, proxy::lookForNewTriggers, control);
+      var sealers = new Sealers(env, cluster, node, vault, control, peers::clients);
+      WalFollower.answer(
+          env, url, vault, alarm, proxy::lookForNewTriggers, sealers::standBy, control);
     } else {
       control.answer(ReplayAttempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
       LoadService.answer(env, url, vault, control);
@@ -86,6 +90,11 @@ public final class PostgresBackend {
         .open(node, control)
         .thenApply(
             _ -> new ServerReplay(cluster, url, holders, env.cores()).explaining(env, control));
+  }
+
+  /** Lets a planner order captures while they record. */
+  public static void hostOrdering(Env env, Cluster cluster, RpcServer control) {
+    OrderHost.answer(env, cluster, Vaults.connect(env, cluster), control);
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

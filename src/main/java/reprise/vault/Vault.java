@@ -52,6 +52,19 @@ public interface Vault {
    */
   CompletableFuture<List<Copies>> verify(String folder, List<String> keys);
 
+  /** The keys, but for those that were verified earlier and that two recorders still list. */
+  default CompletableFuture<List<String>> stillToVerify(
+      String folder, List<String> keys, Set<String> verified) {
+    return verified.isEmpty()
+        ? CompletableFuture.completedFuture(keys)
+        : keysHeldTwice(folder)
+            .thenApply(
+                held ->
+                    keys.stream()
+                        .filter(key -> !verified.contains(key) || !held.contains(key))
+                        .toList());
+  }
+
   /** Whether calls are waiting because most recorders say nothing at all, not even to a ping. */
   default boolean isOutOfReach() {
     return false;

@@ -382,6 +382,16 @@ public final class Database implements AutoCloseable {
     return number("SELECT pg_current_wal_insert_lsn() - '0/0'");
   }
 
+  /** In the WAL. The place for the next may be behind a new page's header. */
+  public long endOfLastRecord() {
+    return number(
+        """
+        SELECT lsn - CASE WHEN lsn % bytes_per_wal_segment = 40 THEN 40
+                          WHEN lsn % wal_block_size = 24 THEN 24 ELSE 0 END
+        FROM (SELECT pg_current_wal_insert_lsn() - '0/0') AS now (lsn), pg_control_init()
+        """);
+  }
+
   /** The server writes out its WAL within a moment of any commit, and may otherwise wait. */
   public void flushLog() {
     text("SELECT pg_current_xact_id()");

@@ -78,6 +78,31 @@ public final class GatewayControl {
   public static final Method<Ago, Long> EARLIEST =
       Method.of("postgres.earliest", Codec.json(Ago.class), Codec.LONG);
 
+  /**
+   * Makes all that has been recorded into a folder durable. It first waits a moment for the
+   * transactions that began before a time. Refused unless it records there.
+   */
+  public static final Method<Flush, Flushed> FLUSH =
+      Method.of("postgres.flush", Codec.json(Flush.class), Codec.json(Flushed.class));
+
+  public record Flush(String folder, long time) {}
+
+  /**
+   * @param blocks how many the stream has so far
+   * @param horizon each transaction that began before it is in those
+   * @param whole false if the stream has a gap
+   */
+  public record Flushed(String stream, int blocks, long horizon, boolean whole) {}
+
+  /**
+   * Answers with its stream's name if it has kept all these passwords out of that since it began,
+   * and else with nothing.
+   */
+  public static final Method<Secrets, String> CENSORS =
+      Method.of("postgres.censors", Codec.json(Secrets.class), Codec.STRING);
+
+  public record Secrets(String folder, Set<String> passwords) {}
+
   /** Ends the recording into the folder. Answers with the stream's name, once it has sealed. */
   public static final Method<String, String> STOP =
       Method.of("postgres.stop", Codec.STRING, Codec.STRING);

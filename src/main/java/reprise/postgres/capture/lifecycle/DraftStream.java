@@ -3,7 +3,9 @@ package reprise.postgres.capture.lifecycle;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import reprise.capture.BlockInfo;
 import reprise.capture.DraftWriter;
+import reprise.model.OrderKey;
 import reprise.model.Request;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.WorkQueue;
@@ -24,6 +26,12 @@ final class DraftStream {
         earlier ->
             CompletableFuture.allOf(
                 earlier, Futures.done().thenComposeAsync(_ -> writer.add(batch.get()))));
+  }
+
+  /** The durable blocks from one key up to another, all of whose requests have been appended. */
+  List<BlockInfo> blocks(OrderKey from, OrderKey to) {
+    backlog.await();
+    return writer.blocks(from, to);
   }
 
   /** Returns the stream's name. */

@@ -146,7 +146,7 @@ final class LastSnapshot {
     reader.lock(contended, tries.failures());
     long asked = loop.env().nanoTime();
     Snapshot snapshot = reader.freeze();
-    long unlisted = present.number("SELECT age('%d'::xid8::xid)".formatted(snapshot.xmax()));
+    long unlisted = CaptureBoundary.unlisted(present, snapshot);
     long after = CaptureBoundary.clock(present);
     Long lsn = reader.isOnAStandby() ? null : present.currentLsn();
     CompletableFuture<Optional<String>> misdated =

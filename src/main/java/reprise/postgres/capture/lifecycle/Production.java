@@ -17,6 +17,9 @@ import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.postgres.capture.chain.ChainLag;
+import reprise.postgres.capture.chain.ManifestChain;
+import reprise.postgres.capture.chain.Orderers;
 import reprise.postgres.capture.production.Overtaken;
 import reprise.postgres.capture.production.OwnSessions;
 import reprise.postgres.capture.production.SnapshotAttempts;
@@ -25,8 +28,10 @@ import reprise.postgres.capture.roster.Roster;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowRecording;
 import reprise.postgres.changes.wal.BypassAlarm;
+import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.RecoveryPoint;
 import reprise.postgres.state.stored.CaptureStart;
@@ -48,12 +53,14 @@ public final class Production implements CaptureSource {
   private final Cluster cluster;
   private final Vault vault;
   private final Gateways gateways;
+  private final Orderers orderers;
   private final TrialRestore rehearsal;
   private final List<Salvage.Limit> limits = new ArrayList<>();
   private Duration patience = Duration.ofSeconds(PATIENCE_SECONDS);
   private boolean rowChanges = true;
   private boolean copy = true;
   private boolean trustsOwners;
+  private Duration segment = Duration.ofSeconds(SEGMENT_SECONDS);
   private @Nullable SnapshotAttempts starts;
   private volatile @Nullable String unchecked;
   private volatile CompletableFuture<Done> stopsEnded = Futures.done();
@@ -64,6 +71,7 @@ public final class Production implements CaptureSource {
     loop = new OffLoop(env);
     this.cluster = cluster;
     gateways = new Gateways(env, cluster, vault);
+    orderers = new Orderers(env, cluster);
     rehearsal = new TrialRestore(ServerUrl.find(cluster, Node.Side.TEST));
   }
 
@@ -86,6 +94,11 @@ public final class Production implements CaptureSource {
   @Override
   public void trustOwners() {
     trustsOwners = true;
+  }
+
+  @Override
+  public void sealEvery(Duration time) {
+    segment = time;
   }
 
   @Override
@@ -123,6 +136,7 @@ public final class Production implements CaptureSource {
             if (copy) {
               rehearsal.run(new CaptureStart(loop, vault, folder, opening));
             }
+            beginChain(folder, opening);
             return opening;
           } catch (Overtaken overtaken) {
             gateways.abandon(folder);
@@ -133,6 +147,16 @@ public final class Production implements CaptureSource {
             throw unlessAborted(folder, error);
           }
         });
+  }
+
+  /** A manifest needs the row changes and the WAL. */
+  private void beginChain(String folder, Opening opening) {
+    if (segment.isPositive()
+        && RowRecording.mayBeWhole(loop, vault, folder)
+        && !new WalCommits(loop, vault, GatewayControl.rawFolder(folder)).keys().isEmpty()) {
+      new ManifestChain(loop, vault, folder)
+          .begin(new ManifestChain.Terms(opening, segment.toMillis(), rehearsal.allowsMending()));
+    }
   }
 
   private Opening open(String folder, SnapshotAttempts tries) {
@@ -177,7 +201,12 @@ public final class Production implements CaptureSource {
 
   private Stop stopOf(String folder, Opening opening, Progress progress) {
     return new Stop(
-        new CaptureStart(loop, vault, folder, opening), url(), gateways, rehearsal, progress);
+        new CaptureStart(loop, vault, folder, opening),
+        url(),
+        gateways,
+        orderers,
+        rehearsal,
+        progress);
   }
 
   /** An abort ends the command's sessions first, and deletes the folder a moment later. */
@@ -203,6 +232,10 @@ public final class Production implements CaptureSource {
     return env.offload(
         () -> {
           CompletableFuture<Optional<String>> lost = gateways.rowChanges(vault, folder).whyLost();
+          CompletableFuture<Optional<CaptureStatus.Lag>> lag =
+              CompletableFuture.supplyAsync(
+                  () -> new ChainLag(loop, vault, gateways, orderers).of(folder, now),
+                  Thread::startVirtualThread);
           Beginning beginning = new CaptureStart(loop, vault, capture).beginning();
           var gaps =
               new ArrayList<>(
@@ -210,7 +243,9 @@ public final class Production implements CaptureSource {
           var roster = Roster.of(loop, vault, gateways, folder, beginning);
           roster.gapsSoFar(capture.opening(), now, gaps::add);
           return new CaptureStatus(
-              roster.countInto(capture).plusGaps(gaps), OffLoop.await(lost).orElse(null));
+              roster.countInto(capture).plusGaps(gaps),
+              OffLoop.await(lost).orElse(null),
+              lag.exceptionally(_ -> Optional.empty()).join().orElse(null));
         });
   }
 

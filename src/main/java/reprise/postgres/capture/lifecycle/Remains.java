@@ -5,21 +5,28 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
+import reprise.postgres.changes.logical.Authors;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.state.cut.CutIndex;
+import reprise.postgres.state.stored.SegmentFacts;
 import reprise.vault.Agreement;
 import reprise.vault.Vault;
 
 /**
  * What a stop notes beside the raw streams, for a {@link Salvage}.
  *
- * @param keys those that the capture's folder had ahead of the ordering pass, besides the base
+ * @param keys those that the capture's folder had at the stop, besides the base and any order
  * @param servingSince null unless production was restarted or replaced
  */
 record Remains(List<String> streams, List<String> keys, @Nullable Long servingSince) {
   private static final String KEY = "remains";
   private static final Codec<Remains> CODEC = Codec.json(Remains.class);
+
+  /** What a planner stores while the capture records. A salvage makes its own. */
+  private static final List<String> OF_AN_ORDER =
+      List.of(Authors.PARTS, CutIndex.KEYS, SegmentFacts.KEYS);
 
   static void save(
       OffLoop loop,
@@ -37,6 +44,7 @@ record Remains(List<String> streams, List<String> keys, @Nullable Long servingSi
                 streams,
                 loop.call(() -> vault.keys(folder, "postgres/")).stream()
                     .filter(key -> !Agreement.isVote(key))
+                    .filter(key -> OF_AN_ORDER.stream().noneMatch(key::startsWith))
                     .toList(),
                 servingSince.get()));
   }

@@ -23,6 +23,7 @@ import reprise.capture.SealedStream;
 import reprise.capture.Uncertainty.Cause;
 import reprise.capture.block.Block;
 import reprise.model.TableDigests;
+import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowLog;
@@ -133,7 +134,8 @@ final class Salvage {
     copy(
         raw,
         GatewayControl.rawFolder(folder),
-        loop.call(() -> vault.keys(raw, "")).stream().filter(key -> !SealedStream.isPart(key)));
+        loop.call(() -> vault.keys(raw, "")).stream()
+            .filter(key -> !SealedStream.isPart(key) && !key.startsWith(ManifestChain.KEYS)));
     report("repairing the streams");
     BitSet nearGaps = secondsNearGaps(surveyed);
     long until = limit == null ? Long.MAX_VALUE : end.after();
@@ -145,6 +147,7 @@ final class Salvage {
     Closing closing =
         stop.order(
             end,
+            remains.streams(),
             streams,
             write -> {
               String cause = Objects.requireNonNull(write.gap());

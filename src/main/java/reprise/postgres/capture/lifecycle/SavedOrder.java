@@ -10,10 +10,12 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 import reprise.model.Hashes;
 import reprise.model.Json;
-import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.order.merge.Ordering;
 import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.Generation;
 import reprise.runtime.Build;
 import reprise.vault.Refusals;
 import reprise.vault.Vault;
@@ -23,15 +25,17 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.util.StdConverter;
 
 /**
- * Keeps a finished {@link OrderingPass}'s result beside the raw streams, for the stop after a
- * killed one. It is a cache, keyed by the build and the pass's input, so it has no format version.
+ * Keeps a finished {@link OrderingPass}'s result beside the raw streams, for the stop that waits
+ * for a planner, or follows a killed one. It is a cache, keyed by the build and the pass's input,
+ * so it has no format version.
  */
 final class SavedOrder {
   /**
    * @param stream the name of the sealed stream
    * @param decodedTables those whose row changes the capture has
    */
-  record Order(String stream, Ordering.Summary summary, Set<String> decodedTables) {}
+  record Order(
+      String stream, Generation generation, Ordering.Summary summary, Set<String> decodedTables) {}
 
   private interface AsBytes {
     @JsonValue
@@ -59,12 +63,11 @@ final class SavedOrder {
   private final String rawFolder;
   private final String prefix;
 
-  SavedOrder(OffLoop loop, Vault vault, String folder, EndState ending, List<RawBlocks> streams) {
-    this.loop = loop;
-    this.vault = vault;
-    rawFolder = GatewayControl.rawFolder(folder);
-    List<Object> input =
-        List.of(folder, ending.moment().snapshot(), streams.stream().map(RawBlocks::keys).toList());
+  SavedOrder(CaptureStart start, Generation generation, Snapshot last) {
+    loop = start.loop;
+    vault = start.vault;
+    rawFolder = GatewayControl.rawFolder(start.folder);
+    List<Object> input = List.of(start.folder, generation, last);
     prefix = "order/%x-%x/".formatted(Build.ID, Hashes.of(MAPPER.writeValueAsBytes(input)));
   }
 

@@ -21,6 +21,8 @@ import reprise.capture.Uncertainty.Cause;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.postgres.capture.chain.ManifestChain;
+import reprise.postgres.capture.chain.Orderers;
 import reprise.postgres.capture.production.SnapshotAttempts;
 import reprise.postgres.capture.production.SnapshotReader;
 import reprise.postgres.capture.production.StartNotes;
@@ -34,7 +36,6 @@ import reprise.postgres.changes.wal.ServingNotice;
 import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
-import reprise.postgres.gateway.redact.KnownPasswords;
 import reprise.postgres.order.merge.Ordering;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.state.base.Passwords;
@@ -45,15 +46,15 @@ import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.RecoveryLimit;
 import reprise.postgres.state.describe.Sequences;
 import reprise.postgres.state.stored.CaptureStart;
-import reprise.postgres.state.stored.Generation;
+import reprise.postgres.state.stored.SegmentManifest;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.vault.Agreement;
 import reprise.vault.Vault;
 
 /**
- * Ends a capture: takes its last snapshot, has the gateways seal their raw streams, and puts those
- * in order as the capture's one stream. The recorders agree on each stage's result, so stops may be
+ * Ends a capture: takes its last snapshot, has the gateways seal their raw streams, and gets the
+ * {@link FinalOrder} of those. The recorders agree on each stage's result, so stops may be
  * repeated, and may race.
  */
 final class Stop {
@@ -68,6 +69,7 @@ final class Stop {
   private final ServerUrl url;
   private final Vault vault;
   private final Gateways gateways;
+  private final Orderers orderers;
   private final TrialRestore rehearsal;
   private final String folder;
   private final CaptureSource.Opening opening;
@@ -79,6 +81,7 @@ final class Stop {
       CaptureStart start,
       ServerUrl url,
       Gateways gateways,
+      Orderers orderers,
       TrialRestore rehearsal,
       Progress progress) {
     this.start = start;
@@ -86,6 +89,7 @@ final class Stop {
     this.url = url;
     vault = start.vault;
     this.gateways = gateways;
+    this.orderers = orderers;
     this.rehearsal = rehearsal;
     folder = start.folder;
     opening = start.opening;
@@ -113,12 +117,15 @@ final class Stop {
       if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
         throw error;
       }
-      return agreedClosing().orElseThrow(() -> error);
+      return agreedClosing(start).orElseThrow(() -> error);
     }
   }
 
-  private Optional<CaptureSource.Closing> agreedClosing() {
-    return loop.call(() -> Agreement.chosen(vault, folder, CLOSING)).map(CLOSING_CODEC::decode);
+  static Optional<CaptureSource.Closing> agreedClosing(CaptureStart start) {
+    return start
+        .loop
+        .call(() -> Agreement.chosen(start.vault, start.folder, CLOSING))
+        .map(CLOSING_CODEC::decode);
   }
 
   private CaptureSource.Closing close() {
@@ -154,11 +161,12 @@ final class Stop {
       // After a crash or a failover, that LSN may be of another history.
       endRowChanges(gaps.isEmpty() ? ending.lsn() : null);
     }
+    List<String> names = Objects.requireNonNullElse(answers.streams(), roster.streams());
     Remains.save(
         loop,
         vault,
         folder,
-        Objects.requireNonNullElse(answers.streams(), roster.streams()),
+        names,
         () ->
             gaps.isEmpty()
                 ? null
@@ -171,6 +179,7 @@ final class Stop {
       try {
         return order(
             ending,
+            names,
             streams,
             it -> gap.accept(Cause.UNRECORDED_COMMIT, Objects.requireNonNull(it.gap())));
       } catch (Failure failure) {
@@ -203,13 +212,11 @@ final class Stop {
     return last.take(
         beginning.moment().snapshot(),
         opening.digests(),
-        () ->
-            new ClockWitnesses(
-                loop,
-                vault,
-                gateways,
-                folder,
-                Roster.of(loop, vault, gateways, folder, beginning).streams()));
+        () -> {
+          new ManifestChain(loop, vault, folder).announceStop();
+          return new ClockWitnesses(
+              loop, vault, gateways, folder, Roster.streamsOf(loop, vault, folder, beginning));
+        });
   }
 
   void endRowChanges() {
@@ -226,7 +233,10 @@ final class Stop {
     }
     if (gateways
         .rowChanges(vault, folder)
-        .end(lsn, () -> visit(it -> it.read(RowKeys::read)))
+        .end(
+            lsn,
+            new ManifestChain(loop, vault, folder).newest().map(SegmentManifest::rows).orElse(null),
+            () -> visit(it -> it.read(RowKeys::read)))
         .isPresent()) {
       once(OrderingPass.MENDS, OrderingPass.MENDS_CODEC, rehearsal::allowsMending);
     }
@@ -234,9 +244,19 @@ final class Stop {
 
   /** Writes the capture's stream. {@code gap} hears of a write that it cannot hold. */
   CaptureSource.Closing order(
-      EndState ending, List<RawBlocks> streams, Consumer<BypassCheck.Finding> gap) {
-    var saved = new SavedOrder(loop, vault, folder, ending, streams);
-    SavedOrder.Order order = saved.find().orElseGet(() -> runPass(ending, streams, saved));
+      EndState ending,
+      List<String> names,
+      List<RawBlocks> streams,
+      Consumer<BypassCheck.Finding> gap) {
+    SavedOrder.Order order =
+        new FinalOrder(
+                start,
+                ending,
+                gateways,
+                orderers,
+                () -> visit(reader -> reader.read(Passwords::keptBy)),
+                (phase, done, total, _) -> report(phase, done, total))
+            .of(WholeManifest.of(start, ending, names, streams));
     Ordering.Summary summary = order.summary();
     report("looking for writes that bypassed the gateways", 0, 0);
     var trail = new WalCommits(loop, vault, GatewayControl.rawFolder(folder));
@@ -256,11 +276,13 @@ final class Stop {
     }
     var finder = new FailedBypassFinder(summary.recordedXids(), ending, streams);
     List<String> tried = bypass.gap() == null ? finder.tables(trail, this) : List.of();
-    Optional<CaptureSource.Closing> agreed = agreedClosing();
+    Optional<CaptureSource.Closing> agreed = agreedClosing(start);
     if (agreed.isPresent()) {
       // What it has read of the raw folder may not have been whole, so it saves nothing.
       return agreed.get();
     }
+    order.generation().saveAsLast(start);
+    loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(summary.needs()));
     if (!tried.isEmpty()) {
       once(FailedBypasses.KEY, FailedBypasses.CODEC, () -> new FailedBypasses(tried));
     }
@@ -279,26 +301,6 @@ final class Stop {
         Stream.concat(bypass.doubts().stream(), summary.taints().stream()).toList(),
         null,
         summary.placedReads());
-  }
-
-  private SavedOrder.Order runPass(EndState ending, List<RawBlocks> streams, SavedOrder saved) {
-    var draft = new DraftStream(loop, vault, folder);
-    // No gateway knew those that dynamic SQL or a bypassing session has set.
-    var passwords = new KnownPasswords(visit(reader -> reader.read(Passwords::keptBy)));
-    var pass = new OrderingPass(start, Generation.FIRST, passwords, draft::append);
-    Ordering.Summary summary =
-        pass.finish(
-            WholeManifest.of(start, ending, streams),
-            ending,
-            (phase, done, total, _) -> report(phase, done, total));
-    String stream = draft.seal(ending.moment().snapshot().clock());
-    var order = new SavedOrder.Order(stream, summary, pass.decodedTables());
-    if (agreedClosing().isPresent()) {
-      return order;
-    }
-    pass.saveIndexes();
-    loop.put(vault, folder, Needs.KEY, Needs.CODEC.encode(summary.needs()));
-    return saved.save(order);
   }
 
   /** Reads production briefly, under a new snapshot. */

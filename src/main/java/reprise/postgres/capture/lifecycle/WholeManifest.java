@@ -16,7 +16,8 @@ import reprise.postgres.state.stored.SegmentManifest;
 final class WholeManifest {
   private WholeManifest() {}
 
-  static SegmentManifest of(CaptureStart start, EndState ending, List<RawBlocks> streams) {
+  static SegmentManifest of(
+      CaptureStart start, EndState ending, List<String> names, List<RawBlocks> streams) {
     Snapshot last = ending.moment().snapshot();
     RowLog.Seal rows =
         RowLog.open(start.loop, start.vault, start.folder).map(it -> it.seal).orElse(null);
@@ -26,7 +27,9 @@ final class WholeManifest {
         ending.after(),
         last,
         last.xmax() + Objects.requireNonNullElse(ending.unlisted(), 0L),
-        IntStream.range(0, streams.size()).mapToObj(i -> stretch(i, streams.get(i))).toList(),
+        IntStream.range(0, streams.size())
+            .mapToObj(i -> stretch(names.get(i), streams.get(i)))
+            .toList(),
         rows,
         new WalCommits(start.loop, start.vault, GatewayControl.rawFolder(start.folder)).keys(),
         start.loop.call(() -> start.vault.keys(start.folder, ClockJumps.KEYS)),
@@ -41,8 +44,8 @@ final class WholeManifest {
         true);
   }
 
-  private static SegmentManifest.Stretch stretch(int number, RawBlocks stream) {
+  private static SegmentManifest.Stretch stretch(String name, RawBlocks stream) {
     return new SegmentManifest.Stretch(
-        "" + number, stream.keys(), stream.keys().size(), Long.MAX_VALUE, true);
+        name, stream.keys(), stream.keys().size(), Long.MAX_VALUE, true);
   }
 }

@@ -80,7 +80,7 @@ public record Surroundings(
   }
 
   public static Surroundings of(Database database) {
-    long loaded = database.number("SELECT floor(extract(epoch FROM pg_conf_load_time()))::bigint");
+    long loaded = loadTime(database);
     boolean superuser = database.isSuperuser();
     Map<String, Long> settings = hashes(superuser ? database.rows(CUSTOM_SETTINGS) : List.of());
     ServerSettings.of(database.url())
@@ -93,9 +93,17 @@ public record Surroundings(
         Hashes.of(database.text(OWN_SETTINGS)),
         loaded,
         superuser ? database.number(EDITED) : loaded,
-        database.column(UNLOGGED),
+        unloggedTables(database),
         database.number("SELECT sum(autoanalyze_count) FROM pg_stat_all_tables"),
         database.number("SELECT sum(analyze_count) FROM pg_stat_all_tables"));
+  }
+
+  public static long loadTime(Database database) {
+    return database.number("SELECT floor(extract(epoch FROM pg_conf_load_time()))::bigint");
+  }
+
+  public static List<String> unloggedTables(Database database) {
+    return database.column(UNLOGGED);
   }
 
   public Change since(Surroundings start) {

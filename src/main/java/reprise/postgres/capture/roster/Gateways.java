@@ -2,6 +2,7 @@ package reprise.postgres.capture.roster;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -167,6 +168,15 @@ public final class Gateways {
         .toList();
   }
 
+  /** The oldest of those, from the gateways that answer in time. */
+  public Optional<GatewayControl.Open> longestOpen(Duration time) {
+    return each((_, client) -> client.call(GatewayControl.OLDEST, Done.DONE, time))
+        .values()
+        .stream()
+        .flatMap(answer -> answer.transactions().stream())
+        .max(Comparator.comparingLong(GatewayControl.Open::millis));
+  }
+
   public void recordEarly(GatewayControl.Start start) {
     all(GatewayControl.RECORD_EARLY, start);
   }
@@ -211,7 +221,7 @@ public final class Gateways {
 
   /** The first gateway begins them. */
   public RowRecording rowChanges(Vault vault, String folder) {
-    return new RowRecording(loop, vault, List.copyOf(clients.values()), folder);
+    return new RowRecording(loop, vault, clients(), folder);
   }
 
   /** The folders that those that can be reached are recording into. */
@@ -260,6 +270,10 @@ public final class Gateways {
                 loop.env(),
                 unsealed.contains(name) ? PATIENCE_FOR_A_SEAL : PATIENCE,
                 () -> client.call(GatewayControl.STOP, folder, SEAL)));
+  }
+
+  public List<RpcClient> clients() {
+    return List.copyOf(clients.values());
   }
 
   Set<String> names() {

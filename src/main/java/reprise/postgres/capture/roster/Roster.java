@@ -51,12 +51,13 @@ public record Roster(
 
   public static Roster of(
       OffLoop loop, Vault vault, Gateways gateways, String folder, Beginning beginning) {
-    return new Roster(
-        loop,
-        vault,
-        gateways,
-        folder,
-        loop.call(() -> new GatewayIncarnations(vault).streams(folder, beginning.roster())));
+    return new Roster(loop, vault, gateways, folder, streamsOf(loop, vault, folder, beginning));
+  }
+
+  /** A life that is not among them yet has served no recorded request. */
+  public static List<String> streamsOf(
+      OffLoop loop, Vault vault, String folder, Beginning beginning) {
+    return loop.call(() -> new GatewayIncarnations(vault).streams(folder, beginning.roster()));
   }
 
   /**

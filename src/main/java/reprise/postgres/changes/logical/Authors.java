@@ -17,7 +17,7 @@ import reprise.vault.Vault;
  * empty, so a request's ID is its place less the empty ones before it.
  */
 public final class Authors {
-  private static final String PARTS = "postgres/rows/authors/";
+  public static final String PARTS = "postgres/rows/authors/";
   private static final String EMPTY_PLACES = "postgres/rows/empty-places";
 
   /** A request's transaction, the LSN after it, and its place. */

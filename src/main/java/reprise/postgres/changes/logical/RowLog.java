@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.model.ByteReader;
 import reprise.model.Codec;
 import reprise.model.Failure;
@@ -43,6 +44,10 @@ public final class RowLog {
 
     String keyOfPart(int number) {
       return Bookmark.keyOfPart(takeovers, number);
+    }
+
+    public List<String> keysOfParts() {
+      return IntStream.range(0, parts).mapToObj(this::keyOfPart).toList();
     }
 
     static Seal lost(String why) {
@@ -99,10 +104,10 @@ public final class RowLog {
     return loop.call(() -> vault.get(folder, SEAL)).map(Seal.CODEC::decode);
   }
 
-  /** Gives the seal back if each of its parts has two good copies. */
-  static Seal verify(OffLoop loop, Vault vault, String folder, Seal seal) {
-    return IntStream.range(0, seal.parts)
-        .mapToObj(seal::keyOfPart)
+  /** Gives the seal back if each part has two good copies. {@code earlier} had them when made. */
+  static Seal verify(OffLoop loop, Vault vault, String folder, Seal seal, @Nullable Seal earlier) {
+    Set<String> verified = earlier == null ? Set.of() : Set.copyOf(earlier.keysOfParts());
+    return loop.call(() -> vault.stillToVerify(folder, seal.keysOfParts(), verified)).stream()
         .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
         .flatMap(keys -> loop.call(() -> vault.verify(folder, keys)).stream())
         .filter(copies -> copies.good() < 2)

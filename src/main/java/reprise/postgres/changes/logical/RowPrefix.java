@@ -26,6 +26,11 @@ public final class RowPrefix {
                     Bookmark.latest(loop, vault, folder), Slot.firstKeys(loop, vault, folder)));
   }
 
+  /** The keys when the recording began. */
+  public RowKeys firstKeys() {
+    return first;
+  }
+
   /** It has exactly the commits that were logged before this LSN. */
   public long position() {
     return end.position();

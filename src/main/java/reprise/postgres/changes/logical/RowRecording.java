@@ -57,12 +57,18 @@ public record RowRecording(OffLoop loop, Vault vault, List<RpcClient> gateways, 
    * Comes after the last snapshot, and may be repeated. Empty unless the changes are whole.
    *
    * @param logged an LSN behind every commit that that snapshot sees, if one is known
+   * @param verified the parts that a sealer has verified, if any
    */
-  public Optional<RowLog> end(@Nullable Long logged, Supplier<RowKeys> keysNow) {
+  public Optional<RowLog> end(
+      @Nullable Long logged, RowLog.@Nullable Seal verified, Supplier<RowKeys> keysNow) {
     if (has(BEGUN)) {
       RowLog.Seal seal =
           loop.once(
-              vault, folder, RowLog.SEAL, RowLog.Seal.CODEC, () -> verifiedSeal(logged, keysNow));
+              vault,
+              folder,
+              RowLog.SEAL,
+              RowLog.Seal.CODEC,
+              () -> verifiedSeal(logged, verified, keysNow));
       if (!seal.lost().isEmpty()) {
         LOG.warn("the capture does without its row changes, which were lost: {}", seal.lost());
       }
@@ -104,12 +110,13 @@ public record RowRecording(OffLoop loop, Vault vault, List<RpcClient> gateways, 
     return Collections.min(losses, Comparator.comparingInt(List.of(Slot.GONE, NO_ANSWER)::indexOf));
   }
 
-  private RowLog.Seal verifiedSeal(@Nullable Long logged, Supplier<RowKeys> keysNow) {
+  private RowLog.Seal verifiedSeal(
+      @Nullable Long logged, RowLog.@Nullable Seal verified, Supplier<RowKeys> keysNow) {
     RowLog.Seal seal = seal();
     if (!seal.lost().isEmpty() && logged != null) {
       seal = storedUpTo(logged).map(it -> it.asWhole(keysNow.get())).orElse(seal);
     }
-    return seal.lost().isEmpty() ? RowLog.verify(loop, vault, folder, seal) : seal;
+    return seal.lost().isEmpty() ? RowLog.verify(loop, vault, folder, seal, verified) : seal;
   }
 
   /** The slot may have been lost only after the window, as between two stops. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -210,7 +211,7 @@ public final class WalCommits {
 
   private void reach(Database database, Part from, long goal) {
     for (Part part = from; part.position < goal; ) {
-      Part next = follow(database, part, goal, _ -> {});
+      Part next = follow(database, part, () -> goal, _ -> {});
       if (next.position == part.position) {
         throw Failure.failed("the server does not write out its log");
       }
@@ -236,9 +237,9 @@ public final class WalCommits {
     return new Summary(end > 0 && reached == end, madeUnlogged);
   }
 
-  /** Follows the WAL for a round, and returns the key of the part that this adds. */
-  String extend(Database database, Consumer<Suspect> suspects) {
-    return save(follow(database, newest(), Long.MAX_VALUE, suspects));
+  /** Follows the WAL for a round or to the goal, and returns the key of the part that this adds. */
+  String extend(Database database, LongSupplier goal, Consumer<Suspect> suspects) {
+    return save(follow(database, newest(), goal, suspects));
   }
 
   /** In the order of their positions. */
@@ -250,14 +251,15 @@ public final class WalCommits {
     return keys().stream().flatMap(key -> get(key).stream()).map(Part.CODEC::decode);
   }
 
-  private Part follow(Database database, Part from, long goal, Consumer<Suspect> suspects) {
+  private Part follow(Database database, Part from, LongSupplier goal, Consumer<Suspect> suspects) {
     var commits = new ArrayList<WalTransaction>();
     var times = new ArrayList<CommitTime>();
     var decoder = new WalDecoder(database, from.open, commits::add);
     var wal = new WalFiles(database, from.position);
     long deadline = System.nanoTime() + ROUND.toNanos();
     wal.look();
-    while (wal.position() < goal && commits.size() + decoder.undone.size() < MAX_COMMITS) {
+    while (wal.position() < goal.getAsLong()
+        && commits.size() + decoder.undone.size() < MAX_COMMITS) {
       ByteBuffer record = wal.next();
       if (record != null) {
         int known = commits.size();
@@ -321,6 +323,11 @@ public final class WalCommits {
     String key = PARTS + nameAt(part.position);
     put(key, Part.CODEC.encode(part));
     return key;
+  }
+
+  /** Where the part with this key ends. */
+  static long positionOf(String key) {
+    return Long.parseLong(key, PARTS.length(), key.indexOf('.'), 16);
   }
 
   private String nameAt(long position) {

@@ -1,6 +1,7 @@
 package reprise.postgres.changes.wal;
 
 import java.util.ArrayList;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,12 @@ public final class WalFollower {
   private final BypassAlarm alarm;
   private final BiConsumer<String, Database> look;
 
+  /** The last part that this gateway has added, while it is the one that adds them. */
+  private volatile String leadsAt = "";
+
+  /** A round ends early at this position, unless a part has reached it. */
+  private volatile long wanted;
+
   /** The newest part, when this gateway last looked or added one. */
   private String known = "";
 
@@ -61,21 +68,38 @@ public final class WalFollower {
     trail = new WalCommits(loop, vault, GatewayControl.rawFolder(folder));
   }
 
-  /** {@code look} is lent the connection in each round, with the capture's folder. */
+  /**
+   * @param look is lent the connection in each round, with the capture's folder
+   * @param beside is given each follower, with its folder, on the loop
+   */
   public static void answer(
       Env env,
       ServerUrl url,
       Vault vault,
       BypassAlarm alarm,
       BiConsumer<String, Database> look,
+      BiConsumer<String, WalFollower> beside,
       RpcServer control) {
     control.answer(
         START,
         start -> {
           var watch = new WalFollower(env, url, vault, alarm, look, start.folder);
           Thread.ofPlatform().daemon().name("log-watch").start(() -> watch.run(start.leads));
+          beside.accept(start.folder, watch);
           return Done.DONE;
         });
+  }
+
+  /** Whether this gateway is the one that follows the WAL. Two may think so for a moment. */
+  public boolean leads() {
+    return !leadsAt.isEmpty();
+  }
+
+  /** The key of a durable part that reaches the position. If there is none, it is made soon. */
+  public Optional<String> partReaching(long position) {
+    wanted = position;
+    return Optional.of(leadsAt)
+        .filter(key -> !key.isEmpty() && WalCommits.positionOf(key) >= position);
   }
 
   private void lend(Database database) {
@@ -97,7 +121,11 @@ public final class WalFollower {
           try (var database = new Database(url)) {
             lend(database);
             var suspects = new ArrayList<Suspect>();
-            known = trail.extend(database, suspects::add);
+            long from = newest.isEmpty() ? 0 : WalCommits.positionOf(newest);
+            known =
+                trail.extend(
+                    database, () -> wanted > from ? wanted : Long.MAX_VALUE, suspects::add);
+            leadsAt = known;
             alarm.check(folder, suspects);
           }
           continue;
@@ -109,6 +137,7 @@ public final class WalFollower {
         }
         LOG.warn("could not follow the WAL: {}", failure.getMessage());
       }
+      leadsAt = "";
       loop.call(() -> Futures.sleep(loop.env(), WalCommits.ROUND.multipliedBy(2)));
     }
   }

@@ -165,6 +165,8 @@ public final class Proxy implements FrontDoor.Service {
         .answer(GatewayControl.RELEASE, this::release)
         .answer(GatewayControl.RECORD, this::record)
         .answer(GatewayControl.EARLIEST, this::earliest)
+        .on(GatewayControl.FLUSH, this::flush)
+        .answer(GatewayControl.CENSORS, this::censors)
         .on(GatewayControl.STOP, folder -> stop(folder).thenApply(_ -> stream(folder)))
         .answer(GatewayControl.FOLDER, _ -> folder())
         .answer(GatewayControl.ABANDON, this::abandon);
@@ -556,6 +558,25 @@ public final class Proxy implements FrontDoor.Service {
     return writer != null && writer.folder.equals(ago.folder())
         ? writer.clock.earliestAsKnownAt(now - ago.nanos(), now)
         : 0;
+  }
+
+  private CompletableFuture<GatewayControl.Flushed> flush(GatewayControl.Flush flush) {
+    sharedFor(flush.folder());
+    RawWriter writer = Objects.requireNonNull(recording);
+    return askAll(Worker::storeNotifications).thenCompose(_ -> writer.flush(flush.time()));
+  }
+
+  private String censors(GatewayControl.Secrets secrets) {
+    RawWriter writer = recording != null ? recording : stopped != null ? stopped.writer : null;
+    return writer != null
+            && writer.folder.equals(secrets.folder())
+            && Objects.requireNonNull(shared)
+                .survey()
+                .hazards()
+                .passwords()
+                .containsAll(secrets.passwords())
+        ? stream(secrets.folder())
+        : "";
   }
 
   private CompletableFuture<Done> stop(String folder) {

@@ -253,6 +253,13 @@ public final class Worker {
     sessions.forEach(session -> session.joinedLate(Objects.requireNonNull(recording)));
   }
 
+  CompletableFuture<Done> storeNotifications() {
+    if (recording != null) {
+      recording.heard.flush();
+    }
+    return Futures.done();
+  }
+
   /** Completes once its last records have been handed over. */
   CompletableFuture<Done> stopRecording() {
     Recording last = recording;

@@ -36,7 +36,10 @@ public final class RawWriter {
   /** An idle stream shows this often that it is whole so far, which bounds the gap of a kill. */
   private static final long HEARTBEAT_MICROS = 500_000;
 
+  private static final Duration FOR_OPEN_TRANSACTIONS = Duration.ofSeconds(1);
+
   public final String folder;
+  private final String name;
   public final ServerClock clock;
   public final long began;
   private final Vault vault;
@@ -46,6 +49,9 @@ public final class RawWriter {
 
   /** The memory of the COPY pieces that are not durable yet. Every worker adds to it. */
   private final AtomicLong pieceBytes = new AtomicLong();
+
+  /** Completes once the pieces that have reached the main loop are no longer under way. */
+  private CompletableFuture<Done> piecesStored = Futures.done();
 
   /** For the pieces that are not full yet. */
   private final MemoryBudget roomForCopies;
@@ -64,6 +70,7 @@ public final class RawWriter {
   public RawWriter(Env env, Vault vault, GatewayControl.Start start, String name) {
     this.env = env;
     this.vault = vault;
+    this.name = name;
     folder = start.folder();
     began = start.clock();
     beatAt = began;
@@ -87,6 +94,46 @@ public final class RawWriter {
   public void beganLate(Instant since) {
     if (!closed) {
       stream.markGap(since, Loss.BEFORE_JOINING.code(), Loss.BEFORE_JOINING.cause());
+    }
+  }
+
+  /** See {@link GatewayControl#FLUSH}. */
+  public CompletableFuture<GatewayControl.Flushed> flush(long time) {
+    long deadline = env.nanoTime() + FOR_OPEN_TRANSACTIONS.toNanos();
+    return Futures.repeat(
+            () ->
+                Futures.sleep(env, POLL)
+                    .thenApply(_ -> horizon() <= time && env.nanoTime() - deadline < 0))
+        .thenCompose(_ -> flushNow());
+  }
+
+  private CompletableFuture<GatewayControl.Flushed> flushNow() {
+    if (closed) {
+      throw Failure.refused("the stream has ended");
+    }
+    long horizon = horizon();
+    append(List.of(Exchange.heartbeat(horizon)), horizon);
+    return stream
+        .flush()
+        .thenCombine(
+            piecesStored,
+            (blocks, _) ->
+                new GatewayControl.Flushed(
+                    name, Math.toIntExact(blocks), horizon, stream.isWhole()));
+  }
+
+  private void append(List<Exchange> batch, long horizon) {
+    int lead = leadMillis();
+    boolean kept = true;
+    for (Exchange exchange : batch) {
+      exchange.horizon = horizon;
+      exchange.leadMillis = lead;
+      beatAt = horizon;
+      xids.mergeLong((int) exchange.xid >>> 6, 1L << exchange.xid, (a, b) -> a | b);
+      kept &= stream.append(exchange.toRequest(++records));
+    }
+    if (!kept) {
+      noteDrop(StreamWriter.OVERFLOW);
     }
   }
 
@@ -130,6 +177,8 @@ public final class RawWriter {
   }
 
   private void storePiece(String key, ByteWriter piece, long raw) {
+    var stored = new CompletableFuture<Done>();
+    piecesStored = piecesStored.thenCombine(stored, (done, _) -> done);
     Futures.detach(
         env,
         env.offload(() -> CopyData.pack(piece))
@@ -146,6 +195,7 @@ public final class RawWriter {
                                       + Failure.describe(error));
                             }
                             pieceBytes.addAndGet(-blob.length);
+                            stored.complete(Done.DONE);
                           });
                 }));
   }
@@ -163,19 +213,8 @@ public final class RawWriter {
       whileOpen(
           () -> {
             long common = horizon();
-            int lead = leadMillis();
-            boolean kept = true;
             boolean idle = batch.isEmpty() && common - beatAt > HEARTBEAT_MICROS;
-            for (Exchange exchange : idle ? List.of(Exchange.heartbeat(common)) : batch) {
-              exchange.horizon = common;
-              exchange.leadMillis = lead;
-              beatAt = common;
-              xids.mergeLong((int) exchange.xid >>> 6, 1L << exchange.xid, (a, b) -> a | b);
-              kept &= stream.append(exchange.toRequest(++records));
-            }
-            if (!kept) {
-              noteDrop(StreamWriter.OVERFLOW);
-            }
+            RawWriter.this.append(idle ? List.of(Exchange.heartbeat(common)) : batch, common);
             horizon = reached;
             taken.complete(Done.DONE);
           });

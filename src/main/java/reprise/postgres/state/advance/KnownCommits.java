@@ -23,13 +23,6 @@ record KnownCommits(Supplier<RowLog> log, Snapshot last, Supplier<Cuts> cuts) {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration LOOK = Duration.ofMillis(250);
 
-  /** Where the last record ends. The place for the next may be behind a new page's header. */
-  private static final String END_OF_WAL =
-      """
-      SELECT lsn - CASE WHEN lsn % bytes_per_wal_segment = 40 THEN 40 WHEN lsn % wal_block_size = 24 THEN 24 ELSE 0 END
-      FROM (SELECT pg_current_wal_insert_lsn() - '0/0') AS now (lsn), pg_control_init()
-      """;
-
   static KnownCommits of(StoredCapture capture) {
     return new KnownCommits(
         () ->
@@ -57,7 +50,7 @@ record KnownCommits(Supplier<RowLog> log, Snapshot last, Supplier<Cuts> cuts) {
     }
     Snapshot now = CaptureBoundary.freeze(production);
     production.execute("COMMIT");
-    long logged = production.number(END_OF_WAL);
+    long logged = production.endOfLastRecord();
     RowKeys keys = RowKeys.read(production);
     return new KnownCommits(
         () -> await(capture, logged).asLog(capture.loop, capture.vault, capture.folder, keys),

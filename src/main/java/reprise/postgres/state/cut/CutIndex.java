@@ -25,7 +25,8 @@ import reprise.vault.Vault;
  * stored by the steps' places, some of which stay empty, and answers in request IDs.
  */
 public final class CutIndex {
-  static final String HEAD = "postgres/cuts/head";
+  public static final String KEYS = "postgres/cuts/";
+  static final String HEAD = KEYS + "head";
   private static final long COMMITS_SORTED_AT_ONCE = 2_000_000;
 
   /** The lowest and the highest place in a part's spans. */
@@ -92,11 +93,11 @@ public final class CutIndex {
   }
 
   static String spansKey(int part) {
-    return "postgres/cuts/spans/%08d".formatted(part);
+    return KEYS + "spans/%08d".formatted(part);
   }
 
   static String changesKey(int part) {
-    return "postgres/cuts/sessions/%08d".formatted(part);
+    return KEYS + "sessions/%08d".formatted(part);
   }
 
   /**

@@ -24,6 +24,11 @@ public record CaptureBoundary(
     return Snapshot.parse(database.text("SELECT pg_current_snapshot()"), clock);
   }
 
+  /** How many IDs from the snapshot's {@code xmax} on have been given out. It takes none. */
+  public static long unlisted(Database database, Snapshot snapshot) {
+    return database.number("SELECT age('%d'::xid8::xid)".formatted(snapshot.xmax()));
+  }
+
   /** The server's, in microseconds since 1970. */
   public static long clock(Database database) {
     return database.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint");

@@ -20,7 +20,7 @@ import reprise.postgres.state.describe.Needs;
  */
 public record SegmentFacts(
     Snapshot snapshot, Needs needs, @Nullable RowUse rows, List<Catalog.Routine> routines) {
-  private static final String KEYS = "postgres/segments/";
+  public static final String KEYS = "postgres/segments/";
   private static final Codec<SegmentFacts> CODEC = Codec.json(SegmentFacts.class);
 
   /** Comes before the segment is published. It may be repeated. */

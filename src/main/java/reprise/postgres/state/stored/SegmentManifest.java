@@ -21,7 +21,7 @@ import reprise.postgres.state.describe.CaptureBoundary;
  *     the capture may end here. The last one's is the capture's last snapshot.
  * @param after the server's clock just after the seam
  * @param bound sees each commit whose answer is in the blocks. The last one's is its seam.
- * @param nextXid no ID from this one on had been given out at the bound
+ * @param nextXid no ID from this one on had been given out at the seam
  * @param streams all so far, in the order in which they began
  * @param rows all so far, with each commit that the bound sees. Null without row changes.
  * @param walParts the keys of further parts, which reach the bound

@@ -162,7 +162,10 @@ public final class OrderingInput {
   private static Ordering.Summary finish(CaptureStart start, OrderingPass pass) {
     EndState ending = EndState.CODEC.decode(start.loop.require(start.vault, start.folder, End.KEY));
     List<RawBlocks> streams = streams(start.loop, start.vault, start.folder);
-    return pass.finish(WholeManifest.of(start, ending, streams), ending, Progress.NONE);
+    return pass.finish(
+        WholeManifest.of(start, ending, start.beginning().roster(), streams),
+        ending,
+        Progress.NONE);
   }
 
   private static List<RawBlocks> streams(OffLoop loop, Vault vault, String folder) {
