@@ -106,6 +106,12 @@ public final class InsertSiteFinder {
         : List.of();
   }
 
+  /** Whether the routine may use what that insert returns, or how many rows it made. */
+  public static boolean mayReadBack(Catalog.Routine routine, Site site) {
+    return !site.insert().returning().targets().isEmpty()
+        || Tokens.of(routine.body()).hasAny(Tokens.words("found row_count"));
+  }
+
   private static boolean mayHaveAny(Tokens body) {
     return body.has("insert")
         && body.list().stream().anyMatch(it -> MadeValueFinder.isSource(it.name()));

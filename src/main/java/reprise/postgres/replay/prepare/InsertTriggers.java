@@ -1,9 +1,12 @@
 package reprise.postgres.replay.prepare;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Failure;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.InsertedColumns.Site;
 import reprise.postgres.analysis.effects.MadeValue;
@@ -25,19 +28,27 @@ public final class InsertTriggers {
   /** {@code production} is the schema at the capture's start. */
   public static void install(Database database, Schema production) {
     var byTable = new TreeMap<String, Map<String, Site>>();
+    var readers = new HashMap<String, String>();
     for (Catalog.Routine routine : production.catalog().routines()) {
       for (Site site : DeepStack.call(() -> InsertSiteFinder.in(production, routine))) {
         for (Catalog.Relation root : site.table().roots()) {
+          if (InsertSiteFinder.mayReadBack(routine, site)) {
+            readers.putIfAbsent(root.qualified(), routine.name());
+          }
           byTable
               .computeIfAbsent(root.qualified(), _ -> new LinkedHashMap<>())
               .put(site.key(), site);
         }
       }
     }
-    byTable.forEach((table, sites) -> install(database, table, List.copyOf(sites.values())));
+    byTable.forEach(
+        (table, sites) ->
+            install(database, table, List.copyOf(sites.values()), readers.get(table)));
   }
 
-  private static void install(Database database, String table, List<Site> sites) {
+  /** {@code reader} is a routine that may notice if its insert gives no row. */
+  private static void install(
+      Database database, String table, List<Site> sites, @Nullable String reader) {
     String oid =
         database.text(
             "SELECT (SELECT oid FROM pg_class WHERE oid = to_regclass(?) AND relkind IN ('r',"
@@ -78,10 +89,16 @@ public final class InsertTriggers {
         END;
         """
             .formatted(number, Database.literal(InsertedValues.ROWS), replacements);
+    boolean reroutes = mayRouteRows(database, number, sites);
+    if (reroutes && reader != null) {
+      throw Failure.refused(
+          ("%s is now partitioned by a time or ID that %s() inserts. A replay cannot give such a"
+                  + " row production's value and also return it to RETURNING, FOUND or ROW_COUNT:"
+                  + " replay the rest of the change without that partitioning")
+              .formatted(table, reader));
+    }
     String body =
-        mayRouteRows(database, number, sites)
-            ? rerouting(database, table, giving)
-            : "BEGIN " + giving + " RETURN NEW; END";
+        reroutes ? rerouting(database, table, giving) : "BEGIN " + giving + " RETURN NEW; END";
     database.execute(
         """
         CREATE OR REPLACE FUNCTION reprise.inserted_%1$d() RETURNS trigger LANGUAGE plpgsql
