@@ -230,6 +230,24 @@ public final class Captures {
         .thenApply(it -> it.state() == Manifest.State.RECORDING ? it : requireComplete(it));
   }
 
+  /**
+   * Empty while the capture in this folder records. Refused, naming each gap, unless it is then
+   * complete. It costs less than {@link #get}.
+   */
+  public CompletableFuture<Optional<Manifest>> completed(String folder) {
+    var capture = new CaptureFolder(env, vault, folder);
+    return capture
+        .manifest()
+        .thenCombine(
+            capture.isLive(),
+            (decided, live) -> {
+              if (decided.map(Abort::isAborted).orElse(!live)) {
+                throw Failure.refused("capture " + capture.name() + " was aborted or deleted");
+              }
+              return decided.map(Captures::requireComplete);
+            });
+  }
+
   /** Sorted by name. */
   public CompletableFuture<List<Manifest>> list() {
     return catalog

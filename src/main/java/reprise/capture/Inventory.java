@@ -3,6 +3,7 @@ package reprise.capture;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Hashes;
@@ -11,7 +12,10 @@ import reprise.vault.Agreement;
 import reprise.vault.Refusals;
 import reprise.vault.Vault;
 
-/** Lists a PostgreSQL capture's own parts, which no seal names, so that a lost one is missed. */
+/**
+ * Lists the parts that no seal names, PostgreSQL's own and the segments, so that a lost one is
+ * missed.
+ */
 final class Inventory {
   private static final String PREFIX = CaptureLayout.POSTGRES + "inventory/";
   private static final Codec<List<String>> KEYS =
@@ -55,7 +59,12 @@ final class Inventory {
   private static CompletableFuture<List<String>> listed(Vault vault, String folder) {
     return vault
         .keys(folder, CaptureLayout.POSTGRES)
-        .thenApply(keys -> keys.stream().filter(key -> !Agreement.isVote(key)).toList());
+        .thenCombine(
+            vault.keys(folder, CaptureLayout.SEGMENTS),
+            (own, segments) ->
+                Stream.concat(own.stream(), segments.stream())
+                    .filter(key -> !Agreement.isVote(key))
+                    .toList());
   }
 
   private static boolean isInventory(String key) {

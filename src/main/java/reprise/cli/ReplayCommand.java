@@ -7,8 +7,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,9 @@ import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.Sensitive;
 import reprise.node.Roles;
+import reprise.plan.build.GrowingPlan;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.plan.read.PlanRepair;
@@ -75,6 +77,11 @@ final class ReplayCommand extends ClusterCommand {
   /** Null until there is a run that could wind down. */
   private @Nullable Runnable windDown;
 
+  private Runnable cancel = () -> {};
+
+  /** A run that starts over keeps this one's options. */
+  private @Nullable RunInfo resumed;
+
   @Override
   CompletableFuture<Reply> run(Context context) {
     options.check(context.cluster());
@@ -91,11 +98,10 @@ final class ReplayCommand extends ClusterCommand {
     }
 
     var captures = new Captures(env, vault);
-    return captures
-        .requireComplete(name)
+    return capture(captures)
         .thenCompose(
             capture ->
-                options.beginsWholeRun()
+                options.beginsWholeRun() && capture.closing() != null
                     ? captures.requireCopyData(capture).thenApply(_ -> capture)
                     : completedFuture(capture))
         .thenCompose(
@@ -105,7 +111,7 @@ final class ReplayCommand extends ClusterCommand {
               return OpenDoubts.of(new Runs(env, vault), capture)
                   .thenCompose(
                       doubts -> {
-                        if (!onlyTimed) {
+                        if (!onlyTimed && capture.closing() != null) {
                           nameCaveats(capture, doubts);
                         }
                         return reserveAndRun(context, vault, capture, replays, fleet);
@@ -122,6 +128,13 @@ final class ReplayCommand extends ClusterCommand {
                     : failedFuture(error));
   }
 
+  /** A run that is resumed may have followed it. */
+  private CompletableFuture<Manifest> capture(Captures captures) {
+    return options.follow || options.resume
+        ? captures.requireUsable(name)
+        : captures.requireComplete(name);
+  }
+
   private TestDatabase testDatabase(Env env, Cluster cluster) {
     TestDatabase database = Roles.testDatabase(env, cluster);
     if (database instanceof TestServer server) {
@@ -136,58 +149,144 @@ final class ReplayCommand extends ClusterCommand {
       Manifest capture,
       Replays replays,
       Fleet fleet,
-      Reservation reservation) {}
+      Reservation reservation) {
+    Session with(Manifest newer) {
+      return new Session(context, vault, newer, replays, fleet, reservation);
+    }
+  }
 
   private CompletableFuture<Reply> reserveAndRun(
       Context context, Vault vault, Manifest capture, Replays replays, Fleet fleet) {
-    BiFunction<String, Function<Session, CompletableFuture<Reply>>, CompletableFuture<Reply>>
-        reserved =
-            (run, work) ->
-                Reservation.during(
-                    context.env(),
-                    vault,
-                    Reservation.Wants.ofReplay(run, name),
-                    held ->
-                        // A delete may have come first.
-                        new Captures(context.env(), vault)
-                            .requireComplete(name)
-                            .thenCompose(
-                                _ ->
-                                    unlessCancelled(
-                                        held,
-                                        work.apply(
-                                            new Session(
-                                                context, vault, capture, replays, fleet, held)))));
-    if (options.resume) {
-      return replays
-          .resumable(capture)
-          .thenApply(options::checkSameAs)
-          .thenCompose(info -> reserved.apply(info.run(), in -> goOn(in, info)));
+    if (!options.resume) {
+      return runAnew(context, vault, replays, fleet);
     }
+    return replays
+        .resumable(capture)
+        .thenApply(options::checkSameAs)
+        .thenCompose(
+            info -> {
+              resumed = info;
+              return reserved(context, vault, replays, fleet, info.run(), in -> goOn(in, info));
+            });
+  }
+
+  private CompletableFuture<Reply> runAnew(
+      Context context, Vault vault, Replays replays, Fleet fleet) {
     Instant now = Instant.ofEpochMilli(context.env().wallMicros() / 1000);
     String run = new Runs(context.env(), vault).newName(now);
-    return reserved.apply(run, in -> begin(in, run, now));
+    return reserved(context, vault, replays, fleet, run, in -> begin(in, run, now));
+  }
+
+  private CompletableFuture<Reply> reserved(
+      Context context,
+      Vault vault,
+      Replays replays,
+      Fleet fleet,
+      String run,
+      Function<Session, CompletableFuture<Reply>> work) {
+    return Reservation.during(
+            context.env(),
+            vault,
+            Reservation.Wants.ofReplay(run, name),
+            held ->
+                // A delete may have come first.
+                capture(new Captures(context.env(), vault))
+                    .thenCompose(
+                        capture ->
+                            unlessCancelled(
+                                held,
+                                work.apply(
+                                    new Session(context, vault, capture, replays, fleet, held)))))
+        .exceptionallyCompose(
+            error -> {
+              if (Failure.codeOf(error) != Failure.Code.START_OVER) {
+                return failedFuture(error);
+              } else if (!restores()) {
+                throw Failure.refused(
+                    Failure.describe(error)
+                        + ". A run with --no-restore cannot start over: restore, and replay"
+                        + " again.");
+              }
+              LOG.warn(
+                  "{}. What run {} has shown is void: starting over, from a new restore",
+                  Failure.describe(error),
+                  run);
+              windDown = null;
+              return runAnew(context, vault, replays, fleet);
+            });
+  }
+
+  private boolean restores() {
+    return resumed == null ? !options.noRestore : resumed.restore();
+  }
+
+  private RunInfo newRun(String run, Instant now, Plan plan) {
+    return resumed == null ? options.newRun(run, name, now, plan) : resumed.again(run, now, plan);
   }
 
   /** A cancel that no gateway can pass on acts as Ctrl-C does. */
   private CompletableFuture<Reply> unlessCancelled(
       Reservation held, CompletableFuture<Reply> work) {
     var left = new CompletableFuture<Reply>();
-    held.whenCancelled(
+    cancel =
         () -> {
           if (windDown == null) {
             left.completeExceptionally(Failure.failed("cancelled before its first request"));
           } else {
             windDown.run();
           }
-        });
+        };
+    held.whenCancelled(cancel);
     return work.applyToEither(left, Function.identity());
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now) {
-    return requireNoUntestedChange(in, !options.noRestore)
-        .thenCompose(_ -> in.replays.firstCut(in.capture, !options.noRestore))
-        .thenCompose(first -> begin(in, run, now, first));
+    in.replays.relyOnReservationOf(run);
+    in.fleet.relyOnReservationOf(run);
+    return requireNoUntestedChange(in, restores())
+        .thenCompose(
+            _ ->
+                in.capture.closing() == null
+                    ? follow(in, run, now)
+                    : in.replays
+                        .firstCut(in.capture, restores())
+                        .thenCompose(first -> begin(in, run, now, first)));
+  }
+
+  /** Restores, and begins once there is something to replay: a first segment, or the whole. */
+  private CompletableFuture<Reply> follow(Session in, String run, Instant now) {
+    Context context = in.context;
+    return (restores() ? in.replays.restoreDuring(Futures.done(), in.capture) : Futures.done())
+        .thenCompose(
+            _ ->
+                GrowingPlan.awaitFirst(
+                    context.env(),
+                    context.cluster(),
+                    in.vault,
+                    in.capture,
+                    () ->
+                        context
+                            .progress()
+                            .update("waiting for the first segment, or the stop", 0, 0, "")))
+        .thenCompose(
+            growing ->
+                growing.isPresent()
+                    ? start(in, newRun(run, now, growing.get()))
+                    : new Captures(context.env(), in.vault)
+                        .requireComplete(name)
+                        .thenApply(in::with)
+                        .thenCompose(
+                            stopped ->
+                                plan(stopped)
+                                    .thenCompose(plan -> start(stopped, newRun(run, now, plan)))))
+        .thenCompose(result -> planStored.thenCompose(_ -> checkAndReport(in, run, result)));
+  }
+
+  private CompletableFuture<RunResult> start(Session in, RunInfo info) {
+    return in.reservation
+        .requireHeld()
+        .thenRun(() -> windDownOnInterrupt(in, false))
+        .thenCompose(_ -> in.replays.start(in.capture, info, options.stopAfter()));
   }
 
   private CompletableFuture<Done> requireNoUntestedChange(Session in, boolean restores) {
@@ -211,12 +310,8 @@ final class ReplayCommand extends ClusterCommand {
           "the adopted clone is from inside the capture, so it gives only one stretch: leave out"
               + " --slices");
     }
-    in.replays.relyOnReservationOf(run);
-    in.fleet.relyOnReservationOf(run);
     Supplier<CompletableFuture<RunInfo>> plan =
-        () ->
-            plan(in)
-                .thenCompose(built -> narrowed(options.newRun(run, name, now, built), in, first));
+        () -> plan(in).thenCompose(built -> narrowed(newRun(run, now, built), in, first));
     return (options.slices != null
             ? in.fleet.start(
                 in.capture,
@@ -224,9 +319,7 @@ final class ReplayCommand extends ClusterCommand {
                 options.slices,
                 () -> plan.get().whenComplete((_, _) -> windDownOnInterrupt(in, true)))
             : (first > 1 ? plan.get() : planAndRestore(in, plan))
-                .thenCompose(info -> in.reservation.requireHeld().thenApply(_ -> info))
-                .whenComplete((_, _) -> windDownOnInterrupt(in, false))
-                .thenCompose(info -> in.replays.start(in.capture, info, options.stopAfter())))
+                .thenCompose(info -> start(in, info)))
         .thenCompose(result -> planStored.thenCompose(_ -> checkAndReport(in, run, result)));
   }
 
@@ -292,7 +385,7 @@ final class ReplayCommand extends ClusterCommand {
 
   private void onInterrupt(Session in, Runnable task) {
     windDown = task;
-    in.context.onInterrupt(task);
+    in.context.onInterrupt(() -> cancel.run());
   }
 
   /** A slice judges the transactions that begin in it, so it starts where the request's does. */
@@ -329,6 +422,39 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> checkAndReport(Session in, String run, RunResult result) {
+    Env env = in.context.env();
+    return in.capture.closing() != null
+        ? profileAndReport(in, run, result)
+        : new Captures(env, in.vault)
+            .completed(in.capture.folder())
+            .thenCompose(
+                stopped ->
+                    stopped.isPresent()
+                        ? profileAndReport(in.with(stopped.get()), run, result)
+                        : new Runs(env, in.vault)
+                            .info(run)
+                            .thenApply(info -> provisional(info, result)));
+  }
+
+  private Reply provisional(RunInfo info, RunResult result) {
+    return new Reply(
+        result.verdict().exitCode,
+        ReplaySummary.provisional(info, result),
+        String.format(
+                Locale.ROOT,
+                "Inconclusive: %s.\n"
+                    + "%s is still recording. Provisionally, %,d of %,d requests so far were"
+                    + " mismatches.\n",
+                Sensitive.shownIf(Output.isTerminal(), result.reason()),
+                name,
+                result.counts().mismatches(),
+                result.counts().requests())
+            + (result.resumable()
+                ? "To go on: reprise replay " + name + " --resume"
+                : "To begin again: reprise replay " + name + " --follow"));
+  }
+
+  private CompletableFuture<Reply> profileAndReport(Session in, String run, RunResult result) {
     return (result.finished() && !onlyTimed ? in.replays.saveProfile(run) : Futures.done())
         .thenCompose(_ -> checkOnControlAndReport(in, run, result));
   }

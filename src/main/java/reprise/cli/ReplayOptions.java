@@ -1,7 +1,5 @@
 package reprise.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.stream.Stream;
@@ -30,7 +28,8 @@ final class ReplayOptions {
   @Option(
       names = "--speed",
       paramLabel = "X|max",
-      description = "Times production's pace, or flat out. The default is 1.")
+      description =
+          "Times production's pace, or flat out. The default is 1, and with --follow max.")
   @Nullable String speed;
 
   // Saves the time of a capture's pauses. Off, since a database also works in them, and latencies
@@ -124,6 +123,14 @@ final class ReplayOptions {
           "Stop after this request. The run can be resumed. With --from, it ends the stretch.")
   long until = Long.MAX_VALUE;
 
+  // Gives findings during the recording, and the verdict soon after the stop. Off, since it holds
+  // the test database for the whole window. Turn it on once `capture start` has returned. See
+  // journal/following.md.
+  @Option(
+      names = "--follow",
+      description = "Replay a capture while it records. The run ends after its stop.")
+  boolean follow;
+
   // Keeps the work of a run that stopped. Off, since the build under test may have changed since.
   // Turn it on after an outage, an interrupt or --until. See journal/replay-recovery.md.
   @Option(
@@ -193,6 +200,10 @@ final class ReplayOptions {
     if (noRestore && !trust.names.isEmpty()) {
       throw Failure.badInput("--trust takes effect in a restore: give it to `reprise restore`");
     }
+    if (follow && (slices != null || from != null)) {
+      throw Failure.badInput(
+          "--follow replays the whole capture in order, so it cannot take --slices or --from");
+    }
     if (until < 1) {
       throw Failure.badInput("--until takes a request ID, from 1");
     }
@@ -217,7 +228,8 @@ final class ReplayOptions {
     PlantedFault planted = PlantedFault.parse(fault, 0);
     if (planted != null
         && planted.kind() == PlantedFault.Kind.SLOW
-        && Stream.of(capture.opening().digests(), requireNonNull(capture.closing()).digests())
+        && capture.closing() != null
+        && Stream.of(capture.opening().digests(), capture.closing().digests())
             .noneMatch(digests -> digests.tables().containsKey(planted.slowTable()))) {
       throw Failure.badInput(
           capture.name()
@@ -230,7 +242,7 @@ final class ReplayOptions {
   /** 0 for flat out. */
   private double speedFactor() {
     if (speed == null) {
-      return 1;
+      return follow ? 0 : 1;
     }
     if (speed.equals("max")) {
       return 0;

@@ -7,6 +7,7 @@ import reprise.model.Sensitive;
 import reprise.report.Report;
 import reprise.report.Reports;
 import reprise.run.Counts;
+import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
 import reprise.run.Slice;
@@ -61,6 +62,34 @@ record ReplaySummary(
         written.content().asyncCommit(),
         written.html().toString(),
         written.content().undecidableList());
+  }
+
+  /** Of a run that stopped while its capture recorded, and so has no report. */
+  static ReplaySummary provisional(RunInfo info, RunResult result) {
+    Counts counts = result.counts();
+    return new ReplaySummary(
+        info.run(),
+        info.label(),
+        result.verdict(),
+        Sensitive.shownIf(Output.isTerminal(), result.reason()),
+        List.of(),
+        List.of(),
+        null,
+        0,
+        counts.requests(),
+        counts.reads(),
+        counts.readsCompared(),
+        counts.mismatches(),
+        counts.undecidable(),
+        counts.interrupted(),
+        result.finalState(),
+        result.seconds(),
+        result.longestStallMs(),
+        result.takeovers(),
+        result.attempts(),
+        info.asyncCommit(),
+        null,
+        null);
   }
 
   static ReplaySummary refused(String reason) {

@@ -44,7 +44,9 @@ public final class Failure extends RuntimeException {
     /** A blob is lost that only one recorder is known to have had, as one never confirmed. */
     ONLY_COPY_LOST,
     /** A blob's key already holds something else. */
-    OTHER_BYTES
+    OTHER_BYTES,
+    /** A run that follows a capture must begin again, from a new restore. */
+    START_OVER
   }
 
   public final Kind kind;

@@ -55,6 +55,11 @@ public interface ReplayBackend {
       return false;
     }
 
+    /** Whether the step ends its session. A plan by segment marks no session's last step. */
+    default boolean isLogout(Step.Work work) {
+      return false;
+    }
+
     /** Says that a busy run has yet to start its clock, so that a login may take its time. */
     default void warmUp() {}
 

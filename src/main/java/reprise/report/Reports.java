@@ -177,7 +177,13 @@ public final class Reports {
 
   /** Any request of the run's capture, a mismatch or not. */
   public CompletableFuture<Explanation> explain(String run, long request, boolean values) {
-    return runs.info(run).thenCompose(info -> explain(info, request, new Decoder(values)));
+    return runs.info(run)
+        .thenCompose(
+            info ->
+                plans
+                    .finished(info.plan())
+                    .thenApply(plan -> info.again(info.run(), info.started(), plan)))
+        .thenCompose(info -> explain(info, request, new Decoder(values)));
   }
 
   private CompletableFuture<Explanation> explain(RunInfo info, long request, Decoder decoder) {

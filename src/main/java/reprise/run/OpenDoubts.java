@@ -1,6 +1,5 @@
 package reprise.run;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 
@@ -27,10 +27,11 @@ public record OpenDoubts(List<Uncertainty> ofCapture, List<Uncertainty> ofRun) {
 
   /**
    * Once a run on the unchanged base has had no mismatch, no write that the capture may lack makes
-   * a difference.
+   * a difference. A capture that records has none yet.
    */
   public static CompletableFuture<OpenDoubts> of(Runs runs, Manifest capture) {
-    List<Uncertainty> doubts = requireNonNull(capture.closing()).with(Uncertainty.Effect.DOUBT);
+    CaptureSource.Closing closing = capture.closing();
+    List<Uncertainty> doubts = closing == null ? List.of() : closing.with(Uncertainty.Effect.DOUBT);
     return (doubts.isEmpty()
             ? completedFuture(true)
             : new Baselines(runs, capture.folder()).anyClean())

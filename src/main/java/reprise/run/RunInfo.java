@@ -204,11 +204,12 @@ public record RunInfo(
         label);
   }
 
-  RunInfo startedAt(Instant when) {
+  /** Another run with the same options. */
+  public RunInfo again(String name, Instant when, Plan itsPlan) {
     return new RunInfo(
-        run,
+        name,
         capture,
-        plan,
+        itsPlan,
         when,
         restore,
         speed,

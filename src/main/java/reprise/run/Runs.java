@@ -96,7 +96,8 @@ public final class Runs {
             earlier ->
                 earlier.isEmpty() || earlier.getLast().started().isBefore(info.started())
                     ? info
-                    : info.startedAt(earlier.getLast().started().plusMillis(1)))
+                    : info.again(
+                        info.run(), earlier.getLast().started().plusMillis(1), info.plan()))
         .thenCompose(dated -> folder(info.run()).put(RunFolder.INFO, INFO, dated));
   }
 

@@ -15,11 +15,14 @@ import java.util.stream.LongStream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
+import reprise.capture.StagedCapture;
 import reprise.capture.StreamWriter;
 import reprise.model.Request;
 import reprise.model.TableDigests;
+import reprise.plan.build.GrowingPlan;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
+import reprise.plan.read.Plans;
 import reprise.replay.coordinator.Replays;
 import reprise.replay.coordinator.TestGateways;
 import reprise.replay.gate.Gate;
@@ -49,6 +52,11 @@ final class SimulatedReplay {
   final List<Machine> agents;
   final List<Machine> gateways = new ArrayList<>();
   final List<Machine> recorders;
+  final List<Machine> planners;
+
+  /** Null unless it follows a capture that records. */
+  final StagedCapture staged;
+
   final TestGateways steering;
 
   /** The latest coordinator's machine and outcome. */
@@ -58,12 +66,17 @@ final class SimulatedReplay {
   CompletableFuture<RunResult> outcome;
 
   private final Cluster cluster;
-  private final Vault vault;
-  private final Runs runs;
+  final Vault vault;
+  final Runs runs;
   private final Manifest capture;
-  private final Plan plan;
+  final Plan plan;
 
   SimulatedReplay(long seed, int requests, boolean canRepeat) {
+    this(seed, requests, canRepeat, 0);
+  }
+
+  /** If {@code firstSegment} is positive, the capture records and has published that many. */
+  SimulatedReplay(long seed, int requests, boolean canRepeat, int firstSegment) {
     sim = new Simulation(seed);
     var shape = new Shape(2 + sim.random().nextInt(2), 3, 1, 2 + sim.random().nextInt(4));
     // In front of a database server, the gates are in the gateways.
@@ -78,7 +91,7 @@ final class SimulatedReplay {
     history = RandomHistory.of(sim.random(), 3 + sim.random().nextInt(60), requests);
     database = new StrictDatabase(sim, history, canRepeat);
     recorders = nodes.boot(Role.RECORDER);
-    nodes.boot(Role.PLANNER);
+    planners = nodes.boot(Role.PLANNER);
     agents = nodes.boot(Role.AGENT);
     for (Node node : cluster.nodes(Role.GATEWAY, Node.Side.TEST)) {
       gateways.add(
@@ -94,6 +107,16 @@ final class SimulatedReplay {
     vault = Vaults.connect(user, cluster);
     runs = new Runs(user, vault);
     steering = new TestGateways(user, cluster);
+    if (firstSegment > 0) {
+      staged = new StagedCapture(sim, user, vault, "history", history, 1 + (int) (seed % 3));
+      staged.publishThrough(firstSegment);
+      database.published = staged::published;
+      capture = staged.recording;
+      plan =
+          sim.await(GrowingPlan.awaitFirst(user, cluster, vault, capture, () -> {})).orElseThrow();
+      return;
+    }
+    staged = null;
     capture =
         sim.await(
             new Captures(user, vault)
@@ -118,6 +141,20 @@ final class SimulatedReplay {
         resuming
             .resumable(capture)
             .thenCompose(info -> resuming.resume(capture, info, Long.MAX_VALUE));
+  }
+
+  List<Long> traced(long... ids) {
+    Env env = sim.client("reader");
+    Vault own = Vaults.connect(env, cluster);
+    var found = new ArrayList<Long>();
+    sim.await(
+        new Captures(env, own)
+            .get("history")
+            .thenCompose(
+                now ->
+                    new Plans(env, cluster, own)
+                        .trace(plan, now, ids, it -> found.add(it.request().outcome().digest()))));
+    return found;
   }
 
   /** As a successor does first. Its fence may then miss a gateway that is starting again. */

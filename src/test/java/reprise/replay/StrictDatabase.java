@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import reprise.capture.Manifest;
 import reprise.model.Done;
@@ -59,6 +61,12 @@ final class StrictDatabase implements TestDatabase {
 
   /** Whether it seems out of reach until that has ended. */
   boolean busyWithLogin;
+
+  /** The highest ID that a capture which records has published, and that it has been told of. */
+  LongSupplier published = () -> Long.MAX_VALUE;
+
+  private long admitted;
+  Optional<String> startOver = Optional.empty();
 
   long foreignWrites;
   CompletableFuture<Done> durable = Futures.done();
@@ -173,6 +181,7 @@ final class StrictDatabase implements TestDatabase {
     assertThat((long) id)
         .as("a forgotten request was repeated")
         .isGreaterThanOrEqualTo(forgottenBelow);
+    assertThat((long) id).as("a request that was not admitted").isLessThanOrEqualTo(admitted);
     startedInAttempt.set(id);
     starts.put((long) id, sim.elapsed());
     checkPredecessors(id, true);
@@ -223,8 +232,17 @@ final class StrictDatabase implements TestDatabase {
       return failedFuture(Failure.refused("it has been restored since"));
     }
     overwritten = false;
+    admitted = capture.closing() == null ? admitted : Long.MAX_VALUE;
     startedInAttempt.clear();
     return completedFuture(String.valueOf(++attempt));
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> admit(
+      Manifest capture, String name, List<String> gateways) {
+    admitted =
+        Math.max(admitted, capture.closing() == null ? published.getAsLong() : Long.MAX_VALUE);
+    return completedFuture(startOver);
   }
 
   @Override
@@ -255,6 +273,7 @@ final class StrictDatabase implements TestDatabase {
     if (overwritten) {
       return failedFuture(Failure.refused("it has been restored since"));
     }
+    assertThat(capture.closing()).isNotNull();
     assertThat(finished.cardinality()).isEqualTo(history.size());
     return completedFuture(new FinalState(TableDigests.NONE, foreignWrites));
   }

@@ -62,6 +62,7 @@ final class Dispatcher {
     int running;
     long restUntil = env.nanoTime();
     boolean pinging;
+    boolean tried;
     final CompletableFuture<Done> lost = new CompletableFuture<>();
 
     Worker(Node node, long neighbours) {
@@ -181,6 +182,7 @@ final class Dispatcher {
         .whenComplete(
             (cores, error) -> {
               worker.pinging = false;
+              worker.tried = true;
               if (error == null) {
                 worker.slots = (int) Math.ceilDiv(cores, worker.neighbours);
                 assign();
@@ -222,7 +224,8 @@ final class Dispatcher {
       }
     }
     while (!queue.isEmpty()) {
-      Worker worker = idlest(queue.element());
+      Assignment next = queue.element();
+      Worker worker = awaitsHome(next) ? null : idlest(next);
       if (worker == null) {
         return;
       }
@@ -236,6 +239,13 @@ final class Dispatcher {
         send(assignment, worker);
       }
     }
+  }
+
+  /** A segment's planner may be at work on it already. */
+  private static boolean awaitsHome(Assignment assignment) {
+    return assignment.task.id().stage() == Stage.SEGMENT
+        && assignment.home != null
+        && !assignment.home.tried;
   }
 
   private boolean isSlow(Assignment assignment) {
@@ -268,6 +278,9 @@ final class Dispatcher {
 
   /** The planner that last worked on the task's chunk, and so has its stamps, blocks or draft. */
   private @Nullable Worker home(Task.Id id) {
+    if (id.stage() == Stage.SEGMENT) {
+      return workers.get(id.index() % workers.size());
+    }
     return Stream.of(Stage.DRAFT, Stage.SCAN, Stage.ORDER)
         .filter(stage -> id.stage().isByChunk())
         .map(stage -> lastPlanner(new Task.Id(stage, id.index())))

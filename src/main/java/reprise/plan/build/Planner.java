@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.stages.Stage;
 import reprise.plan.stages.Task;
 import reprise.runtime.Address;
 import reprise.runtime.Cluster;
@@ -63,11 +65,19 @@ public final class Planner {
   /** Adds its handlers to {@code control}, and completes once the node may listen. */
   public static CompletableFuture<Done> start(
       Env env, Cluster cluster, Node node, RpcServer control) {
-    serve(env, cluster, Vaults.connect(env, cluster), node, control);
+    Vault vault = Vaults.connect(env, cluster);
+    Planner planner = serve(env, cluster, vault, node, control);
+    new LivePlanner(
+            env,
+            cluster,
+            vault,
+            node,
+            task -> planner.accept(new PlannerCalls.Run(task, List.of(), null)))
+        .start();
     return Futures.done();
   }
 
-  static void serve(Env env, Cluster cluster, Vault vault, Node node, RpcServer control) {
+  static Planner serve(Env env, Cluster cluster, Vault vault, Node node, RpcServer control) {
     boolean besideRecorder =
         cluster.nodes(Node.Role.RECORDER).stream().anyMatch(it -> it.host().equals(node.host()));
     var planner = new Planner(env, vault, node, besideRecorder);
@@ -82,6 +92,7 @@ public final class Planner {
     metrics.counter("plan_tasks_total", "Planning tasks computed", () -> planner.tasksRun);
     metrics.gauge("plan_memory_bytes", "Memory set aside for tasks", planner.memory::inUse);
     metrics.gauge("plan_spilled_bytes", "Intermediates on the disk", planner.spill::bytes);
+    return planner;
   }
 
   private CompletableFuture<Optional<byte[]>> read(PlannerCalls.Name name) {
@@ -102,21 +113,25 @@ public final class Planner {
     var key = new Key(task.job().folder(), task.id(), task.again());
     CompletableFuture<Task.Result> result = underWay.get(key);
     if (result == null) {
-      result = run(task, new TaskRun(env, vault, spill, blocks, links, self, call));
+      result = run(call);
       underWay.put(key, result);
       result.whenComplete((_, _) -> underWay.remove(key));
     }
     return result;
   }
 
-  private CompletableFuture<Task.Result> run(Task task, TaskRun run) {
+  private CompletableFuture<Task.Result> run(PlannerCalls.Run call) {
+    Task task = call.task();
     if (task.memory() > Runtime.getRuntime().maxMemory()) {
       return failedFuture(
           Failure.badInput(
               "a task needs about %d MiB, and the planner has %d: give a higher --chunks"
                   .formatted(task.memory() >> 20, Runtime.getRuntime().maxMemory() >> 20)));
     }
-    return run.run(memory, reading, storing)
+    return (task.id().stage() == Stage.SEGMENT
+            ? new SegmentRun(env, vault, task).run(memory)
+            : new TaskRun(env, vault, spill, blocks, links, self, call)
+                .run(memory, reading, storing))
         .whenComplete(
             (result, error) -> {
               if (error != null) {

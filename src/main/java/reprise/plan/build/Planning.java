@@ -1,15 +1,17 @@
 package reprise.plan.build;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.BlockInfo;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
+import reprise.capture.Segments;
 import reprise.model.Failure;
 import reprise.plan.format.Chunks;
 import reprise.plan.format.Plan;
@@ -27,7 +29,7 @@ import reprise.vault.Vault;
 /** Builds a capture's plan on the cluster's planners. */
 public final class Planning {
   private static final int MAX_CHUNKS = 10_000;
-  private static final long CHUNK_REQUESTS = 900_000;
+  static final long CHUNK_REQUESTS = 900_000;
 
   /** A capture with fewer chunks than this would leave cores idle, so it gets small ones. */
   private static final int FEW_CHUNKS = 16;
@@ -35,13 +37,14 @@ public final class Planning {
   private static final long SMALL_CHUNK_REQUESTS = 200_000;
 
   /** Of compressed requests, samples aside. It cuts captures of large requests finer. */
-  private static final long CHUNK_BYTES = 48 << 20;
+  static final long CHUNK_BYTES = 48 << 20;
 
   private static final long PART_REQUESTS = 1_500_000;
 
   /**
    * @param workers tasks at once over all planners, or 0 for as many as they have cores for
-   * @param chunks 0 for at most about a million requests each
+   * @param chunks 0 for at most about a million requests each, and by segment if the capture has
+   *     several and the objects are rows
    */
   public record Options(int workers, int chunks, Plan.Granularity objects) {
     public static final Options DEFAULT = new Options(0, 0, Plan.Granularity.ROW);
@@ -114,7 +117,7 @@ public final class Planning {
    */
   public static CompletableFuture<Plan> rebuild(
       Env env, Cluster cluster, Vault vault, Manifest capture, Plan lost) {
-    var options = new Options(0, lost.chunks(), lost.objects());
+    var options = new Options(0, lost.bySegment() ? 0 : lost.chunks(), lost.objects());
     Function<Boolean, CompletableFuture<Plan>> repeat =
         earlierLayout ->
             build(
@@ -144,13 +147,98 @@ public final class Planning {
       @Nullable Plan lost,
       boolean earlierLayout,
       Function<StagedBuild, CompletableFuture<Plan>> run) {
-    List<Node> planners = cluster.nodes(Node.Role.PLANNER);
-    if (planners.isEmpty()) {
-      return failedFuture(Failure.badInput("the cluster has no planner"));
-    }
+    boolean bySegment =
+        lost == null
+            ? options.chunks == 0 && options.objects == Plan.Granularity.ROW
+            : lost.bySegment();
+    var segments = new Segments(env, vault, capture.folder());
+    var folders = new PlanFolders(vault, capture.folder());
     return new Captures(env, vault)
         .blocks(capture)
-        .thenCompose(blocks -> env.offload(() -> new Ranks(blocks)))
+        .thenCompose(
+            blocks ->
+                segments
+                    .generation()
+                    .thenCompose(
+                        generation ->
+                            folders.deleteLiveBefore(generation).thenApply(_ -> generation))
+                    .thenCompose(
+                        generation ->
+                            bySegment
+                                ? SegmentChunks.ofComplete(segments, generation, blocks)
+                                : completedFuture(Optional.<SegmentChunks>empty()))
+                    .thenCompose(
+                        chunks ->
+                            chunks.isPresent()
+                                ? bySegment(
+                                    env,
+                                    cluster,
+                                    vault,
+                                    capture,
+                                    options,
+                                    progress,
+                                    lost,
+                                    chunks.get())
+                                : inStages(
+                                    env,
+                                    cluster,
+                                    vault,
+                                    capture,
+                                    options,
+                                    progress,
+                                    lost,
+                                    earlierLayout,
+                                    run,
+                                    blocks)));
+  }
+
+  static List<Node> planners(Cluster cluster) {
+    List<Node> planners = cluster.nodes(Node.Role.PLANNER);
+    if (planners.isEmpty()) {
+      throw Failure.badInput("the cluster has no planner");
+    }
+    return planners;
+  }
+
+  private static CompletableFuture<Plan> bySegment(
+      Env env,
+      Cluster cluster,
+      Vault vault,
+      Manifest capture,
+      Options options,
+      Progress progress,
+      @Nullable Plan lost,
+      SegmentChunks chunks) {
+    var folders = new PlanFolders(vault, capture.folder());
+    return (lost == null
+            ? folders.chooseBySegment(chunks.generation, env.random())
+            : folders.chooseForRepair(lost, false, env.random()))
+        .thenCompose(
+            chosen ->
+                new SegmentedBuild(
+                        env,
+                        cluster,
+                        vault,
+                        capture.folder(),
+                        chosen.folder(),
+                        chunks,
+                        options.workers)
+                    .finish(lost, progress));
+  }
+
+  private static CompletableFuture<Plan> inStages(
+      Env env,
+      Cluster cluster,
+      Vault vault,
+      Manifest capture,
+      Options options,
+      Progress progress,
+      @Nullable Plan lost,
+      boolean earlierLayout,
+      Function<StagedBuild, CompletableFuture<Plan>> run,
+      List<BlockInfo> blocks) {
+    List<Node> planners = planners(cluster);
+    return env.offload(() -> new Ranks(blocks))
         .thenCompose(
             ranks -> {
               var chunks = new Chunks(ranks.requests(), chunks(capture, options, ranks.requests()));

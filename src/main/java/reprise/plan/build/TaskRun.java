@@ -128,6 +128,7 @@ final class TaskRun {
       case OBJECTS -> inputs().thenApply(exports -> () -> ObjectSeam.run(job, index, exports));
       case SESSIONS -> inputs().thenApply(edges -> () -> SessionSeam.run(job, index, edges));
       case DRAFT -> layout();
+      case SEGMENT -> throw new AssertionError("a SegmentRun takes those");
       case LAYOUT ->
           ownDraft()
               .thenCompose(draft -> draft.isPresent() ? completedFuture(draft::get) : layout());
@@ -228,7 +229,7 @@ final class TaskRun {
     return from.stage() + "." + from.index() + "/" + reader + "." + to.index();
   }
 
-  private static List<Map<String, byte[]>> batches(Map<String, byte[]> blobs) {
+  static List<Map<String, byte[]>> batches(Map<String, byte[]> blobs) {
     var batches = new ArrayList<Map<String, byte[]>>();
     long bytes = BATCH_BYTES;
     for (Map.Entry<String, byte[]> blob : blobs.entrySet()) {

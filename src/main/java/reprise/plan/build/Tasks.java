@@ -109,9 +109,10 @@ final class Tasks {
           case OBJECTS -> 2 * share(Stage.SCAN);
           case SESSIONS -> 2 * edgeBytes[id.index()] + 4 * share(Stage.OBJECTS);
           case LAYOUT, DRAFT -> 30 * requests + 4 * callBytes + 4 * share(Stage.SESSIONS);
+          case SEGMENT -> throw new AssertionError("SegmentChunks makes those");
         };
     return new Task(
-        job, id, slice, stage == Stage.SCAN ? survey : Map.of(), BASE_MEMORY + memory, again);
+        job, id, slice, null, stage == Stage.SCAN ? survey : Map.of(), BASE_MEMORY + memory, again);
   }
 
   /** The mean of the bytes that a stage left for each task of the next. */

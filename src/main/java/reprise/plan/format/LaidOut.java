@@ -1,5 +1,7 @@
 package reprise.plan.format;
 
+import reprise.model.Codec;
+
 /**
  * One chunk of the finished plan.
  *
@@ -7,4 +9,6 @@ package reprise.plan.format;
  * @param pages how many each lane has
  * @param digest SHA-256 of its pages and its graph
  */
-public record LaidOut(long edges, int joins, int snapshots, int[] pages, byte[] digest) {}
+public record LaidOut(long edges, int joins, int snapshots, int[] pages, byte[] digest) {
+  public static final Codec<LaidOut> CODEC = Codec.json(LaidOut.class);
+}

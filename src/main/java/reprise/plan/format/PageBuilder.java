@@ -69,6 +69,15 @@ public final class PageBuilder {
     }
   }
 
+  /** The bytes of a page whose one step waits for nothing and does nothing. */
+  public static byte[] placeholder(long position) {
+    try (var packing = new Packing()) {
+      var page = new PageBuilder(new StatementTable(), 1);
+      page.step(position, Step.PLACEHOLDERS, JOIN, new long[0]);
+      return page.finish(packing, new ByteWriter());
+    }
+  }
+
   /** Adds a step, with its (session, position) pairs. A request's work must follow. */
   public void step(long newPosition, long newSession, int headBits, long[] pairs) {
     ByteWriter out = step(newPosition, newSession, head(pairs.length / 2, headBits));

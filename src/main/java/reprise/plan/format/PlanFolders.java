@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.runtime.Futures;
@@ -34,6 +35,9 @@ public final class PlanFolders {
 
   /** Comes after the options in a repair's name, which so sorts after the plan that it replaces. */
   private static final String REPAIR = "r";
+
+  /** With a generation, names the build that goes on during the recording. It sorts first. */
+  private static final String LIVE = "0".repeat(SERIAL_DIGITS) + "-live-";
 
   private static final Codec<Plan> CODEC = Codec.json(Plan.class);
 
@@ -69,6 +73,48 @@ public final class PlanFolders {
 
   public static String commitsKey(int chunk) {
     return "commits/" + chunk;
+  }
+
+  /** In a plan by segment, a chunk's {@link LaidOut}. It is written after the chunk's blobs. */
+  public static String laidOutKey(int chunk) {
+    return chunk + "/laid-out";
+  }
+
+  /**
+   * Where everyone plans a generation's segments as they are published. A following run may read it
+   * at any time, so it is deleted only with its generation.
+   */
+  public String live(int generation) {
+    return prefix + LIVE + generation;
+  }
+
+  public int generationOf(Plan growing) {
+    return Integer.parseInt(growing.folder().substring(prefix.length() + LIVE.length()));
+  }
+
+  public boolean isLive(String folder) {
+    return folder.startsWith(prefix + LIVE);
+  }
+
+  public CompletableFuture<Done> deleteLiveBefore(int generation) {
+    return Futures.forEach(
+        IntStream.range(0, generation).mapToObj(this::live).toList(), 1, vault::delete);
+  }
+
+  /**
+   * The live folder, unless it is finished or another build has come since. Else as {@link
+   * #choose}.
+   */
+  public CompletableFuture<Chosen> chooseBySegment(int generation, RandomGenerator random) {
+    return builds()
+        .thenCombine(
+            hasEnded(live(generation)),
+            (folders, ended) -> !ended && folders.stream().allMatch(this::isLive))
+        .thenCompose(
+            open ->
+                open
+                    ? completedFuture(new Chosen(live(generation), true))
+                    : choose(Plan.Granularity.ROW, 0, false, random));
   }
 
   /** The latest finished plan that passes the test. */
@@ -133,12 +179,12 @@ public final class PlanFolders {
                     .thenCompose(
                         folders ->
                             folders.isEmpty() || serial(folders.getLast()) <= serial
-                                ? choose(lost.objects(), lost.chunks(), earlierLayout, random)
+                                ? choose(lost.objects(), chunksOption(lost), earlierLayout, random)
                                 : begin(nextRepair(lost, serial, folders, random))));
   }
 
   private Chosen nextRepair(Plan lost, int serial, List<String> folders, RandomGenerator random) {
-    String stem = prefix + digits(serial) + options(lost.objects(), lost.chunks()) + REPAIR;
+    String stem = prefix + digits(serial) + options(lost.objects(), chunksOption(lost)) + REPAIR;
     int last =
         folders.stream()
             .filter(folder -> folder.startsWith(stem))
@@ -151,6 +197,10 @@ public final class PlanFolders {
 
   private CompletableFuture<Chosen> begin(Chosen chosen) {
     return vault.put(chosen.folder, BEGUN_KEY, new byte[0]).thenApply(_ -> chosen);
+  }
+
+  private static int chunksOption(Plan plan) {
+    return plan.bySegment() ? 0 : plan.chunks();
   }
 
   private static String options(Plan.Granularity objects, int chunks) {
@@ -182,13 +232,14 @@ public final class PlanFolders {
                     folders.stream()
                         .filter(
                             folder -> folder.compareTo(plan.folder()) < 0 || folder.endsWith(WORK))
+                        .filter(folder -> !isLive(folder))
                         .toList(),
                     4,
                     folder -> deleteIf(folder, chosen)));
   }
 
   public CompletableFuture<Done> abandon(String folder) {
-    return vault.delete(folder);
+    return isLive(folder) ? Futures.done() : vault.delete(folder);
   }
 
   private CompletableFuture<Done> deleteIf(String folder, Predicate<String> chosen) {

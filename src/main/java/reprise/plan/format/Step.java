@@ -19,6 +19,12 @@ import reprise.model.Request;
 public record Step(long position, long session, long[] predecessors, @Nullable Work work) {
   public static final int LANES = 1024;
 
+  /** Chains of joins that belong to no object: a plan by segment's two fences, and placeholders. */
+  public static final long FENCE = -1;
+
+  public static final long SCHEMA_FENCE = -2;
+  static final long PLACEHOLDERS = -3;
+
   /**
    * A request without its stamps, and an expected outcome without its sample.
    *

@@ -23,24 +23,37 @@ public final class ObjectMap {
 
   private static final int AMENDMENTS = -2;
 
+  /** The database's object in which reads of every table meet changes of any one's schema. */
+  private static final int ANY_SCHEMA = -3;
+
   /** A table's name as a hash, and its {@link Survey} bits. */
   public record Table(long hash, long uses, boolean isEvery) {}
 
   private final Map<String, Long> survey;
   private final Table every;
   private final boolean someTableCommitted;
+  private final boolean hasAnySchema;
   private final LongOpenHashSet schemas = new LongOpenHashSet();
   private long[] accesses = new long[64];
   private int size;
 
   public ObjectMap(Map<String, Long> survey) {
+    this(survey, false);
+  }
+
+  /**
+   * @param pairwise whether the order of two requests must not depend on any other in the survey.
+   *     Neighbouring chunks of a plan by segment have different surveys, and rely on each other.
+   */
+  public ObjectMap(Map<String, Long> survey, boolean pairwise) {
     this.survey = survey;
     every = table(Touch.EVERY_TABLE);
     someTableCommitted = someTableIs(Survey.COMMITTED);
     survey.keySet().forEach(name -> schemas.add(object(access(table(name), SCHEMA, 0, OBSERVE))));
-    // A read of every table meets a change of one table's schema only in the database's cell.
+    hasAnySchema = pairwise && someTableIs(Survey.REPLACED);
+    // Without that object, they meet only in the database's cell.
     if (someTableIs(Survey.REPLACED)) {
-      schemas.add(object(access(every, Survey.WHOLE, 0, OBSERVE)));
+      schemas.add(object(access(every, pairwise ? ANY_SCHEMA : Survey.WHOLE, 0, OBSERVE)));
     }
   }
 
@@ -67,12 +80,20 @@ public final class ObjectMap {
         Hashes.of(name), survey.getOrDefault(name, 0L), name.equals(Touch.EVERY_TABLE));
   }
 
+  /** Whether the touch is a schema change's. */
+  public static boolean replaces(Touch.Mode mode, long low, long high) {
+    return mode == Touch.Mode.WRITE && low != high;
+  }
+
   public void add(Touch.Mode mode, Table table, long low, long high) {
-    boolean replaces = mode == Touch.Mode.WRITE && low != high;
+    boolean replaces = replaces(mode, low, high);
     addIf(table, Survey.REPLACED, SCHEMA, replaces ? EXCLUSIVE : OBSERVE);
     boolean amendsCells = mode == Touch.Mode.AMEND && Survey.level(low, high) < Survey.WHOLE;
     if (mode != Touch.Mode.WRITE && !amendsCells) {
       addIf(table, Survey.AMENDED, AMENDMENTS, mode == Touch.Mode.READ ? OBSERVE : CHANGE);
+    }
+    if (hasAnySchema && (table.isEvery ? mode == Touch.Mode.READ : replaces)) {
+      addIf(every, 1 << Survey.WHOLE, ANY_SCHEMA, replaces ? CHANGE : OBSERVE);
     }
     if (table.isEvery) {
       if (mode == Touch.Mode.READ && someTableCommitted) {

@@ -71,6 +71,7 @@ final class EdgeListing {
   private void intoJoins(ChunkGraph graph) {
     for (ChunkGraph.Join join : graph.joins) {
       add(join.predecessors(), 0, join.predecessors().length);
+      latestJoins.put(join.chain(), nextJoinId);
       list(nextJoinId++);
     }
   }

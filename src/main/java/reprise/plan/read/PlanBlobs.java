@@ -20,6 +20,7 @@ import reprise.vault.Vault;
 final class PlanBlobs {
   final Plan plan;
   final Chunks chunks;
+  final GrowingPages growing = new GrowingPages(this);
   private final Env env;
   private final Vault vault;
   private final @Nullable PlanRepair repair;
@@ -92,9 +93,13 @@ final class PlanBlobs {
                   return repair.rebuild(plan).thenCompose(_ -> get(key, maxBytes));
                 }
                 throw Failure.refused(
-                    "a part of the plan (%s) is lost: plan the capture again, with --chunks %d --objects %s"
-                        .formatted(
-                            key, plan.chunks(), plan.objects().name().toLowerCase(Locale.ROOT)));
+                    "a part of the plan (%s) is lost: plan the capture again".formatted(key)
+                        + (plan.bySegment()
+                            ? ""
+                            : ", with --chunks %d --objects %s"
+                                .formatted(
+                                    plan.chunks(),
+                                    plan.objects().name().toLowerCase(Locale.ROOT))));
               }
               folder = twin.get().folder();
               return get(key, maxBytes);

@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.plan.build.GrowingPlan;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
 import reprise.plan.format.PlanFolders;
@@ -63,6 +64,11 @@ public final class PlanRepair {
     return new Plans(env, vault, cluster, this);
   }
 
+  /** Takes up a plan that grows. */
+  public GrowingPlan grow(Plan growing) {
+    return GrowingPlan.of(env, cluster, vault, growing);
+  }
+
   /** For a part that an agent has missed, which may have been before the last build ended. */
   public CompletableFuture<Done> takeComplaint(Plan plan) {
     if (builder != null) {
@@ -79,7 +85,13 @@ public final class PlanRepair {
     if (building.isDone()) {
       LOG.warn("part of the plan is lost: building it again");
       building =
-          Futures.retry(env, PATIENCE, () -> buildOrShare(plan, TRIES))
+          Futures.retry(
+                  env,
+                  PATIENCE,
+                  () ->
+                      plan.growing()
+                          ? grow(plan).mend().thenApply(_ -> plan)
+                          : buildOrShare(plan, TRIES))
               .thenCompose(
                   rebuilt ->
                       rebuilt.digest().equals(plan.digest())

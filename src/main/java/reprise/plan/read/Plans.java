@@ -1,5 +1,6 @@
 package reprise.plan.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
@@ -11,6 +12,7 @@ import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.plan.build.DraftPages;
+import reprise.plan.build.GrowingPlan;
 import reprise.plan.format.Page;
 import reprise.plan.format.PageBuilder;
 import reprise.plan.format.PathSample;
@@ -67,6 +69,9 @@ public final class Plans {
 
   /** It may come from a later build with the same bytes, which has replaced this plan. */
   public CompletableFuture<PathDescription> describePath(Plan plan, Manifest capture) {
+    if (plan.growing()) {
+      return finished(plan).thenCompose(whole -> describePath(whole, capture));
+    }
     var captures = new Captures(env, vault);
     return new PlanFolders(vault, plan.capture())
         .latest(twin -> twin.digest().equals(plan.digest()))
@@ -76,6 +81,28 @@ public final class Plans {
             sample ->
                 RequestLookup.of(env, captures, capture)
                     .thenCompose(requests -> PathDescription.of(sample, requests)));
+  }
+
+  /** The plan itself, or what a growing one has become. Refused while its capture records. */
+  public CompletableFuture<Plan> finished(Plan plan) {
+    return !plan.growing()
+        ? completedFuture(plan)
+        : new PlanFolders(vault, plan.capture())
+            .finished(plan.folder())
+            .thenCompose(
+                found ->
+                    found.isPresent()
+                        ? completedFuture(found.get())
+                        : GrowingPlan.of(env, requireNonNull(cluster), vault, plan).finish());
+  }
+
+  /**
+   * As {@link #page}, of a plan that grows. Empty if the page lies past {@code lastChunk}, which is
+   * the number of chunks once no more will come.
+   */
+  public CompletableFuture<Optional<Page>> pageSoFar(
+      Plan plan, int lastChunk, int lane, long fromNumber, int maxBytes) {
+    return blobsOf(plan).growing.page(plan, lastChunk, lane, fromNumber, maxBytes);
   }
 
   public CompletableFuture<PlanIndex> index(Plan plan) {
@@ -114,7 +141,11 @@ public final class Plans {
    */
   public CompletableFuture<Done> trace(
       Plan plan, Manifest capture, long[] sortedIds, Consumer<Trace> consumer) {
-    return Tracer.trace(env, new Captures(env, vault), capture, blobsOf(plan), sortedIds, consumer);
+    return finished(plan)
+        .thenCompose(
+            whole ->
+                Tracer.trace(
+                    env, new Captures(env, vault), capture, blobsOf(whole), sortedIds, consumer));
   }
 
   /** Hands over every edge, by target and then source, off the loop and one at a time. */
@@ -130,11 +161,13 @@ public final class Plans {
   }
 
   private PlanBlobs blobsOf(Plan plan) {
-    if (recent == null || !recent.plan.folder().equals(plan.folder())) {
+    if (recent == null
+        || !recent.plan.folder().equals(plan.folder())
+        || recent.plan.growing() != plan.growing()) {
       if (recent != null) {
         recent.disconnect();
       }
-      boolean isDraft = plan.criticalPath() == 0;
+      boolean isDraft = plan.criticalPath() == 0 && !plan.growing();
       recent =
           new PlanBlobs(
               env,

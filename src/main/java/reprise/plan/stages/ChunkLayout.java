@@ -41,7 +41,7 @@ public final class ChunkLayout {
   private int joinsDealt;
 
   private ChunkLayout(StageJob job, int chunk, List<byte[]> ofSessions, Packing packing) {
-    this.chunk = chunk;
+    this.chunk = job.numberInPlan(chunk);
     this.packing = packing;
     long first = job.chunks().first(chunk);
     int size = job.chunks().size(chunk);
@@ -167,7 +167,6 @@ public final class ChunkLayout {
             graph.snapshots(),
             pages,
             PlanIndex.sha256(blobs.values()));
-    return new Task.Output(
-        Map.of(), blobs, new Task.Result(List.of(), 0, List.of(), Map.of(), laidOut));
+    return new Task.Output(Map.of(), blobs, Task.Result.of(laidOut));
   }
 }

@@ -45,7 +45,7 @@ public final class ChunkOrder {
     }
     return new Task.Output(
         Map.of(new Task.Id(Stage.SCAN, chunk), order.stamps.finish(names)),
-        Map.of(PlanFolders.commitsKey(chunk), order.commits.finish(names)),
+        Map.of(PlanFolders.commitsKey(job.numberInPlan(chunk)), order.commits.finish(names)),
         new Task.Result(List.of(), order.accesses, List.of(), survey, null));
   }
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.block.Flags;
 import reprise.capture.block.Touches;
 import reprise.model.ByteWriter;
@@ -28,6 +29,8 @@ public final class ChunkScan {
   private final LaneEdges edges;
   private final ObjectMemo memo;
   private final SeamLog log;
+  private final boolean context;
+  private final @Nullable SegmentFences fences;
 
   private ChunkScan(StageJob job, int chunk) {
     int size = job.chunks().size(chunk);
@@ -36,14 +39,19 @@ public final class ChunkScan {
     Arrays.setAll(groups, _ -> new Accesses(2 * (size / Accesses.GROUPS)));
     spans = new SessionSpans(!job.imported());
     edges = new LaneEdges(size / 2 * EdgeWriter.USUAL_BYTES);
-    memo = new ObjectMemo(edges);
+    memo = new ObjectMemo(edges, 0);
+    context = job.isContext(chunk);
+    fences = SegmentFences.of(job, chunk);
     log = new SeamLog(sessions, firstSettledPhase, chunk == job.chunks().count() - 1);
   }
 
   public static Task.Output run(StageJob job, int chunk, Map<String, Long> survey, byte[] stamps) {
     var scan = new ChunkScan(job, chunk);
-    scan.group(new Stamps(stamps), new ObjectMap(survey));
+    scan.group(new Stamps(stamps), new ObjectMap(survey, job.bySegment()));
     scan.spans.write(scan.edges::lane);
+    if (scan.fences != null) {
+      scan.fences.addEdges(scan.edges);
+    }
     var blobs = new LinkedHashMap<Task.Id, byte[]>();
     var exports = new ByteWriter();
     for (int part = 0; part < job.parts(); part++) {
@@ -61,9 +69,14 @@ public final class ChunkScan {
         stamps.tables.stream().map(objects::table).toArray(ObjectMap.Table[]::new);
     var touch = new Touches();
     while (stamps.next()) {
+      boolean changesSchema = false;
       for (int left = stamps.touchCount; left > 0; left--) {
         touch.read(stamps.touches);
         objects.add(touch.mode, tables[touch.table], touch.low, touch.high);
+        changesSchema |= ObjectMap.replaces(touch.mode, touch.low, touch.high);
+      }
+      if (fences != null && stamps.touchCount > 0) {
+        fences.add(stamps.session, stamps.id, Flags.snapshotNode(stamps.flags), changesSchema);
       }
       request(stamps.id, stamps.session, stamps.flags, objects);
     }
@@ -92,7 +105,7 @@ public final class ChunkScan {
       long session = sessions.getLong(group.sessionNumber(i));
       long id = firstId + group.offset(i);
       long position = group.isBySnapshot(i) ? Step.snapshotOf(id) : id;
-      memo.add(slot, phase, access, session, position, phase >= firstSettledPhase);
+      memo.add(slot, phase, access, session, position, !context && phase >= firstSettledPhase);
     }
     log.export(group, memo, exports);
     memo.clear();

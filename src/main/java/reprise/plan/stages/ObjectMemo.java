@@ -45,6 +45,7 @@ final class ObjectMemo {
   private static final int FIRST_ROOM = 64;
 
   private final EdgeSink edges;
+  private final long firstJoin;
   private final Long2IntOpenHashMap slots = new Long2IntOpenHashMap();
   private int[] objects = new int[FIELDS];
   private long[] members = new long[MEMBER_FIELDS];
@@ -52,8 +53,12 @@ final class ObjectMemo {
   private int membersEnd = MEMBER_FIELDS;
   private int free = NONE;
 
-  ObjectMemo(EdgeSink edges) {
+  /**
+   * A join that would come before {@code firstJoin} is put off to its phase's first member there.
+   */
+  ObjectMemo(EdgeSink edges, long firstJoin) {
     this.edges = edges;
+    this.firstJoin = firstJoin;
   }
 
   /** Forgets every object, and keeps the memory. */
@@ -109,6 +114,9 @@ final class ObjectMemo {
   void add(int slot, int phase, long access, long session, long position, boolean withEdges) {
     if (phase != phase(slot)) {
       begin(slot, phase, access, Step.stepOf(position), withEdges);
+    } else if (firstJoin > 0 && isLong(objects[slot + PREVIOUS])) {
+      objects[slot + PREVIOUS] =
+          join(objects[slot + PREVIOUS], access, Step.stepOf(position), withEdges);
     }
     if (withEdges) {
       follow(objects[slot + PREVIOUS], session, Step.stepOf(position));
@@ -133,17 +141,33 @@ final class ObjectMemo {
     release(objects[slot + PREVIOUS]);
     boolean bothShared = ended != NONE && mode != ObjectMap.EXCLUSIVE && !isExclusive(slot);
     if (bothShared && keepLatest(ended) > MAX_WITHOUT_JOIN) {
-      long chain = ~ObjectMap.object(access);
-      if (withEdges) {
-        follow(ended, chain, position);
-      }
-      release(ended);
-      ended = member(chain, position, NONE);
+      ended = join(ended, access, position, withEdges);
     }
     objects[slot + PHASE_AND_MODE] = phase << ObjectMap.MODE_BITS | mode;
     objects[slot + PREVIOUS] = ended;
     objects[slot + CURRENT] = NONE;
     objects[slot + ROOM] = FIRST_ROOM;
+  }
+
+  /** Returns the list that stands for this one from now on. */
+  private int join(int list, long access, long position, boolean withEdges) {
+    if (position < firstJoin) {
+      return list;
+    }
+    long chain = ~ObjectMap.object(access);
+    if (withEdges) {
+      follow(list, chain, position);
+    }
+    release(list);
+    return member(chain, position, NONE);
+  }
+
+  private boolean isLong(int list) {
+    int length = 0;
+    for (int member = list; member != NONE && length <= MAX_WITHOUT_JOIN; member = next(member)) {
+      length++;
+    }
+    return length > MAX_WITHOUT_JOIN;
   }
 
   private void follow(int list, long session, long position) {

@@ -22,14 +22,15 @@ public final class ObjectSeam {
 
   private final IntArrayList slots = new IntArrayList();
 
-  private ObjectSeam(int exportedBytes) {
+  private ObjectSeam(int exportedBytes, long firstTarget) {
     edges = new LaneEdges(exportedBytes / 2);
-    memo = new ObjectMemo(edges);
+    memo = new ObjectMemo(edges, firstTarget);
   }
 
   public static Task.Output run(StageJob job, int part, List<byte[]> ofChunks) {
     List<ByteReader> exports = ofChunks.stream().map(ByteReader::new).toList();
-    var seam = new ObjectSeam(exports.stream().mapToInt(ByteReader::remaining).sum());
+    var seam =
+        new ObjectSeam(exports.stream().mapToInt(ByteReader::remaining).sum(), job.firstTarget());
     for (int group = job.firstOfPart(part); group < job.firstOfPart(part + 1); group++) {
       for (int chunk = 0; chunk < exports.size(); chunk++) {
         seam.add(SortedRuns.next(exports.get(chunk)), job.chunks().first(chunk));

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
@@ -17,8 +18,8 @@ import reprise.plan.format.PageBuilder;
  * lane at a time, so that the pairs of its sessions stay in the processor's cache.
  */
 public final class SessionSeam implements EdgeSink {
-  /** In place of a source's position, marks the last request of a session. */
-  private static final long ENDING = 0;
+  /** In place of a source's position, makes no edge. It marks the last request of a session. */
+  static final long ENDING = 0;
 
   private final StageJob job;
   private final PairMemo pairs = new PairMemo();
@@ -77,12 +78,13 @@ public final class SessionSeam implements EdgeSink {
   private void lane(List<ByteReader> local, List<ByteReader> crossing, List<ByteWriter> chunks) {
     var spans = new SessionSpans(!job.imported());
     local.forEach(spans::read);
-    NavigableMap<Long, Long> endings = spans.endings();
+    // A later segment may go on with any session.
+    NavigableMap<Long, Long> endings = job.bySegment() ? new TreeMap<>() : spans.endings();
     crossing.forEach(run -> EdgeWriter.read(run, this::fileByChunk));
     for (int chunk = 0; chunk < local.size(); chunk++) {
       firstId = job.chunks().first(chunk);
       long lastId = job.chunks().last(chunk);
-      EdgeWriter.read(local.get(chunk), this);
+      EdgeWriter.read(local.get(chunk), job.isContext(chunk) ? this::fileByChunk : this);
       crossingInto[chunk].drain(this);
       endings.subMap(firstId, lastId + 1).forEach((id, session) -> edge(session, id, 0, ENDING));
       settleChunk();

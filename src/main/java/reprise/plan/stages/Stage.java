@@ -12,7 +12,10 @@ public enum Stage {
    * The layout, kept on its planner. It runs before {@link #LAYOUT} if a replay is waiting, and
    * that then only copies it to the vault.
    */
-  DRAFT("laying out lanes");
+  DRAFT("laying out lanes"),
+
+  /** All the stages at once, for one chunk of a plan by segment. */
+  SEGMENT("planning segments");
 
   public final String activity;
 

@@ -13,6 +13,7 @@ import reprise.plan.objects.Survey;
  * One pure function from blobs to blobs.
  *
  * @param slice the blocks of its chunk, if it has one
+ * @param context those of the chunk before, if it is a segment's task
  * @param survey each table's {@link Survey} bits, if it scans
  * @param memory about the most bytes that it holds at once
  * @param again true to run it even if it has finished before, because an output was lost
@@ -21,6 +22,7 @@ public record Task(
     StageJob job,
     Id id,
     Ranks.@Nullable Slice slice,
+    Ranks.@Nullable Slice context,
     Map<String, Long> survey,
     long memory,
     boolean again) {
@@ -28,7 +30,7 @@ public record Task(
   /** The tasks that leave this one a blob each. */
   public List<Id> producers() {
     return switch (id.stage) {
-      case ORDER -> List.of();
+      case ORDER, SEGMENT -> List.of();
       case SCAN -> List.of(new Id(Stage.ORDER, id.index));
       case OBJECTS -> allOf(Stage.SCAN);
       case SESSIONS -> allOf(Stage.SCAN, Stage.OBJECTS);
@@ -61,7 +63,11 @@ public record Task(
       long load,
       List<Integer> edgeBytes,
       Map<String, Long> survey,
-      @Nullable LaidOut laidOut) {}
+      @Nullable LaidOut laidOut) {
+    public static Result of(LaidOut laidOut) {
+      return new Result(List.of(), 0, List.of(), Map.of(), laidOut);
+    }
+  }
 
   /**
    * What a task computed: a blob for each later task that needs one, blobs of the plan, and its

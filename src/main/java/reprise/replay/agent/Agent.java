@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
@@ -45,6 +46,11 @@ public final class Agent {
   private final ShapeNames shapes = new ShapeNames();
   private Map<Integer, LaneFeed> lanes = new TreeMap<>();
   private String run = "";
+
+  /** Completes at the run's next poll that admits more of a growing plan. */
+  private CompletableFuture<Done> grown = new CompletableFuture<>();
+
+  private @Nullable Poll admitted;
   private long epoch;
   private long lastPoll;
   private long judged;
@@ -90,11 +96,19 @@ public final class Agent {
     if (!poll.run().equals(run)) {
       hold(new TreeMap<>());
       run = poll.run();
+      admitted = null;
+      grown = new CompletableFuture<>();
     } else if (poll.epoch() <= epoch) {
       throw Failure.refused("a later poll has overtaken this one");
     }
     epoch = poll.epoch();
     lastPoll = env.nanoTime();
+    if (admitted == null || poll.lastChunk() > admitted.lastChunk()) {
+      admitted = poll;
+      CompletableFuture<Done> waiting = grown;
+      grown = new CompletableFuture<>();
+      waiting.complete(Done.DONE);
+    }
     var leased = new TreeMap<Integer, LaneFeed>();
     for (Poll.Lease lease : poll.lanes()) {
       LaneFeed feed = lanes.get(lease.lane());
@@ -142,6 +156,9 @@ public final class Agent {
 
   private CompletableFuture<Optional<Page>> page(
       Poll poll, int lane, long number, boolean needed, int maxBytes) {
+    if (poll.plan().growing()) {
+      return grownPage(lane, number, maxBytes);
+    }
     return plans
         .index(poll.plan())
         .thenCompose(
@@ -149,6 +166,19 @@ public final class Agent {
                 needed || index.pageFrom(lane, number) < PlanIndex.firstPageOf(poll.lastChunk() + 1)
                     ? plans.page(poll.plan(), lane, number, maxBytes).thenApply(Optional::of)
                     : CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /** It waits for a page that has not been admitted yet. */
+  private CompletableFuture<Optional<Page>> grownPage(int lane, long number, int maxBytes) {
+    Poll poll = requireNonNull(admitted);
+    CompletableFuture<Done> later = grown;
+    return plans
+        .pageSoFar(poll.plan(), poll.lastChunk(), lane, number, maxBytes)
+        .thenCompose(
+            page ->
+                page.isPresent()
+                    ? CompletableFuture.completedFuture(page)
+                    : later.thenCompose(_ -> grownPage(lane, number, maxBytes)));
   }
 
   private void hold(Map<Integer, LaneFeed> leased) {

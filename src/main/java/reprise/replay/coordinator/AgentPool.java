@@ -18,11 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.plan.format.Chunks;
 import reprise.plan.read.PlanRepair;
 import reprise.replay.protocol.Poll;
 import reprise.run.RunInfo;
-import reprise.run.Slice;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -45,6 +43,7 @@ final class AgentPool {
   private final Env env;
   private final Cluster cluster;
   private final RunInfo info;
+  private final Intake intake;
   private final RunLedger ledger;
   private final Confirmations confirmations;
   private final Quarantine quarantine;
@@ -104,6 +103,7 @@ final class AgentPool {
     env = job.env();
     cluster = job.cluster();
     info = job.info();
+    intake = job.intake();
     repair = job.repair();
     this.ledger = ledger;
     this.confirmations = confirmations;
@@ -168,15 +168,14 @@ final class AgentPool {
             leases.add(
                 new Poll.Lease(
                     lane, epoch, requireNonNull(gatewayOfLane.get(lane)), ledger.mark(lane))));
-    Slice slice = info.slice();
     return new Poll(
         cluster.testDatabase(),
         cluster.seat(),
         info.run(),
         ledger.nextEpoch(),
         attempt,
-        info.plan(),
-        slice == null ? info.plan().chunks() : Chunks.of(info.plan()).holding(slice.until()),
+        intake.plan(),
+        intake.lastChunk(),
         !info.unordered(),
         leases);
   }

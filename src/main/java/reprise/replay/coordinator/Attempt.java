@@ -123,6 +123,9 @@ final class Attempt {
     keepUp(() -> ledger.pause(BEAT_INTERVAL), this::supervise);
     keepUp(() -> CHECKPOINT_INTERVAL, ledger::save);
     keepUp(() -> ledger.pause(BEAT_INTERVAL), this::tellDatabase);
+    if (!job.intake().isWhole()) {
+      keepUp(job.intake()::pause, () -> job.intake().advance(name, ledger.standing().gateways()));
+    }
     if (sliceEnd != null) {
       keepUp(
           () -> ledger.pause(BEAT_INTERVAL),
@@ -154,7 +157,9 @@ final class Attempt {
     Checkpoint saved = ledger.saved();
     long horizon =
         Math.min(
-            Math.min(job.until(), suspects.horizon(earliestUnfinished())),
+            Math.min(
+                Math.min(job.until(), job.intake().horizon()),
+                suspects.horizon(earliestUnfinished())),
             Math.min(saved.compared(), Long.MAX_VALUE - RUN_AHEAD) + RUN_AHEAD);
     var beat =
         new Beat(
@@ -264,11 +269,17 @@ final class Attempt {
           reports.stream().mapToLong(Report::nextDueMicros).min().orElseThrow(),
           reports.stream().anyMatch(Report::starved),
           reports.stream().anyMatch(report -> report.running() > 0));
-      watch.observe(
+      Oldest oldest =
           reports.stream()
               .map(Report::oldest)
               .min(Comparator.comparingLong(Oldest::position))
-              .orElseThrow());
+              .orElseThrow();
+      // The wait for a segment is no stall, and makes no request late.
+      if (oldest.position() > job.intake().horizon()
+          && reports.stream().allMatch(report -> report.nextDueMicros() == Long.MAX_VALUE)) {
+        pacer.hold();
+      }
+      watch.observe(oldest);
     }
     agents.supervise(watch.stall());
     if (!agents.isDeserted()) {
@@ -277,7 +288,7 @@ final class Attempt {
     long compared = ledger.compared();
     if (sliceEnd == null ? compared == Mark.END.compared() : hasPassed(sliceEnd)) {
       ended.complete(new Ending.Complete());
-    } else if (compared >= job.until() && job.until() < job.info().plan().requests()) {
+    } else if (compared >= job.until() && job.until() < job.intake().plan().requests()) {
       ended.complete(new Ending.Stopped("it reached request " + job.until(), true));
     } else if (env.nanoTime() - agentsSeenNanos > Job.PATIENCE.toNanos()) {
       ended.complete(new Ending.Stopped("no agent answers", true));

@@ -61,7 +61,7 @@ final class Coordinator {
     ledger = new RunLedger(job, from, timings);
     begun = from.standing().attempt();
     pacer = new Pacer(env, job.info(), ledger::nextEpoch);
-    watch = new Watch(job.info(), job.requests(), ledger, pacer, job.progress());
+    watch = new Watch(job, ledger, pacer);
     Vault vault = Vaults.connect(env, job.cluster());
     firstReplay = new FirstReplay(job, vault);
     changes = new RowChanges(env, vault);
@@ -341,12 +341,14 @@ final class Coordinator {
                     stopped.keepSessions() || job.database().canRepeat()));
   }
 
-  /** A regression may itself be what cut the run short. */
+  /** A regression may itself be what cut the run short. Only a stop tells all that is in doubt. */
   private CompletableFuture<RunResult> cutShort(Ending.CutShort cut) {
     return stop(new Ending.Stopped(cut.why(), false))
         .thenCompose(
             stopped ->
-                stopped.counts().mismatches() == 0 || job.info().unordered()
+                stopped.counts().mismatches() == 0
+                        || job.info().unordered()
+                        || !job.intake().isWhole()
                     ? completedFuture(stopped)
                     : hasProofSoFar()
                         .exceptionally(_ -> false)

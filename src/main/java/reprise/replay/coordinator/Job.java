@@ -9,10 +9,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.TableDigests;
+import reprise.plan.format.Step;
 import reprise.plan.read.PlanRepair;
 import reprise.replay.NextAttempt;
 import reprise.replay.TestDatabase;
@@ -32,7 +35,6 @@ import reprise.runtime.Progress;
  * @param database for a slice, one that starts at its cut
  * @param end null in a whole replay
  * @param resumesAtCuts whether a lost attempt is followed by a {@link Resumption}
- * @param doubts the capture's, unless an earlier run has settled them
  * @param accepted the statements whose requests may be undecidable in a consistent run
  * @param requireReserved fails once another run has taken the test database
  * @param until the last request to replay
@@ -47,8 +49,7 @@ record Job(
     @Nullable SliceEnd end,
     boolean resumesAtCuts,
     TestGateways gateways,
-    Manifest capture,
-    OpenDoubts doubts,
+    Intake intake,
     RunInfo info,
     Set<StatementName> accepted,
     RunLog log,
@@ -61,15 +62,26 @@ record Job(
   /** How long a run waits for a test database, a gateway or an agent before it stops. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  /** About how many requests the run judges. */
+  Manifest capture() {
+    return intake.capture();
+  }
+
+  /** The capture's, unless an earlier run has settled them. */
+  OpenDoubts doubts() {
+    return intake.doubts();
+  }
+
+  /** About how many requests the run judges, of those admitted so far. */
   long requests() {
     Slice slice = info.slice();
-    return slice == null ? capture.requests() : slice.length();
+    return slice != null
+        ? slice.length()
+        : intake.isWhole() ? capture().requests() : intake.horizon();
   }
 
   /** What the database should hold at the finish. */
   TableDigests finalDigests() {
-    return end == null ? Objects.requireNonNull(capture.closing()).digests() : end.cut.digests();
+    return end == null ? Objects.requireNonNull(capture().closing()).digests() : end.cut.digests();
   }
 
   /** The slice for which gates stand in for other transactions, unless the back end does so. */
@@ -79,8 +91,8 @@ record Job(
 
   CompletableFuture<TestDatabase.FinalState> finish(String attempt) {
     return (end == null
-            ? database.finish(capture, info.run(), attempt)
-            : database.slicer().finishSlice(capture, info.run(), attempt, end.cut))
+            ? database.finish(capture(), info.run(), attempt)
+            : database.slicer().finishSlice(capture(), info.run(), attempt, end.cut))
         .thenApply(
             state -> {
               onFinalState.accept(state);
@@ -104,10 +116,20 @@ record Job(
     return new GateControl.Claim(info.run(), log.term(), cluster.seat());
   }
 
+  /**
+   * Those that have steps. Any lane of a growing plan may, and those that do already come first.
+   */
+  List<Integer> lanes() {
+    List<Integer> known = info.plan().lanes();
+    return info.plan().growing()
+        ? Stream.concat(known.stream(), IntStream.range(0, Step.LANES).boxed()).distinct().toList()
+        : known;
+  }
+
   /** Deals the plan's lanes out in turn. Every coordinator of an attempt deals alike. */
   SortedMap<Integer, String> gatewayOfLane(RunLedger ledger) {
     List<String> names = ledger.standing().gateways();
-    List<Integer> lanes = info.plan().lanes();
+    List<Integer> lanes = lanes();
     var dealt = new TreeMap<Integer, String>();
     for (int i = 0; i < lanes.size(); i++) {
       if (!ledger.isFinished(lanes.get(i))) {

@@ -21,6 +21,7 @@ import reprise.replay.Cut;
 import reprise.replay.RowChanges;
 import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
+import reprise.replay.protocol.GateControl;
 import reprise.run.OpenDoubts;
 import reprise.run.Reservation;
 import reprise.run.RunInfo;
@@ -167,12 +168,16 @@ public final class Replays {
     return database.slicer().allowedCuts(capture, List.of(request)).thenApply(List::getFirst);
   }
 
-  /** Runs a new replay, up to request {@code until}. One that is refused leaves no run behind. */
+  /**
+   * Runs a new replay, up to request {@code until}. One that is refused leaves no run behind, nor
+   * does one on a growing plan that fails with {@link Failure.Code#START_OVER}.
+   */
   public CompletableFuture<RunResult> start(Manifest capture, RunInfo info, long until) {
     return clearTestSide(capture)
         .thenCompose(_ -> findCuts(capture, info))
         .thenCompose(_ -> create(capture, info, until))
-        .thenCompose(job -> untilInterrupted(info, toItsEnd(job, starter.begin(job))));
+        .thenCompose(
+            job -> untilInterrupted(info, unlessVoid(job, toItsEnd(job, starter.begin(job)))));
   }
 
   /**
@@ -268,7 +273,7 @@ public final class Replays {
   /** Takes a run over from its last checkpoint, whether its coordinator is dead or not. */
   public CompletableFuture<RunResult> resume(Manifest capture, RunInfo info, long until) {
     Function<Job, CompletableFuture<RunResult>> goOn =
-        job -> untilInterrupted(info, toItsEnd(job, starter.takeOver(job)));
+        job -> untilInterrupted(info, unlessVoid(job, toItsEnd(job, starter.takeOver(job))));
     // The coordinator may finish while this command claims the run, so it looks twice.
     return unlessFinished(
         info,
@@ -344,7 +349,7 @@ public final class Replays {
 
   /** A cut would undo what the user has changed in a database after its restore. */
   private CompletableFuture<Boolean> hasCuts(Manifest capture, RunInfo info) {
-    return (info.restore() && !info.unordered()
+    return (info.restore() && !info.unordered() && !info.plan().growing()
             ? database.resumesAtCuts(capture)
             : completedFuture(false))
         .thenCompose(
@@ -375,8 +380,7 @@ public final class Replays {
                     end,
                     hasCuts && !info.triesASlice(),
                     gateways,
-                    capture,
-                    doubts,
+                    new Intake(runs, repair, atStart, capture, doubts, info),
                     info,
                     accepted,
                     log,
@@ -385,6 +389,26 @@ public final class Replays {
                     state -> finalState = state,
                     interrupted,
                     progress));
+  }
+
+  /**
+   * Deletes a following run that was refused on its way, or must start over. Its request IDs may
+   * mean nothing now. The run that begins next accepts the same statements.
+   */
+  private CompletableFuture<RunResult> unlessVoid(Job job, CompletableFuture<RunResult> work) {
+    return work.thenCompose(
+        result ->
+            job.intake()
+                .close()
+                .thenApply(_ -> result)
+                .exceptionallyCompose(
+                    error -> {
+                      toAccept = List.copyOf(job.accepted());
+                      return gateways
+                          .askAll(GateControl.LEAVE, job.claim())
+                          .thenCompose(_ -> runs.delete(job.info().run()))
+                          .thenCompose(_ -> failedFuture(error));
+                    }));
   }
 
   /** A run whose requests can no longer be repeated starts over, under a new claim. */

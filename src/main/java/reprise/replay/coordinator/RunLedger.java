@@ -39,6 +39,7 @@ final class RunLedger {
 
   private final Env env;
   private final RunLog log;
+  private final Intake intake;
   private final List<Mark> marks;
   private final UndecidableTally undecidable;
   private final long originNanos;
@@ -61,6 +62,7 @@ final class RunLedger {
   RunLedger(Job job, Checkpoint from, Timings timings) {
     env = job.env();
     log = job.log();
+    intake = job.intake();
     saved = from;
     marks = new ArrayList<>(from.marks());
     tally = new RunTally(timings);
@@ -82,7 +84,7 @@ final class RunLedger {
   static CompletableFuture<Checkpoint> origin(Job job) {
     Slice slice = job.info().slice();
     return slice == null
-        ? CompletableFuture.completedFuture(origin(job.info().plan().lanes().stream(), Mark.START))
+        ? CompletableFuture.completedFuture(origin(job.lanes().stream(), Mark.START))
         : origin(job, slice.from());
   }
 
@@ -257,6 +259,7 @@ final class RunLedger {
         .thenApply(
             _ -> {
               saved = checkpoint;
+              intake.tell(checkpoint.findings());
               return Done.DONE;
             });
   }

@@ -7,7 +7,6 @@ import reprise.replay.protocol.RunStatus;
 import reprise.run.Counts;
 import reprise.run.RunInfo;
 import reprise.run.Slice;
-import reprise.runtime.Progress;
 
 /**
  * Follows the oldest unfinished request: times its stalls, and tells the user how far the run is.
@@ -15,23 +14,26 @@ import reprise.runtime.Progress;
 final class Watch {
   private static final long RATE_WINDOW_MILLIS = 5000;
 
+  private final Job job;
   private final RunInfo info;
-  private final long requests;
   private final RunLedger ledger;
   private final Pacer pacer;
-  private final Progress progress;
+
   private final ArrayDeque<Sample> recent = new ArrayDeque<>();
   private Oldest oldest = new Oldest(0, 0, "the agents to start");
   private long movedMillis;
 
+  /** The latest moment of the capture that an oldest request began at. */
+  private long frontMicros;
+
   private record Sample(long millis, long requests) {}
 
-  Watch(RunInfo info, long requests, RunLedger ledger, Pacer pacer, Progress progress) {
-    this.info = info;
-    this.requests = requests;
+  Watch(Job job, RunLedger ledger, Pacer pacer) {
+    this.job = job;
+    info = job.info();
     this.ledger = ledger;
     this.pacer = pacer;
-    this.progress = progress;
+
     movedMillis = ledger.elapsedMillis();
   }
 
@@ -48,20 +50,46 @@ final class Watch {
     if (latest.position() >= oldest.position()) {
       oldest = latest;
     }
+    frontMicros = Math.max(frontMicros, latest.startMicros());
     recent.add(new Sample(now, ledger.standing().counts().requests()));
     while (now - recent.element().millis > RATE_WINDOW_MILLIS) {
       recent.remove();
     }
     RunStatus status = status();
     boolean waiting = status.paused() || now - movedMillis > 1000;
-    progress.update(
-        Replays.PHASE,
-        status.replayed(),
-        status.requests(),
-        status.mismatches()
-            + " mismatches"
-            + tailNote()
-            + (waiting ? "; " + status.waitingFor() : ""));
+    job.progress()
+        .update(
+            Replays.PHASE,
+            status.replayed(),
+            job.intake().isWhole() ? status.requests() : 0,
+            status.mismatches()
+                + " mismatches"
+                + (job.intake().isWhole() ? "" : ", all provisional; " + lag())
+                + tailNote()
+                + (waiting ? "; " + waitingFor() : ""));
+  }
+
+  private String lag() {
+    long front = job.capture().opening().wallMicros() + frontMicros;
+    if (awaitsSegment()) {
+      front = Math.max(front, 1000 * job.intake().until().toEpochMilli());
+    }
+    return Math.max(0, job.env().wallMicros() - front) / 1_000_000 + " s behind production";
+  }
+
+  private boolean awaitsSegment() {
+    return oldest.position() > job.intake().horizon();
+  }
+
+  private String waitingFor() {
+    if (pacer.isPaused()) {
+      return "paused";
+    } else if (awaitsSegment()) {
+      return "waiting for " + job.intake().awaited();
+    }
+    return oldest.position() == Long.MAX_VALUE
+        ? "finishing"
+        : "request " + Math.max(1, oldest.position()) + " waits for " + oldest.waitsFor();
   }
 
   private String tailNote() {
@@ -81,14 +109,8 @@ final class Watch {
     long millis = recent.isEmpty() ? 0 : recent.getLast().millis - recent.element().millis;
     long rate =
         millis == 0 ? 0 : (recent.getLast().requests - recent.element().requests) * 1000 / millis;
-    String waitingFor =
-        pacer.isPaused()
-            ? "paused"
-            : oldest.position() == Long.MAX_VALUE
-                ? "finishing"
-                : "request " + Math.max(1, oldest.position()) + " waits for " + oldest.waitsFor();
     long done = counts.requests();
-    long left = Math.max(0, requests - done);
+    long left = Math.max(0, job.requests() - done);
     long atAverageRate = done == 0 ? -1 : left * ledger.elapsedMillis() / done / 1000;
     return new RunStatus(
         info.run(),
@@ -99,6 +121,6 @@ final class Watch {
         counts.mismatches(),
         rate,
         rate == 0 ? atAverageRate : left / rate,
-        waitingFor);
+        job.intake().isWhole() ? waitingFor() : lag() + "; " + waitingFor());
   }
 }

@@ -42,6 +42,11 @@ abstract class ForwardingSessions implements ReplayBackend.Sessions {
   }
 
   @Override
+  public boolean isLogout(Step.Work work) {
+    return database.isLogout(work);
+  }
+
+  @Override
   public void warmUp() {
     database.warmUp();
   }

@@ -461,7 +461,7 @@ final class Scheduler {
     boolean hasNext = !session.steps.isEmpty();
     if (hasNext) {
       beginTurn(session);
-    } else if (work == null || work.lastOfSession()) {
+    } else if (work == null || work.lastOfSession() || database.isLogout(work)) {
       sessions.remove(session.id);
       session.counter.release();
       if (session.connection != null) {

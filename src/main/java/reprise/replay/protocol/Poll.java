@@ -15,7 +15,8 @@ import reprise.runtime.Method;
  *
  * @param testDatabase the one that the lanes are for: an agent serves a run on each seat of each
  * @param epoch grows with each poll of a run
- * @param lastChunk the plan's pages after it are fetched only once they are needed
+ * @param lastChunk the plan's pages after it are fetched only once they are needed. Those of a plan
+ *     that grows wait for a later poll.
  */
 public record Poll(
     int testDatabase,
@@ -89,7 +90,7 @@ public record Poll(
                       .varint(poll.epoch)
                       .string(poll.attempt)
                       .value(poll.plan, PLAN)
-                      .varint(poll.lastChunk)
+                      .signed(poll.lastChunk)
                       .bool(poll.keepFindings)
                       .list(poll.lanes, LEASE),
               in ->
@@ -100,7 +101,7 @@ public record Poll(
                       in.varint(),
                       in.string(),
                       in.value(PLAN),
-                      in.smallVarint(),
+                      (int) in.signed(),
                       in.bool(),
                       in.list(LEASE))),
           new Codec<>(

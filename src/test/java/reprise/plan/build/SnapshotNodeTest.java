@@ -25,7 +25,7 @@ import reprise.vault.MemoryVault;
 
 class SnapshotNodeTest {
   private static final int SEEDS = Integer.getInteger("seeds", 15);
-  private static final int SIZE = 250;
+  static final int SIZE = 250;
 
   @Test
   void aCommitFollowsOnlyTheSnapshotAndASchemaChangeTheWholeRead() {
@@ -98,7 +98,7 @@ class SnapshotNodeTest {
   }
 
   /** A graph as `reprise graph` lists it, and the order of each session's requests. */
-  private static final class Listed {
+  static final class Listed {
     private final List<Request> history;
     private final Map<Integer, List<Integer>> sources = new HashMap<>();
     private final Map<Integer, BitSet> ancestors = new HashMap<>();
@@ -197,7 +197,7 @@ class SnapshotNodeTest {
     return Histories.request(id, session, true, true, List.of(touch), List.of(touch));
   }
 
-  private static Request taking(long micros, Request request) {
+  static Request taking(long micros, Request request) {
     return new Request(
             request.key(),
             request.session(),

@@ -15,6 +15,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Json;
 import reprise.model.Outcome;
+import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
 import reprise.postgres.analysis.catalog.Catalog;
@@ -286,6 +287,12 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
   @Override
   public boolean isLogin(Step.Work work) {
     return Directions.decode(work.call().context()).action == Directions.Action.CONNECT;
+  }
+
+  @Override
+  public boolean isLogout(Step.Work work) {
+    return work.kind() == Request.Kind.AUXILIARY
+        && Directions.decode(work.call().context()).action == Directions.Action.DISCONNECT;
   }
 
   @Override
