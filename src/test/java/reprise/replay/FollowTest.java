@@ -69,7 +69,7 @@ class FollowTest {
     var replay = new SimulatedReplay(1, 2000, false, 1000);
     replay.start(speed, false, ALL);
     replay.runUntilStarted(1000);
-    replay.sim.runFor(Duration.ofMinutes(3));
+    replay.sim.runFor(Duration.ofSeconds(20));
     RunStatus status = replay.sim.await(replay.steering.running()).orElseThrow();
     assertThat(status.mismatches()).isEqualTo(1000 / 97);
     assertThat(status.waitingFor()).contains("behind production", "the next segment");
@@ -102,7 +102,7 @@ class FollowTest {
     var replay = following();
     replay.planners.forEach(Machine::kill);
     replay.staged.stop();
-    replay.sim.runFor(Duration.ofSeconds(150));
+    replay.sim.runFor(Duration.ofSeconds(65));
     replay.planners.getFirst().restart();
     replay.awaitExactVerdict();
   }
