@@ -40,6 +40,14 @@ public interface Slicer {
     return CompletableFuture.completedFuture(1);
   }
 
+  /**
+   * Whether a database goes on from a finished slice to any that begins at or after its {@link
+   * Cut#comparedAt}, by row changes alone. It cannot go back.
+   */
+  default CompletableFuture<Boolean> goesOnForward(Manifest capture) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /** After a slice has failed: what speaks against the run, however the next try ends. */
   default CompletableFuture<Optional<String>> remarkOnFailure() {
     return CompletableFuture.completedFuture(Optional.empty());

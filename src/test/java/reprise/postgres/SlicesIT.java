@@ -101,6 +101,27 @@ class SlicesIT {
     LocalCluster.awaitUntil("no slice has left a connection", SlicesIT::isTestServerIdle);
   }
 
+  @Test
+  void aLargeDatabaseGoesOnToLaterSlices() throws Exception {
+    rig.reset(MixedClient.SCHEMA + "; CREATE TABLE ballast AS SELECT generate_series(1, 200000)");
+    String large =
+        rig.capture(
+            () ->
+                rig.clients(
+                    4,
+                    (connection, number) -> {
+                      try (Connection direct = rig.production.connect()) {
+                        new MixedClient(connection, direct, SEED, number).run(120);
+                      }
+                    }));
+    Ran sliced = rig.replay(large, "--slices", "8", accepting);
+    assertThat(rig.expectConsistent(sliced).get("slices").asInt()).isEqualTo(8);
+    assertThat(sliced.err()).doesNotContain("failed");
+    assertThat(sliced.err().lines().filter(it -> it.contains("into the new database")))
+        .hasSizeBetween(3, 7);
+    assertThat(counts(sliced.json())).isEqualTo(counts(rig.replay(large, accepting).json()));
+  }
+
   private static boolean isTestServerIdle() {
     try (Connection server = rig.test.connect()) {
       String sessions = "SELECT pid FROM pg_stat_activity WHERE datname LIKE 'reprise%'";

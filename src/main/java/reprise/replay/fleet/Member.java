@@ -72,6 +72,12 @@ final class Member {
     return onLoop(() -> clients().database.slicer().cuts(capture, positions, Progress.NONE));
   }
 
+  CompletableFuture<Boolean> goesOnForward(Manifest capture) {
+    return cluster.usesPostgres()
+        ? onLoop(() -> clients().database.slicer().goesOnForward(capture))
+        : CompletableFuture.completedFuture(false);
+  }
+
   CompletableFuture<Done> restore(Manifest capture, Cut cut, List<Cut> known) {
     return onLoop(() -> clients().replays.restoreSlice(capture, cut, known));
   }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -12,7 +13,8 @@ import java.util.stream.Stream;
 /**
  * Decides which slice a free test database takes. A database goes on with the slice after its last
  * while it can, because that needs no restore. Then it takes work from the others, and races those
- * that are lost or slow. Times are in milliseconds.
+ * that are lost or slow. Databases that can skip forward, and not go back, take the slices in their
+ * order instead. Times are in milliseconds.
  */
 final class Schedule {
   private final int slices;
@@ -20,6 +22,9 @@ final class Schedule {
   private final List<Try> running = new ArrayList<>();
   private final List<Long> restoreTimes = new ArrayList<>();
   private final List<Long> replayTimes = new ArrayList<>();
+
+  /** Whether databases can only skip forward. */
+  boolean inOrder;
 
   Schedule(int slices) {
     this.slices = slices;
@@ -29,7 +34,8 @@ final class Schedule {
   OptionalInt firstFor(int rank, int databases) {
     int[] open = IntStream.range(0, slices).filter(slice -> !finished.get(slice)).toArray();
     return rank < open.length
-        ? OptionalInt.of(open[rank * open.length / Math.min(databases, open.length)])
+        ? OptionalInt.of(
+            open[inOrder ? rank : rank * open.length / Math.min(databases, open.length)])
         : OptionalInt.empty();
   }
 
@@ -38,6 +44,15 @@ final class Schedule {
     return slice < slices
         && !finished.get(slice)
         && sound(slice, now, usual(now)).allMatch(Try::isRestoring);
+  }
+
+  /** The first from this one on that nobody sound is running or has been given. */
+  OptionalInt firstFree(int from, IntPredicate given, long now) {
+    Usual usual = usual(now);
+    return IntStream.range(from, slices)
+        .filter(it -> !finished.get(it) && !given.test(it))
+        .filter(it -> sound(it, now, usual).findAny().isEmpty())
+        .findFirst();
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,6 +90,9 @@ final class SlicedRun {
 
     /** The slice whose start it should hold. */
     OptionalInt next = OptionalInt.empty();
+
+    /** The first slice to which it can skip forward, if any. */
+    OptionalInt reach = OptionalInt.empty();
 
     /** It is given nothing else until its search, restore or try has really ended. */
     boolean busy;
@@ -171,7 +175,18 @@ final class SlicedRun {
   private CompletableFuture<List<Cut>> findCutsOn(Member member) {
     Seat seat = seats.stream().filter(it -> it.member.equals(member)).findAny().orElseThrow();
     seat.busy = true;
-    return member.cuts(capture, positions).whenComplete((_, _) -> seat.busy = false);
+    return member
+        .cuts(capture, positions)
+        .thenCompose(
+            found ->
+                member
+                    .goesOnForward(capture)
+                    .thenApply(
+                        forward -> {
+                          schedule.inOrder = forward;
+                          return found;
+                        }))
+        .whenComplete((_, _) -> seat.busy = false);
   }
 
   /** A restore that fails here is done again by the slice's try. */
@@ -326,13 +341,35 @@ final class SlicedRun {
       }
     }
     for (Seat seat : free) {
-      if (!seat.busy) {
-        schedule.elsewhere(now()).stream()
+      if (!seat.busy && seat.reach.isPresent()) {
+        firstFree(seat.reach.getAsInt()).stream()
             .filter(slice -> !runsBeside(seat, slice))
-            .findAny()
-            .ifPresent(slice -> begin(seat, slice));
+            .forEach(slice -> begin(seat, slice));
       }
     }
+    for (Seat seat : free) {
+      if (!seat.busy) {
+        (schedule.inOrder ? withRestore() : schedule.elsewhere(now()))
+            .stream()
+                .filter(slice -> !runsBeside(seat, slice))
+                .findAny()
+                .ifPresent(slice -> begin(seat, slice));
+      }
+    }
+  }
+
+  /** A database that is still being restored to its first slice keeps that, while it answers. */
+  private OptionalInt firstFree(int from) {
+    return schedule.firstFree(
+        from,
+        slice ->
+            seats.stream().anyMatch(it -> isUsable(it) && it.next.equals(OptionalInt.of(slice))),
+        now());
+  }
+
+  /** From the earliest, a database can go on to most others. */
+  private OptionalInt withRestore() {
+    return schedule.firstFree(0, _ -> false, now());
   }
 
   /** A second try on the same server would only slow the first. */
@@ -365,6 +402,7 @@ final class SlicedRun {
                 (result, error) -> {
                   seat.busy = false;
                   seat.next = OptionalInt.empty();
+                  seat.reach = OptionalInt.empty();
                   schedule.end(one);
                   if (ended.isDone() || schedule.isFinished(slice)) {
                     return Done.DONE;
@@ -401,7 +439,13 @@ final class SlicedRun {
         result.seconds(),
         now() - one.started - one.replayingFor(now()));
     seat.failures = 0;
-    seat.next = OptionalInt.of(one.slice + 1);
+    if (!schedule.inOrder) {
+      seat.next = OptionalInt.of(one.slice + 1);
+    } else if (result.finalState() == RunResult.FinalState.EQUAL) {
+      long end = cuts.get(one.slice + 1).comparedAt();
+      seat.reach =
+          IntStream.range(0, positions.size()).filter(it -> positions.get(it) >= end).findFirst();
+    }
     for (Try rival : schedule.running()) {
       if (rival.slice == one.slice) {
         Seat overtaken =

@@ -30,10 +30,19 @@ final class AdvancingDatabase {
   private @Nullable TableDigests summed;
 
   AdvancingDatabase(Cuts cuts, BaseState base) {
+    this(cuts, base, base.position(), base.first());
+  }
+
+  /** One that has come to a position with these digests, and with the base's schema. */
+  AdvancingDatabase(Cuts cuts, BaseState base, long position, TableDigests digests) {
     this.cuts = cuts;
     this.base = base;
-    position = base.position();
-    summed = base.first();
+    this.position = position;
+    summed = digests;
+  }
+
+  boolean canReach(long goal) {
+    return goal >= position;
   }
 
   /** Goes as near as row changes alone take it. */

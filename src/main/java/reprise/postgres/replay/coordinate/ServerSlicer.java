@@ -44,6 +44,7 @@ import reprise.postgres.state.cut.Redefinition;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.Usage;
 import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.StoredCapture;
 import reprise.replay.Cut;
 import reprise.replay.Slicer;
@@ -54,13 +55,15 @@ import reprise.run.RunInfo;
 import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.runtime.Cluster;
+import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /**
- * Brings a test server's databases to cuts. Each slice gets a new database, and works out its own
- * digests there, so a {@link Cut} has only positions.
+ * Brings a test server's databases to cuts. A slice gets a new database, or one that an earlier
+ * slice has left with production's rows. It works out its own digests there, so a {@link Cut} has
+ * only positions.
  */
 final class ServerSlicer implements Slicer.Resuming {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSlicer.class);
@@ -68,12 +71,20 @@ final class ServerSlicer implements Slicer.Resuming {
   /** The note of a run that has found its capture's cuts to be sound. */
   private static final String PROVED = "cuts-proved";
 
+  /** A smaller base is copied in a moment, and the copy has no dead rows. */
+  private static final long LARGE_BASE_ROWS = 200_000;
+
+  private static final long LARGE_CLONE_BYTES = 64 << 20;
+
   /** By server and run, so that the slices of one command look for it once. */
   private static final Map<String, CompletableFuture<CutProof>> PROOFS = new ConcurrentHashMap<>();
 
   /** A database that has been restored for a cut, and production's digests at later positions. */
   private record Ready(
       Cut cut, AdvancingDatabase approach, Map<Long, Optional<TableDigests>> forecasts) {}
+
+  /** A database in which a slice has ended with production's rows. */
+  private record Left(String database, AdvancingDatabase approach) {}
 
   /** Runs a schema change again in a second database. */
   private interface Rerun {
@@ -93,6 +104,8 @@ final class ServerSlicer implements Slicer.Resuming {
 
   /** The database of the latest slice, until the next restore. */
   private volatile @Nullable String begun;
+
+  private volatile @Nullable Left left;
 
   /** It spares one restore. A try that then fails may have left it half prepared. */
   private boolean reused;
@@ -259,6 +272,40 @@ final class ServerSlicer implements Slicer.Resuming {
   }
 
   @Override
+  public CompletableFuture<Boolean> goesOnForward(Manifest capture) {
+    return loop.env().offload(() -> mayGoOn(open(capture)));
+  }
+
+  /** After a schema change, a preparation would take the capture's definitions for the user's. */
+  private boolean mayGoOn(Cuts cuts) {
+    CaptureStart start = cuts.capture.start;
+    return cuts.index.redefinitions().isEmpty()
+        && !cuts.capture.whole.needs().changesSchema()
+        && (start.beginning().hasRows()
+            ? start.opening.digests().tables().values().stream()
+                    .mapToLong(TableDigests.Digest::rows)
+                    .sum()
+                >= LARGE_BASE_ROWS
+            : hasLargeClone(start));
+  }
+
+  private boolean hasLargeClone(CaptureStart start) {
+    return loop.call(
+        () ->
+            server
+                .onServer(
+                    any ->
+                        new Templates(cluster)
+                            .adopted(any, start)
+                            .filter(
+                                it ->
+                                    any.number("SELECT pg_database_size(?::name)", it)
+                                        >= LARGE_CLONE_BYTES)
+                            .isPresent())
+                .exceptionally(_ -> false));
+  }
+
+  @Override
   public CompletableFuture<Optional<String>> remarkOnFailure() {
     String name = begun;
     return name == null
@@ -299,8 +346,10 @@ final class ServerSlicer implements Slicer.Resuming {
     unused = null;
     begun = null;
     reused = false;
-    return server
-        .restoreIf(stillWanted, capture, progress)
+    Left held =
+        Optional.ofNullable(left).filter(it -> it.approach.canReach(cut.position())).orElse(null);
+    left = null;
+    return (held != null ? Futures.done() : server.restoreIf(stillWanted, capture, progress))
         .thenCompose(
             _ -> {
               progress.update(
@@ -314,7 +363,9 @@ final class ServerSlicer implements Slicer.Resuming {
                     var ready =
                         new Ready(
                             cut,
-                            new AdvancingDatabase(open(capture), base(database, capture)),
+                            held == null
+                                ? new AdvancingDatabase(open(capture), base(database, capture))
+                                : goOnIn(database, held),
                             new HashMap<>());
                     ready.approach.rollToward(database, cut.lastCommit() + 1, loader);
                     if (open(capture).redefinitions(1, cut.position()).isEmpty()) {
@@ -324,6 +375,17 @@ final class ServerSlicer implements Slicer.Resuming {
                     return Done.DONE;
                   });
             });
+  }
+
+  /** {@link #requireStart} checks its rows, as it does a new one's. */
+  private static AdvancingDatabase goOnIn(Database database, Left held) {
+    if (!database.url().database().equals(held.database)) {
+      throw Failure.failed("another restore has replaced " + held.database);
+    }
+    LOG.info("going on in {}", held.database);
+    database.muteEventTriggers();
+    database.execute("DROP TABLE reprise.crossing, reprise.expected");
+    return held.approach;
   }
 
   private static Optional<TableDigests> forecast(
@@ -460,6 +522,17 @@ final class ServerSlicer implements Slicer.Resuming {
                   "After a fault of the test side, the run went on from production's rows at"
                       + " request %d.",
                   slice.from()));
+    }
+    if (info.triesASlice()
+        && early
+        && !unknown
+        && state.foreignWrites() == 0
+        && state.doubts().isEmpty()
+        && expected.differences(state.digests()).isEmpty()
+        && !finish.hasMismatch()
+        && mayGoOn(cuts)) {
+      BaseState base = BaseState.of(database, cuts.capture);
+      left = new Left(database.url().database(), new AdvancingDatabase(cuts, base, end, expected));
     }
     return (slice.from() > 1 || early)
             && (finish.hasMismatch() || hasWrongRows(cuts.capture, expected, state))
