@@ -292,6 +292,10 @@ public final class Exchange {
     return goodbye;
   }
 
+  public boolean isHeartbeat() {
+    return type == Type.GOODBYE && session == 0;
+  }
+
   public boolean isCutOff() {
     return start == Long.MAX_VALUE;
   }

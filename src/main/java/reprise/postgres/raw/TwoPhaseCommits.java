@@ -1,5 +1,9 @@
 package reprise.postgres.raw;
 
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
@@ -19,8 +23,7 @@ import reprise.sqltext.Token;
 
 /**
  * Pairs each PREPARE TRANSACTION with the command that ended its transaction, which any session of
- * any gateway may have sent. It reads the streams only once it is asked. Several threads may use it
- * at once.
+ * any gateway may have sent. Several threads may ask it at once.
  */
 public final class TwoPhaseCommits {
   /**
@@ -50,33 +53,43 @@ public final class TwoPhaseCommits {
       boolean prepares,
       boolean commits) {}
 
-  private final Supplier<Stream<Exchange>> records;
-  private final Function<Set<Long>, Map<Long, Boolean>> outcomes;
-  private @Nullable Map<Command, Pair> pairs;
+  private static final Pattern PREPARE = Pattern.compile("(?i)prepare");
 
-  /** {@code outcomes} tells which of some transactions have committed, as far as that is known. */
-  public TwoPhaseCommits(
-      Supplier<Stream<Exchange>> records, Function<Set<Long>, Map<Long, Boolean>> outcomes) {
-    this.outcomes = outcomes;
-    this.records = records;
-  }
+  private final Map<Command, Pair> pairs = new ConcurrentHashMap<>();
 
-  /** Null unless both phases were recorded. */
-  public synchronized @Nullable Pair of(Exchange phase) {
-    if (pairs == null) {
-      pairs = read();
+  /** By their IDs. */
+  private final Map<Long, Phase> unpaired = new HashMap<>();
+
+  /** Those that began too late to be paired yet. */
+  private final List<Phase> later = new ArrayList<>();
+
+  private long paired;
+
+  /** Whether a statement may be either phase. */
+  public static boolean mayBeIn(String text) {
+    if (!PREPARE.matcher(text).find()) {
+      return false;
     }
-    return pairs.get(new Command(phase.session, phase.number));
+    Tokens sql = Tokens.of(text);
+    return sql.is(0, "prepare", "transaction") || sql.is(1, "prepared");
   }
 
-  /** A gateway may read a PREPARE's answer after another has read that of its second phase. */
-  private Map<Command, Pair> read() {
-    var found = new HashMap<Command, Pair>();
-    var unpaired = new HashMap<Long, Phase>();
+  /**
+   * Takes further records. A gateway may read a PREPARE's answer after another has read that of its
+   * second phase.
+   *
+   * @param horizon all that began before this have now been given
+   * @param outcomes tells which of some transactions have committed, as far as that is known
+   */
+  public void addAll(
+      Stream<Exchange> records, long horizon, Function<Set<Long>, Map<Long, Boolean>> outcomes) {
     records
-        .get()
         .filter(it -> it.is(Exchange.Flag.ROLLS_BACK) && !it.outcome.failed())
         .flatMap(TwoPhaseCommits::phase)
+        .forEachOrdered(later::add);
+    var found = new HashMap<Command, Pair>();
+    later.stream()
+        .filter(it -> it.start < horizon)
         .sorted(Comparator.comparingLong(it -> it.prepares ? it.end : it.start))
         .forEachOrdered(
             next -> {
@@ -89,20 +102,48 @@ public final class TwoPhaseCommits {
                 pair(next.prepares ? next : other, next.prepares ? other : next, found);
               }
             });
+    later.removeIf(it -> it.start < horizon);
     if (!found.isEmpty()) {
       // Its own second phase may have bypassed the gateways, and another have taken its ID since.
       Map<Long, Boolean> committed =
           outcomes.apply(found.values().stream().map(Pair::xid).collect(toSet()));
       found.values().removeIf(it -> committed.getOrDefault(it.xid, it.commits) != it.commits);
     }
-    return found;
+    pairs.putAll(found);
   }
 
-  private static void pair(Phase first, Phase second, Map<Command, Pair> found) {
+  /** Gives up on those that had ended by a snapshot from before the horizon. */
+  public void dropEnded(Snapshot snapshot) {
+    unpaired
+        .values()
+        .removeIf(it -> it.prepares ? it.xid != 0 && snapshot.sees(it.xid) : it.end < snapshot.clock());
+  }
+
+  /** Whether the record is a first phase whose second may be still to come. */
+  public boolean awaitsEnd(Exchange record) {
+    return record.is(Exchange.Flag.PREPARES)
+        && !pairs.containsKey(new Command(record.session, record.number))
+        && unpaired.values().stream().anyMatch(it -> it.command.equals(new Command(record.session, record.number)));
+  }
+
+  /** The session of the oldest such record. */
+  public Optional<Long> oldestAwaiting() {
+    return unpaired.values().stream()
+        .filter(Phase::prepares)
+        .min(Comparator.comparingLong(Phase::start))
+        .map(it -> it.command.session);
+  }
+
+  /** Null unless both phases were recorded. Each may be asked for once. */
+  public @Nullable Pair take(Exchange phase) {
+    return pairs.remove(new Command(phase.session, phase.number));
+  }
+
+  private void pair(Phase first, Phase second, Map<Command, Pair> found) {
     boolean adjacent =
         second.command.equals(new Command(first.command.session, first.command.number + 1));
     long preparedAt = Math.min(first.end, Math.max(first.start, second.start));
-    var pair = new Pair(found.size(), first.xid, preparedAt, second.commits, adjacent);
+    var pair = new Pair(paired++, first.xid, preparedAt, second.commits, adjacent);
     found.put(first.command, pair);
     found.put(second.command, pair);
   }

@@ -39,6 +39,11 @@ public final class RowsWritten {
     return change.kind() != (old ? RowChange.Kind.INSERT : RowChange.Kind.DELETE);
   }
 
+  /** Whether its transaction began late enough to read a line. */
+  boolean mayRead(TracedTable.ValueLine line) {
+    return writer.began > line.since();
+  }
+
   public boolean hasAny() {
     return changes != null && !changes.isEmpty();
   }

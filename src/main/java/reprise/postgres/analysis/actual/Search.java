@@ -80,6 +80,9 @@ public final class Search {
   /** Of the value objects that each change to those columns of such rows amends. */
   public @Nullable List<Touch> byValue(Table table, Map<Column, Choice> columns, long decisive) {
     for (ValueLine line : table.valueLines()) {
+      if (!written.mayRead(line)) {
+        continue;
+      }
       List<Column> own = line.layout().columns();
       if ((decisive & ~line.mask()) == 0 && columns.keySet().containsAll(own)) {
         List<long[]> values = combine(own, columns);

@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.actual;
 
+import reprise.postgres.analysis.catalog.Catalog;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,27 +29,58 @@ import reprise.postgres.raw.Snapshot;
  */
 public final class TableTracer {
 
-  private final RowLog log;
+  private final Schema schema;
   private final TracedRows rows;
   private final Map<Table, TracedTable> tables = new LinkedHashMap<>();
+
+  /** The relations that each had when it was first traced. */
+  private final Map<Table, List<Catalog.Relation>> parts = new HashMap<>();
 
   /** The columns whose old values may be asked for. */
   private final Map<Table, Set<Column>> followed = new HashMap<>();
 
-  private TableTracer(RowLog log, Snapshot first, TracedRows.Base base) {
+  /** The qualified names of the tables that are known to be written or locked often. */
+  private final Set<String> written = new HashSet<>();
+
+  private RowLog log;
+  private int sampledParts;
+
+  /** Must come before the first footprint under the schema, and so must a {@link #take}. */
+  public TableTracer(Schema schema, RowLog log, Snapshot first, TracedRows.Base base) {
+    this.schema = schema;
     this.log = log;
     rows = new TracedRows(log, first, base, tables.values());
+    schema.tables.values().stream().distinct().forEach(this::add);
   }
 
-  /** Must come before the first footprint under the schema. */
-  public static void apply(Schema schema, RowLog log, Snapshot first, TracedRows.Base base) {
-    var tracing = new TableTracer(log, first, base);
-    schema.tables.values().stream().distinct().forEach(it -> tracing.add(schema, it));
-    tracing.serve(schema.common);
-    tracing.followed.forEach(tracing::followOldValues);
+  /** Gives up the tables that the schema or the keys now have otherwise. */
+  public void redefine(RowKeys keys) {
+    for (Table table : List.copyOf(tables.keySet())) {
+      if (!table.storesItsRows()
+          || !table.isDecoded(keys)
+          || !table.parts.equals(parts.get(table))
+          || new Triggers(schema, table).maySkipRows() != Objects.requireNonNull(table.traced).skipsRows) {
+        table.untrace();
+        tables.remove(table);
+      }
+    }
   }
 
-  private void add(Schema schema, Table table) {
+  /**
+   * Takes the row changes so far, and serves the schema's common statements. No footprint may be
+   * made meanwhile. Returns the tables that have got further lines, which have this {@code since}.
+   */
+  public Set<Table> take(RowLog longer, long since) {
+    log = longer;
+    written.addAll(log.oftenChanged(sampledParts));
+    sampledParts = log.seal.parts();
+    Set<Table> changed = serve(schema.common, since);
+    followed.forEach(this::followOldValues);
+    rows.extend(log);
+    return changed;
+  }
+
+  private void add(Table table) {
     if (table.storesItsRows() && table.isDecoded(log.keys)) {
       Set<String> key = Set.copyOf(primaryKey(table));
       boolean keyed =
@@ -60,19 +92,19 @@ public final class TableTracer {
               new Triggers(schema, table).maySkipRows(),
               keyed ? primaryKey(table) : List.of());
       tables.put(table, table.traced);
+      parts.put(table, List.copyOf(table.parts));
     }
   }
 
   /** A table that is seldom written or locked needs no narrow reads. */
-  private void serve(List<Effects> common) {
-    var written = new HashSet<>(log.oftenChanged());
+  private Set<Table> serve(List<Effects> common, long since) {
     common.stream()
         .flatMap(it -> it.accesses.stream())
         .filter(it -> it.mode() == Effects.Mode.LOCK || it.changes() != 0)
         .map(Effects.Access::table)
         .distinct()
         .forEach(it -> written.addAll(it.qualifiedNames()));
-    var choices = new HashMap<Table, ValueLines>();
+    var choices = new LinkedHashMap<Table, ValueLines>();
     tables.forEach(
         (table, traced) -> {
           if (traced.names.stream().anyMatch(written::contains)) {
@@ -90,13 +122,17 @@ public final class TableTracer {
         }
       }
     }
+    var changed = new LinkedHashSet<Table>();
     choices.forEach(
         (table, lines) -> {
           TracedTable traced = Objects.requireNonNull(table.traced);
-          traced.lines.addAll(lines.choose());
+          if (lines.addTo(traced.lines, since)) {
+ changed.add(table);
+ }
           traced.lines.forEach(it -> follow(table, it.layout().columns()));
           table.contestedKeys().forEach(it -> follow(table, it.columns()));
         });
+    return changed;
   }
 
   private void prepare(Selection.Choice choice) {
@@ -125,6 +161,7 @@ public final class TableTracer {
     columns.removeIf(it -> key.contains(it.name()) || it.derived());
     if (!key.isEmpty()
         && !columns.isEmpty()
+        && (traced.oldValues == null || !traced.oldValues.columns.containsAll(columns))
         && keysOf(table).stream().allMatch(it -> it.columns().containsAll(key))) {
       traced.oldValues = new OldValues(rows, table, key, List.copyOf(columns));
     }

@@ -20,6 +20,9 @@ import reprise.postgres.analysis.tables.TracedTable.ValueLine;
 final class ValueLines {
   private static final int MAX_LINES = 12;
 
+  /** With those that earlier statements made it choose. */
+  private static final int MAX_KEPT = 2 * MAX_LINES;
+
   private record Wish(List<Column> columns, long mask) {}
 
   private final Table table;
@@ -50,25 +53,34 @@ final class ValueLines {
     }
   }
 
-  List<ValueLine> choose() {
-    var lines = new ArrayList<ValueLine>();
+  /** Adds those that it lacks, and returns whether there were any. */
+  boolean addTo(List<ValueLine> lines, long since) {
+    int known = lines.size();
     for (Wish wish : wishes.stream().map(this::widened).distinct().limit(MAX_LINES).toList()) {
       // An old value that is not known leaves those before it on the line.
       List<Column> columns =
           wish.columns.stream().sorted(Comparator.comparing(this::isUpdated)).toList();
-      long alike = lines.stream().filter(it -> it.layout().columns().equals(columns)).count();
+      List<Long> masks =
+          lines.stream()
+              .filter(it -> it.layout().columns().equals(columns))
+              .map(ValueLine::mask)
+              .toList();
+      if (masks.contains(wish.mask) || lines.size() == MAX_KEPT) {
+        continue;
+      }
+      int alike = masks.size();
       String name =
           "%s#by %s%s"
               .formatted(
                   table.name,
                   String.join(", ", columns.stream().map(Column::name).toList()),
                   alike == 0 ? "" : " (" + (alike + 1) + ")");
-      lines.add(new ValueLine(name, new KeyLayout(columns), wish.mask));
+      lines.add(new ValueLine(name, new KeyLayout(columns), wish.mask, since));
     }
     lines.sort(
         Comparator.<ValueLine>comparingInt(it -> -it.layout().columns().size())
             .thenComparingInt(it -> Long.bitCount(it.mask())));
-    return lines;
+    return lines.size() > known;
   }
 
   private boolean isServedByKey(List<Column> columns) {

@@ -200,7 +200,7 @@ public final class ActualFootprint {
             ? null
             : search.byValue(table, selection.columns(), decisive);
     if (values == null) {
-      rows.forEach(it -> read(access, Locks.narrowed(table, decisive, it)));
+      rows.forEach(it -> read(access, locks.narrowed(table, decisive, it)));
       return rows;
     }
     if (!rows.getFirst().isWholeTable()) {

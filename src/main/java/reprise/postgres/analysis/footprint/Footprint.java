@@ -96,6 +96,9 @@ public final class Footprint {
   public final Exchange call;
   public final boolean argumentsInDoubt;
 
+  /** When its transaction began. */
+  final long began;
+
   /** Whether it has a doubt that its text alone does not give. */
   private final boolean executionInDoubt;
 
@@ -107,6 +110,7 @@ public final class Footprint {
   public Footprint(Schema schema, Effects effects, Exchange call, WritingTransaction writer) {
     this.effects = effects;
     this.call = call;
+    began = writer.began;
     values = new ExecutionValues(schema, effects, call, writer);
     noteArguments();
     if (!LargeObjects.giveNewOids(effects, call, writer, values)) {

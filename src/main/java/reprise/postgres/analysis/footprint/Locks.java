@@ -14,7 +14,7 @@ import reprise.postgres.analysis.tables.Table;
  *
  * <ul>
  *   <li>the table's own, which every write and lock of a row takes
- *   <li>one for its {@link Table#busyColumns steady columns}, which an update of busy ones leaves
+ *   <li>one for its {@link Table#areSteady steady columns}, which an update of busy ones leaves
  *       alone
  *   <li>one for the locks of foreign keys' checks, which keep out only {@code FOR UPDATE}, a delete
  *       and a change of a key
@@ -48,8 +48,8 @@ public record Locks(
   }
 
   /** A read of some columns, on the line that the fewest writes take. */
-  public static Touch narrowed(Table table, long uses, Touch read) {
-    return table.busyColumns() != 0 && (uses & table.busyColumns()) == 0
+  public Touch narrowed(Table table, long uses, Touch read) {
+    return table.areSteady(uses, footprint.began)
         ? on(table.steadyLine, read)
         : read;
   }
@@ -67,7 +67,7 @@ public record Locks(
     if (stopsChecks) {
       need(on(table.checksLine, read));
     }
-    if (table.busyColumns() != 0 && (stopsChecks || (changes & ~table.busyColumns()) != 0)) {
+    if (table.mayBeSteady(stopsChecks ? Table.ALL : changes, footprint.began)) {
       releases.add(Footprint.written(on(table.steadyLine, read)));
     }
   }

@@ -34,7 +34,7 @@ public final class ReturnedRows {
       Selection selection = effects.selections.get(shown.read());
       if (table.traced != null
           && table.traced.oldValues != null
-          && !table.traced.oldValues.hasBase
+          && !table.traced.oldValues.hasBase()
           && selection != null
           && !(call.beforeBase || call.outcome.failed() || call.outcome.rowCount() == 0)
           && !writer.mayStoreUnseen(table, Table.ALL)) {

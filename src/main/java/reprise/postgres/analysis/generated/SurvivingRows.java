@@ -95,7 +95,7 @@ public final class SurvivingRows {
         Stream::empty,
         Stream::empty,
         LongStream::empty,
-        new TwoPhaseCommits(Stream::empty, _ -> Map.of()),
+        new TwoPhaseCommits(),
         null);
   }
 

@@ -50,6 +50,9 @@ public final class WritingTransaction {
 
   public @Nullable ReturnedRows returnedRows;
 
+  /** No later than when it began. Lines of objects that came into use since are not its to read. */
+  public long began;
+
   /** Its changes, if it passed no gateway. */
   private @Nullable List<RowChange> applied;
 
@@ -88,6 +91,7 @@ public final class WritingTransaction {
    * statements whose effects they are.
    */
   public void attribute(List<Exchange> records, SearchPath path, ReturnedRows seen) {
+    began = records.getFirst().start;
     searchPath = path;
     returnedRows = seen;
     if (xid == 0) {

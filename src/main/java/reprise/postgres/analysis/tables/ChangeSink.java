@@ -3,12 +3,23 @@ package reprise.postgres.analysis.tables;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
 import reprise.postgres.changes.logical.RowChange;
+/** Takes a table's row changes in their order, in two steps of which only the second is serial. */
+abstract class ChangeSink {
+  final Table table;
 
-/** Takes a table's row changes backward, in two steps of which only the second is serial. */
-interface ChangeSink {
+  /** How many of the log's parts it has taken. */
+  int parts;
+
+  /** Whether its table's rows in the base may be read. That can become so as the log grows. */
+  boolean hasBase;
+
+  ChangeSink(Table table) {
+    this.table = table;
+  }
+
   /** Adds the numbers that it needs of a change. Any thread may call it. */
-  void extract(RowChange change, LongList out);
+  abstract void extract(RowChange change, LongList out);
 
-  /** Takes those of one change, from before the last one that it took. */
-  void take(LongIterator extracted);
+  /** Takes those of the next change. */
+  abstract void take(LongIterator extracted);
 }

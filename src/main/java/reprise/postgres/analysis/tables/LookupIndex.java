@@ -18,10 +18,10 @@ import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.SpillingMap;
 
 /**
- * Answers a {@link Selection.Lookup} from the base and all row changes together. So an answer holds
- * wherever in the order a statement goes.
+ * Answers a {@link Selection.Lookup} from the base and all row changes so far. So an answer holds
+ * wherever in the order a statement goes, up to its end.
  */
-public final class LookupIndex implements ChangeSink {
+public final class LookupIndex extends ChangeSink {
   private static final int MAX_VALUES = 32;
 
   private final TracedRows tracing;
@@ -33,13 +33,13 @@ public final class LookupIndex implements ChangeSink {
    */
   private final SpillingMap values = new SpillingMap();
 
-  private final Once built;
+  private final Once base = new Once(this::readBase);
   private volatile boolean lostTrack;
 
   public LookupIndex(TracedRows tracing, Selection.Lookup lookup) {
+    super(lookup.table());
     this.tracing = tracing;
     this.lookup = lookup;
-    built = new Once(() -> tracing.readChanges() && readBase() && !lostTrack);
   }
 
   /** Takes and gives {@link ValueNumbers}. */
@@ -48,7 +48,7 @@ public final class LookupIndex implements ChangeSink {
     for (long value : by) {
       key = Hashes.of(key, value);
     }
-    if (!built.succeeded() || get(key, MAX_VALUES) != ABSENT) {
+    if (!isWhole() || get(key, MAX_VALUES) != ABSENT) {
       out.accept(UNKNOWN);
       return;
     }
@@ -62,6 +62,10 @@ public final class LookupIndex implements ChangeSink {
     if (change.kind() != RowChange.Kind.DELETE) {
       extractRow(column -> ValueNumbers.ofCell(column, change.after()), out);
     }
+  }
+
+  private boolean isWhole() {
+    return hasBase && tracing.readChanges() && base.succeeded() && !lostTrack;
   }
 
   private boolean readBase() {

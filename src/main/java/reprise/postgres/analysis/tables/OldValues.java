@@ -22,10 +22,9 @@ import reprise.postgres.changes.logical.SpillingMap;
 
 /**
  * What some columns of a table's rows held before each update or delete, which a row change does
- * not say. It takes the changes backward, so that a row which is only inserted costs nothing. The
- * base is read only once a change needs it.
+ * not say. The base is read only once a change needs it.
  */
-public final class OldValues implements ChangeSink {
+public final class OldValues extends ChangeSink {
   /** A row or a part of one, by 128 bits of a hash. Two that collided would lose an edge. */
   private record Id(long hash, long rest) {
     static final Id NONE = new Id(0, 0);
@@ -58,33 +57,34 @@ public final class OldValues implements ChangeSink {
 
   private static final Hasher128 HASHER = Hashing.xxh3_128();
 
-  public final boolean hasBase;
+  public final List<Column> columns;
   private final TracedRows tracing;
-  private final Table table;
   private final List<String> key;
-  private final List<Column> columns;
 
-  /** By row, the position of its earliest change so far, or 0 if that is an insert. */
-  private final SpillingMap earliest = new SpillingMap();
+  /** By cell, what the latest change left. */
+  private final SpillingMap latest = new SpillingMap();
 
-  /** By cell, what that change left. */
-  private final SpillingMap left = new SpillingMap();
-
-  /** By cell and position, what a change found, if it left something else. */
+  /**
+   * By cell and position, what a change found, if it left something else. It is absent for a row's
+   * first change.
+   */
   private final SpillingMap found = new SpillingMap();
 
-  /** By cell, for the rows whose earliest change is no insert. */
+  /** By cell. */
   private final SpillingMap inBase = new SpillingMap();
 
   private final Once base = new Once(this::readBase);
   private volatile boolean lostTrack;
 
   public OldValues(TracedRows tracing, Table table, List<String> key, List<Column> columns) {
+    super(table);
     this.tracing = tracing;
-    this.table = table;
     this.key = key;
     this.columns = columns;
-    hasBase = tracing.hasBase(table);
+  }
+
+  public boolean hasBase() {
+    return hasBase;
   }
 
   /** One of the {@link ValueNumbers}. It is absent if only the base has it, and cannot be read. */
@@ -94,11 +94,8 @@ public final class OldValues implements ChangeSink {
       return UNKNOWN;
     }
     Id cell = row.part(column.number());
-    if (row.in(earliest, 0) == change.position()) {
-      return base.succeeded() ? cell.in(inBase, ABSENT) : ABSENT;
-    }
-    long other = cell.part(change.position()).in(found, ABSENT);
-    return other == ABSENT ? ValueNumbers.ofCell(column, change.after()) : other;
+    long value = cell.part(change.position()).in(found, ValueNumbers.ofCell(column, change.after()));
+    return value == ABSENT && hasBase && base.succeeded() ? cell.in(inBase, ABSENT) : value;
   }
 
   /**
@@ -128,21 +125,17 @@ public final class OldValues implements ChangeSink {
     Id newRow = Id.next(extracted);
     Id oldRow = Id.next(extracted);
     long position = extracted.nextLong();
-    long next = newRow.exists() ? newRow.in(earliest, 0) : 0;
-    if (next != 0) {
-      newRow.put(earliest, 0);
-    }
-    if (oldRow.exists()) {
-      oldRow.put(earliest, position);
-    }
     for (Column column : columns) {
       long value = extracted.nextLong();
-      Id cell = newRow.part(column.number());
-      if (next != 0 && value != cell.in(left, ABSENT)) {
-        cell.part(next).put(found, value);
-      }
       if (oldRow.exists()) {
-        oldRow.part(column.number()).put(left, value);
+        Id cell = oldRow.part(column.number());
+        long earlier = cell.in(latest, ABSENT);
+        if (earlier != value) {
+          cell.part(position).put(found, earlier);
+        }
+      }
+      if (newRow.exists()) {
+        newRow.part(column.number()).put(latest, value);
       }
     }
   }
@@ -155,7 +148,7 @@ public final class OldValues implements ChangeSink {
         names,
         (root, cells) -> {
           Id row = row(root, name -> cells[key.indexOf(name)]);
-          if (row.in(earliest, 0) != 0) {
+          if (row.exists()) {
             for (int i = 0; i < columns.size(); i++) {
               row.part(columns.get(i).number())
                   .put(inBase, ValueNumbers.ofCell(columns.get(i), cells[key.size() + i]));

@@ -50,6 +50,9 @@ public final class Table {
   /** A foreign key from another table to this one. */
   public record Child(Table table, Catalog.ForeignKey key) {}
 
+  /** Busy columns, for the transactions that began after a time. */
+  private record Busy(long columns, long since) {}
+
   public final String name;
 
   /**
@@ -74,7 +77,17 @@ public final class Table {
   public final List<Catalog.Relation> definitions = new ArrayList<>();
 
   public final List<Child> children = new ArrayList<>();
+
+  /** A column keeps its bit, whatever becomes of it. */
   private final Map<String, Long> bits = new HashMap<>();
+
+  /** Each has the columns of the one before. */
+  private final List<Busy> busy = new ArrayList<>(0);
+
+  /** The lines that it had when it ceased to be traced. Writes go on amending those. */
+  private List<TracedTable.ValueLine> formerLines = List.of();
+
+  private final Set<String> columnNames = new HashSet<>();
   private List<Catalog.Column> catalogColumns = List.of();
   private List<Catalog.Column> placedKey = List.of();
   private KeyLayout layout = new KeyLayout(List.of());
@@ -85,7 +98,6 @@ public final class Table {
   private boolean partitioned;
   private boolean hasPrimaryKey;
   private long keyMask;
-  private long busyColumns;
   private boolean linksToParents;
   private final Set<String> derived = new HashSet<>();
   private final Set<String> kinds = new HashSet<>(2);
@@ -112,6 +124,31 @@ public final class Table {
     uniqueLine = name + UNIQUE_VALUES;
   }
 
+  /** Forgets all that {@link #add} and {@link #complete} have given it, but its columns' bits. */
+  public void undefine() {
+    List.of(parts, definitions, children, columnNames, derived, kinds, refilled)
+        .forEach(Collection::clear);
+    catalogColumns = List.of();
+    contestedMask = 0;
+    keyMask = 0;
+    uniqueMask = 0;
+    checkMask = 0;
+    nullsCollide = false;
+    defersUniqueKeys = false;
+    partitioned = false;
+    hasPrimaryKey = false;
+    linksToParents = false;
+    reshaped = false;
+    rekeyed = false;
+    complete(_ -> false);
+  }
+
+  /** For a table whose row changes no longer tell all. */
+  public void untrace() {
+    formerLines = valueLines().stream().map(TracedTable.ValueLine::unread).toList();
+    traced = null;
+  }
+
   /** Relations from a catalog must come before those that the capture defined. */
   public void add(Catalog.Relation relation) {
     definitions.add(relation);
@@ -123,7 +160,7 @@ public final class Table {
       reshaped |= relation.kind().equals(Catalog.Relation.TEMPORARY);
       rekeyed |= relation.kind().equals(Catalog.Relation.REKEYED);
       for (Catalog.Column column : relation.columns()) {
-        reshaped |= !bits.containsKey(column.name());
+        reshaped |= !columnNames.contains(column.name());
         if (!column.fill().isEmpty()) {
           refilled.add(column.name());
         }
@@ -132,9 +169,10 @@ public final class Table {
     relation.columns().stream()
         .filter(Catalog.Column::derived)
         .forEach(it -> derived.add(it.name()));
-    relation
-        .columns()
-        .forEach(column -> bits.putIfAbsent(column.name(), 1L << (bits.size() % COLUMN_BITS)));
+    for (Catalog.Column column : relation.columns()) {
+      columnNames.add(column.name());
+      bits.putIfAbsent(column.name(), 1L << (bits.size() % COLUMN_BITS));
+    }
     relation.uniques().forEach(index -> uniqueMask |= deciding(index));
     checkMask |= mentioned(relation.checks());
     keyMask |= mask(relation.key());
@@ -263,7 +301,7 @@ public final class Table {
   }
 
   public List<TracedTable.ValueLine> valueLines() {
-    return traced == null ? List.of() : traced.lines;
+    return traced == null ? formerLines : traced.lines;
   }
 
   /** Whether a unique index may take nulls for equal. */
@@ -411,7 +449,7 @@ public final class Table {
   }
 
   public boolean hasColumn(String column) {
-    return bits.containsKey(column);
+    return columnNames.contains(column);
   }
 
   public <T> List<T> all(Function<Catalog.Relation, List<T>> items) {
@@ -455,15 +493,29 @@ public final class Table {
   }
 
   /**
-   * The columns that the capture often updates, if reads of only the others, its steady columns,
-   * are to pass those updates. Otherwise 0.
+   * Whether a transaction's read of these columns may pass the updates of the table's busy columns,
+   * which are those that the capture often updates. The others are its steady columns.
    */
-  public long busyColumns() {
-    return busyColumns;
+  public boolean areSteady(long uses, long began) {
+    return !busy.isEmpty() && began > busy.getFirst().since && (uses & busy.getLast().columns) == 0;
   }
 
-  public void setBusyColumns(long columns) {
-    busyColumns = columns;
+  /** Whether such a read may overlap a transaction that changes these columns, and need them. */
+  public boolean mayBeSteady(long changes, long began) {
+    int known = busy.size() - 1;
+    while (known > 0 && began <= busy.get(known).since) {
+      known--;
+    }
+    return known >= 0 && (changes & ~busy.get(known).columns) != 0;
+  }
+
+  /**
+   * Returns whether any is new. {@code since} is a time by which all transactions have ended that
+   * were stamped without them.
+   */
+  public boolean addBusyColumns(long columns, long since) {
+    long known = busy.isEmpty() ? 0 : busy.getLast().columns;
+    return (columns & ~known) != 0 && busy.add(new Busy(known | columns, since));
   }
 
   /** The columns of the unique indexes in which rows with different primary keys can meet. */

@@ -28,17 +28,28 @@ public final class TracedRows {
     boolean read(String table, List<String> columns, Consumer<@Nullable String[]> rows);
   }
 
-  private final RowLog log;
+  private final Snapshot first;
   private final Base base;
   private final Collection<TracedTable> tables;
-  private final Once changes;
+  private RowLog log;
+  private Once changes = new Once(this::takeChanges);
+  private boolean unreadable;
 
-  /** {@code tables} must be complete by the first read. */
+  /** {@code tables} may change only ahead of an {@link #extend}. */
   public TracedRows(RowLog log, Snapshot first, Base base, Collection<TracedTable> tables) {
     this.log = log;
+    this.first = first;
     this.base = base;
     this.tables = tables;
-    changes = new Once(() -> takeChanges(first));
+  }
+
+  /** Takes the row changes so far. Nothing may be read meanwhile. */
+  public void extend(RowLog longer) {
+    log = longer;
+    changes = new Once(this::takeChanges);
+    for (TracedTable traced : tables) {
+      traced.sinks().forEach(it -> it.hasBase = it.hasBase || hasBase(it.table));
+    }
   }
 
   /** Has all tables take the row changes. False if some could not be read. */
@@ -48,24 +59,24 @@ public final class TracedRows {
 
   /** As {@link Base#read}, with the qualified name of each row's table. */
   boolean readBase(Table table, List<String> columns, BiConsumer<String, @Nullable String[]> rows) {
-    return hasBase(table)
-        && table.roots().stream()
+    return table.roots().stream()
             .map(Catalog.Relation::qualified)
             .allMatch(root -> base.read(root, columns, row -> rows.accept(root, row)));
   }
 
   /** Namesakes share one allowance, apart from those that are tiny. */
-  boolean hasBase(Table table) {
+  private boolean hasBase(Table table) {
     List<Catalog.Relation> roots = table.roots();
     long allowance = SMALL_TABLE_BYTES + TABLE_BYTES_FOR_EACH_CHANGED * log.mostBytes();
     long share = Math.max(TINY_TABLE_BYTES, allowance / roots.size());
     return roots.stream().allMatch(it -> base.has(it.qualified(), share));
   }
 
-  private boolean takeChanges(Snapshot first) {
+  private boolean takeChanges() {
     var sinks = new HashMap<String, List<ChangeSink>>();
     tables.forEach(traced -> traced.names.forEach(name -> sinks.put(name, traced.sinks())));
     sinks.values().removeIf(List::isEmpty);
-    return BackwardScan.run(log, first, sinks);
+    unreadable = unreadable || !ChangeScan.run(log, first, sinks);
+    return !unreadable;
   }
 }

@@ -17,8 +17,14 @@ public final class TracedTable {
   /**
    * A line with an object for each value of some columns. A commit amends those of its old and new
    * rows, unless it changes none of the columns in {@code mask}.
+   *
+   * @param since by then, all transactions had ended that were stamped without it
    */
-  public record ValueLine(String name, KeyLayout layout, long mask) {}
+  public record ValueLine(String name, KeyLayout layout, long mask, long since) {
+    ValueLine unread() {
+      return new ValueLine(name, layout, mask, Long.MAX_VALUE);
+    }
+  }
 
   /** Those with the most columns come first, and of those the ones that fewer updates reach. */
   public final List<ValueLine> lines = new ArrayList<>(0);

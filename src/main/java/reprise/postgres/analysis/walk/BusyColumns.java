@@ -1,5 +1,7 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,15 +20,14 @@ final class BusyColumns {
 
   private final Map<String, Integer> counts = new HashMap<>();
 
-  /** Passes the text on. */
-  String count(String statement) {
+  void count(String statement) {
     if (counts.size() < MAX_COUNTED || counts.containsKey(statement)) {
       counts.merge(statement, 1, Integer::sum);
     }
-    return statement;
   }
 
-  void mark(Schema schema) {
+  /** It may be called again after further statements. Returns the tables that it has changed. */
+  Set<Table> mark(Schema schema, long since) {
     Comparator<String> byCount = Comparator.comparing(counts::get);
     List<Effects> common =
         counts.keySet().stream()
@@ -37,6 +38,9 @@ final class BusyColumns {
             .map(schema::effects)
             .toList();
     schema.common = common;
+    if (counts.size() == MAX_COUNTED) {
+      counts.values().removeIf(count -> count == 1);
+    }
     List<Effects.Access> accesses =
         common.stream()
             .flatMap(it -> it.accesses.stream())
@@ -48,14 +52,18 @@ final class BusyColumns {
         updated.merge(access.table(), access.changes(), (a, b) -> a | b);
       }
     }
+    var changed = new LinkedHashSet<Table>();
     for (Effects.Access access : accesses) {
       long busy = updated.getOrDefault(access.table(), 0L);
       boolean reads = access.mode() == Effects.Mode.READ || access.mode() == Effects.Mode.SHARE;
       boolean searches = access.changes() != 0 && access.exposed() != 0 && !namesItsRows(access);
       if ((reads && (access.uses() & busy) == 0) || (searches && (access.exposed() & busy) == 0)) {
-        access.table().setBusyColumns(busy);
+        if (access.table().addBusyColumns(busy, since)) {
+          changed.add(access.table());
+        }
       }
     }
+    return changed;
   }
 
   private static boolean namesItsRows(Effects.Access access) {

@@ -30,7 +30,7 @@ import reprise.sqltext.SqlShape;
 
 /**
  * A catalog, indexed by the names that statements use, and the effects of statements under it.
- * Several threads may use it at once.
+ * Several threads may use it at once, except while a {@link WindowSchema} changes it.
  */
 public final class Schema {
   /** Roughly the bytes that cached effects may take. */
@@ -40,24 +40,24 @@ public final class Schema {
   private static final Set<Long> RECORDS = Set.of(2249L, 2287L);
 
   public final Set<String> volatileBuiltins;
-  public final Signatures signatures;
-  private final Catalog catalog;
+  public Signatures signatures;
+  private Catalog catalog;
   public final Map<String, Table> tables;
 
   /** Tables are compared by identity, so a name that the catalog lacks must keep its own. */
   private final Cache<String, Table> unlisted;
 
-  final Map<String, List<Catalog.Routine>> routines;
+  Map<String, List<Catalog.Routine>> routines;
 
   /** Every version of the {@link TemporaryVersions}, which the catalog lacks. */
-  final Map<String, List<Catalog.Routine>> temporaryRoutines;
+  Map<String, List<Catalog.Routine>> temporaryRoutines;
 
   /** The versions of some of those that one session has. */
   private final Map<String, List<Catalog.Routine>> sessionRoutines;
 
-  final Map<String, List<Catalog.Sequence>> sequences;
-  public final List<Catalog.Index> approximateIndexes;
-  private final Map<String, List<Catalog.RoutineTypes>> routineTypes;
+  Map<String, List<Catalog.Sequence>> sequences;
+  public List<Catalog.Index> approximateIndexes;
+  private Map<String, List<Catalog.RoutineTypes>> routineTypes;
   private final Cache<String, Effects> cache =
       Caches.ofWeight(MAX_CACHED, shape -> 4096 + 16 * Math.min(shape.length(), 1 << 22));
 
@@ -68,14 +68,14 @@ public final class Schema {
   private final Map<Object, Code> parsed;
 
   /** The texts of the capture's definitions whose effects the catalog shows. */
-  private final Set<String> learned;
+  private Set<String> learned;
 
   public final Parser parser;
   private boolean changesOnlyPartitions;
   private Catalog atStart;
 
   public Schema(Catalog catalog) {
-    this(catalog, Set.of(), Map.of());
+    this(catalog, catalog, catalog, Set.of(), Map.of());
   }
 
   private Schema(Schema shared, Map<String, List<Catalog.Routine>> sessionRoutines) {
@@ -96,18 +96,44 @@ public final class Schema {
     parsed = shared.parsed;
   }
 
-  private Schema(
-      Catalog catalog, Set<String> learned, Map<String, List<Catalog.Routine>> temporaryRoutines) {
-    this.temporaryRoutines = temporaryRoutines;
+  /** The arguments after {@code start} are as for {@link #define}. */
+  Schema(
+      Catalog start,
+      Catalog latest,
+      Catalog all,
+      Set<String> learned,
+      Map<String, List<Catalog.Routine>> temporaryRoutines) {
     sessionRoutines = Map.of();
     tables = new LinkedHashMap<>();
     unlisted = Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
     parsed = new ConcurrentHashMap<>();
+    atStart = start;
+    parser = start.parser();
+    volatileBuiltins = Set.copyOf(start.volatileBuiltins());
+    define(latest, all, learned, temporaryRoutines);
+  }
+
+  /**
+   * Replaces all definitions. A name keeps its {@link Table}, unless it joins or leaves a tree.
+   *
+   * @param catalog all that the database has had, from its start to the {@code latest} catalog
+   */
+  void define(
+      Catalog latest,
+      Catalog catalog,
+      Set<String> learned,
+      Map<String, List<Catalog.Routine>> temporaryRoutines) {
     this.catalog = catalog;
-    atStart = catalog;
     this.learned = learned;
-    parser = catalog.parser();
-    volatileBuiltins = Set.copyOf(catalog.volatileBuiltins());
+    this.temporaryRoutines = temporaryRoutines;
+    changesOnlyPartitions = atStart.withoutPartitions().equals(latest.withoutPartitions());
+    cache.invalidateAll();
+    for (Table table : new LinkedHashSet<>(tables.values())) {
+      table.undefine();
+      unlisted.put(table.name, table);
+    }
+    List<Table> earlier = List.copyOf(tables.values());
+    tables.clear();
     signatures = new Signatures(catalog);
     routines = catalog.routines().stream().collect(Collectors.groupingBy(Catalog.Routine::name));
     approximateIndexes =
@@ -129,7 +155,7 @@ public final class Schema {
       }
     }
     for (Catalog.Relation relation : catalog.relations()) {
-      Table table = tables.computeIfAbsent(rootOf(relation.name(), roots), Table::new);
+      Table table = tables.computeIfAbsent(rootOf(relation.name(), roots), this::unlisted);
       table.add(relation);
       tables.put(relation.name(), table);
     }
@@ -141,22 +167,18 @@ public final class Schema {
     for (Table child : new LinkedHashSet<>(tables.values())) {
       child.complete(type -> type >= Catalog.FIRST_USER_OID && !scalars.contains(type));
       for (Catalog.ForeignKey key : child.all(Catalog.Relation::foreignKeys)) {
-        tables.computeIfAbsent(key.parent(), Table::new).children.add(new Table.Child(child, key));
+        tables.computeIfAbsent(key.parent(), this::unlisted).children.add(new Table.Child(child, key));
       }
     }
+    earlier.forEach(it -> tables.putIfAbsent(it.name, it));
   }
 
   /** That of a capture, from its catalogs at both ends and the texts of its statements. */
   public static Schema during(Catalog start, Catalog end, Stream<String> statements) {
-    var busy = new BusyColumns();
-    var temporary = new TemporaryVersions(start.parser());
-    Stream<String> others = statements.filter(it -> !temporary.take(it)).map(busy::count);
-    WindowCatalog window = DeepStack.call(() -> new WindowCatalog(start, end, others));
-    var schema = new Schema(window.catalog(), window.learned, temporary.byName());
-    busy.mark(schema);
-    schema.atStart = start;
-    schema.changesOnlyPartitions = start.withoutPartitions().equals(end.withoutPartitions());
-    return schema;
+    var window = new WindowSchema(start);
+    window.take(end, statements);
+    window.chooseBusyColumns(Long.MIN_VALUE);
+    return window.schema();
   }
 
   /** For one statement of a session that has these temporary routines. */
@@ -193,7 +215,11 @@ public final class Schema {
   /** A name that the catalog lacks, as of a temporary table, is an object with no key. */
   public Table table(String name) {
     Table known = tables.get(name);
-    return known != null ? known : unlisted.get(name, Table::new);
+    return known != null ? known : unlisted(name);
+  }
+
+  private Table unlisted(String name) {
+    return unlisted.get(name, Table::new);
   }
 
   /**

@@ -29,7 +29,6 @@ public final class WindowCatalog {
       Pattern.compile("(?is)^(?!\\s*(insert|merge)\\b).*?\\binto\\b");
   private static final Pattern ALTERS_STEPS =
       Pattern.compile("(?i)\\balter\\s+sequence\\s[^;]*\\b(cache|increment)\\b");
-  private static final int MAX_STATEMENTS = 100_000;
   private static final int MAX_VERSIONS = 64;
   private static final Map<String, Integer> TRIGGER_BITS =
       Map.of(
@@ -59,7 +58,8 @@ public final class WindowCatalog {
   private final KeyChanges keyChanges;
   private final UnspelledFills unspelled;
 
-  public WindowCatalog(Catalog start, Catalog end, Stream<String> statements) {
+  /** {@code statements} are those that it {@link #mayLearnFrom}. */
+  public WindowCatalog(Catalog start, Catalog end, Set<String> statements) {
     ends = start.union(end);
     parser = ends.parser();
     unspelled = new UnspelledFills(start, end);
@@ -70,11 +70,7 @@ public final class WindowCatalog {
             (name, oids) ->
                 lasting.addAll(oids.equals(before.get(name)) ? Set.of(name) : Set.of()));
     ends.routines().forEach(this::readBody);
-    statements
-        .filter(it -> mayDefine(it) || SELECTS_INTO.matcher(it).find())
-        .distinct()
-        .limit(MAX_STATEMENTS)
-        .forEach(this::readStatement);
+    statements.forEach(this::readStatement);
     relations.addAll(unspelled.beside(relations));
   }
 
@@ -82,6 +78,10 @@ public final class WindowCatalog {
     Stream<Catalog.Routine> all = Stream.concat(ends.routines().stream(), routines.stream());
     return ends.with(
         relations, routines, sequences, tableCode.beside(ends.tableCode(), all), routineTypes);
+  }
+
+  public static boolean mayLearnFrom(String statement) {
+    return mayDefine(statement) || SELECTS_INTO.matcher(statement).find();
   }
 
   static boolean mayDefine(String code) {

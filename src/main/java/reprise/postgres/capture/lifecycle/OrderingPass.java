@@ -1,5 +1,20 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.changes.logical.AlteredRelation;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import reprise.postgres.analysis.catalog.Catalog;
+import reprise.model.Failure;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import reprise.postgres.order.output.StepOutput;
+import reprise.postgres.order.stream.StreamPart;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.order.merge.UpkeepSchedule;
+import reprise.postgres.analysis.walk.WindowSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,29 +61,19 @@ import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.Generation;
 import reprise.postgres.state.stored.SegmentFacts;
 import reprise.postgres.state.stored.SegmentManifest;
+import reprise.postgres.state.stored.SegmentManifest.Definitions;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /**
- * Feeds a capture's raw streams to an {@link Ordering}. It reads only the vault, so its result is a
- * function of what the start, the gateways and the stop have saved there.
+ * Feeds a capture's raw streams to an {@link Ordering}, manifest by manifest. It reads only what
+ * the start has saved and what those name, so its output is a function of them.
  */
 final class OrderingPass {
   /** Whether statements in doubt are to be mended. Saved if the capture has row changes. */
   static final String MENDS = "postgres/rows/mends";
 
   static final Codec<Boolean> MENDS_CODEC = Codec.json(Boolean.class);
-
-  private final OffLoop loop;
-  private final Vault vault;
-  private final String folder;
-  private final CaptureStart start;
-  private final Beginning beginning;
-  private final Snapshot first;
-  private final Generation order;
-  private final KnownPasswords passwords;
-  private final Consumer<Supplier<List<Request>>> batches;
-  private @Nullable Whole whole;
 
   /**
    * What has become final with a manifest.
@@ -81,6 +86,24 @@ final class OrderingPass {
    */
   record Final(OrderKey end, long requests, long until, long holder, SegmentFacts facts) {}
 
+  private final CaptureStart start;
+  private final Beginning beginning;
+  private final Snapshot first;
+  private final Generation order;
+  private final Consumer<Supplier<List<Request>>> batches;
+  private final RecentManifests recent;
+  private final Neighbours neighbours;
+  private final WindowSchema window;
+  private final Map<String, RawStream> streams = new LinkedHashMap<>();
+  private Definitions definitions;
+  private Ordering.@Nullable Rows rows;
+  private @Nullable TableTracer tracer;
+  private @Nullable Ordering ordering;
+  private int taken;
+
+  /** All transactions that have been assembled ended before the seam with this clock after it. */
+  private long assembledBefore = Long.MIN_VALUE;
+
   /** {@code batches} is as for an {@link Ordering}. */
   OrderingPass(
       CaptureStart start,
@@ -89,214 +112,228 @@ final class OrderingPass {
       Consumer<Supplier<List<Request>>> batches) {
     this.start = start;
     this.order = order;
-    this.passwords = passwords;
     this.batches = batches;
-    loop = start.loop;
-    vault = start.vault;
-    folder = start.folder;
     beginning = start.beginning();
     first = beginning.moment().snapshot();
+    recent = new RecentManifests(start, passwords);
+    neighbours = new Neighbours(start, recent);
+    window = new WindowSchema(beginning.moment().catalog());
+    definitions = new Definitions(beginning.moment(), List.of(), List.of());
   }
 
   /** Takes each manifest but the last. It throws a {@link Withdrawal} if it cannot go on. */
   Final take(SegmentManifest manifest) {
-    throw new Withdrawal("this build orders only whole captures");
+    return inChain(
+        () -> {
+          Ordering paused = step(manifest, null, Progress.NONE);
+          Ordering.Interim reached = paused.pause();
+          neighbours.settle(paused);
+          StepOutput.Prefix settled = reached.settled();
+          return new Final(
+              new OrderKey(settled.end(), 0),
+              settled.requests(),
+              Math.max(first.clock(), settled.clock()),
+              neighbours.holder().orElse(0L),
+              new SegmentFacts(manifest.seam(), reached.needs(), reached.rows(), newRoutines()));
+        });
   }
 
   /** Takes the last manifest. Only one that follows others can cause a {@link Withdrawal}. */
   Ordering.Summary finish(SegmentManifest last, EndState ending, Progress progress) {
-    whole = new Whole(last, ending);
-    return whole.run(progress);
+    Supplier<Ordering.Summary> work = () -> step(last, ending, progress).finish();
+    return taken == 0 ? work.get() : inChain(work);
   }
 
   /** Those whose row changes the capture has. */
   Set<String> decodedTables() {
-    return Objects.requireNonNull(whole).decodedTables();
+    return rows == null
+        ? Set.of()
+        : rows.index().keys.with(rows.upkeep().attached()).tables().keySet();
   }
 
   /** Saves what the whole pass has learnt of the row changes' authors, and of cuts. */
   void saveIndexes() {
-    Objects.requireNonNull(whole).saveIndexes();
+    Objects.requireNonNull(ordering).saveIndexes();
   }
 
   /** Ends its threads. Call it for a pass that will not finish. */
-  void close() {}
-
-  private final class Whole {
-    private final EndState ending;
-    private final List<RawBlocks> streams;
-    private final Ordering.@Nullable Rows rows;
-
-    Whole(SegmentManifest last, EndState ending) {
-      this.ending = ending;
-      String raw = GatewayControl.rawFolder(folder);
-      streams =
-          last.streams().stream()
-              .map(it -> new RawBlocks(loop, vault, raw, it.blocks(), passwords))
-              .toList();
-      rows = last.rows() == null ? null : rows(new RowLog(loop, vault, folder, last.rows()));
+  void close() {
+    if (ordering != null) {
+      ordering.close();
     }
+  }
 
-    Ordering.Summary run(Progress progress) {
-      progress.update("reading the statements", 0, 0, "");
-      var schema =
-          Schema.during(beginning.moment().catalog(), ending.moment().catalog(), statements());
-      if (rows != null) {
-        TableTracer.apply(schema, rows.index().log, first, new BaseRows(loads(), start.base()));
+  /** What would make the capture a gap is left to an order of the whole, which knows more. */
+  private <T> T inChain(Supplier<T> work) {
+    try {
+      T result = work.get();
+      Optional<String> unapplied = Objects.requireNonNull(ordering).unapplied();
+      if (unapplied.isPresent()) {
+        throw new Withdrawal(unapplied.get() + " without passing a gateway");
       }
-      var survivors =
-          new SurvivingRows(
-              schema,
-              this::written,
-              this::statements,
-              this::records,
-              this::sequenceMovers,
-              new TwoPhaseCommits(this::records, this::outcomes),
-              rows == null ? null : rows.index());
-      var ordering =
-          new Ordering(
-              schema,
-              beginning.shell().server(),
-              first,
-              ending.moment().snapshot(),
-              loop.call(() -> vault.keys(folder, ClockJumps.KEYS)),
-              rows,
-              unseenLockers(),
-              new StoredTimes(
-                  schema,
-                  beginning.hasRows()
-                      ? new TimeWords(loads(), start.base())::in
-                      : TimeWords.anywhereIn(beginning.moment().catalog())),
-              ending.surroundings() == null ? List.of() : ending.surroundings().unlogged(),
-              batches);
-      long blocks = streams.stream().mapToLong(stream -> stream.keys().size()).sum();
-      RawStream.merge(
-          streams.stream()
-              .map(
-                  stream ->
-                      new RawStream(stream, new Intake(schema, survivors, first), ending.after()))
-              .toList(),
-          ordering,
-          done -> progress.update("ordering blocks", done, blocks, ""));
-      return ordering.finish();
-    }
-
-    private Stream<String> statements() {
-      return streams.stream().flatMap(RawBlocks::statements);
-    }
-
-    private Stream<Exchange> records() {
-      return streams.stream().flatMap(RawBlocks::records);
-    }
-
-    /** Those whose row changes the capture has. */
-    Set<String> decodedTables() {
-      return rows == null
-          ? Set.of()
-          : rows.index().keys.with(rows.upkeep().attached()).tables().keySet();
-    }
-
-    /** Saves what {@link #run} has learnt of the row changes' authors, and of cuts. */
-    void saveIndexes() {
-      if (rows != null) {
-        rows.authors().save();
-        rows.cuts().save();
+      return result;
+    } catch (RuntimeException error) {
+      close();
+      if (Failure.is(Failure.Kind.REFUSED, error)) {
+        throw new Withdrawal(Failure.describe(error));
       }
+      throw Withdrawal.behind(error).map(RuntimeException.class::cast).orElse(error);
     }
+  }
 
-    private Ordering.Rows rows(RowLog log) {
-      return new Ordering.Rows(
-          new RowIndex(log, first),
-          order.authors(start),
-          new CutIndexWriter(start, order),
-          MENDS_CODEC.decode(loop.require(vault, folder, MENDS)),
-          new UpkeepFinder(beginning.moment(), ending.moment())
-              .find(
-                  Objects.requireNonNullElse(ending.altered(), List.of()),
-                  new WalCommits(loop, vault, GatewayControl.rawFolder(folder))),
-          beginning.shell().extensionSettings());
+  /** {@code ending} comes with the last manifest. */
+  private Ordering step(SegmentManifest manifest, @Nullable EndState ending, Progress progress) {
+    if (manifest.obstacle() != null) {
+      throw new Withdrawal(manifest.obstacle());
     }
+    if (manifest.number() != taken++) {
+      throw new IllegalArgumentException("manifest " + manifest.number() + " is out of turn");
+    }
+    recent.add(manifest);
+    progress.update("reading the statements", 0, 0, "");
+    var twoPhases = new AtomicBoolean();
+    Ordering next =
+        define(
+            manifest,
+            recent.newest().stream()
+                .flatMap(RawBlocks::statements)
+                .map(
+                    text -> {
+                      twoPhases.compareAndSet(false, TwoPhaseCommits.mayBeIn(text));
+                      return text;
+                    }));
+    neighbours.take(manifest, twoPhases.get(), ending == null || ending.unread().isEmpty());
+    if (manifest.last()) {
+      next.endAt(manifest.seam());
+    } else {
+      next.addSeam(manifest.seam(), manifest.after());
+    }
+    recent.limit().ifPresent(limit -> feed(next, manifest, limit, written(manifest, ending), progress));
+    return next;
+  }
 
-    private List<BaseParts.Load> loads() {
-      BaseParts parts = beginning.parts();
-      return parts == null ? List.of() : parts.loads();
+  /** Brings the schema, the row changes and the choice of objects up to a manifest. */
+  private Ordering define(SegmentManifest manifest, Stream<String> statements) {
+    Definitions earlier = definitions;
+    definitions = Objects.requireNonNullElse(manifest.definitions(), earlier);
+    boolean redefined = window.take(definitions.moment().catalog(), statements);
+    Optional<String> misfit = window.misfit();
+    if (misfit.isPresent()) {
+      throw new Withdrawal(misfit.get() + " got another parent, another key or a namesake");
     }
+    RowLog.Seal seal = manifest.rows();
+    RowLog log = seal == null ? null : new RowLog(start.loop, start.vault, start.folder, seal);
+    Ordering next = ordering;
+    if (next == null) {
+      next = begin(log, manifest.mends());
+      ordering = next;
+    } else {
+      goOn(next, log, earlier, redefined);
+    }
+    next.followUnlogged(
+        definitions.unlogged().stream().filter(it -> !earlier.unlogged().contains(it)).toList());
+    var changed = new LinkedHashSet<>(window.chooseBusyColumns(assembledBefore));
+    if (tracer != null && log != null) {
+      changed.addAll(tracer.take(log, assembledBefore));
+    }
+    for (Table table : assembledBefore == Long.MIN_VALUE ? Set.<Table>of() : changed) {
+      next.fence(assembledBefore, table);
+    }
+    return next;
+  }
 
-    private UnseenLockers unseenLockers() {
-      return new UnseenLockers(
-          first,
-          ending.moment().snapshot().xmax() + Objects.requireNonNullElse(ending.unlisted(), 0L),
-          this::records,
-          () ->
-              LongStream.concat(
-                  commits(WalTransaction::lockedNoRows),
-                  StartNotes.read(loop, vault, folder).map(StartNotes::xids).stream()
-                      .flatMap(List::stream)
-                      .mapToLong(first::widen)));
+  private Ordering begin(@Nullable RowLog log, boolean mends) {
+    Schema schema = window.schema();
+    BaseParts parts = beginning.parts();
+    List<BaseParts.Load> loads = parts == null ? List.of() : parts.loads();
+    if (log != null) {
+      tracer = new TableTracer(schema, log, first, new BaseRows(loads, start.base()));
+      rows =
+          new Ordering.Rows(
+              new RowIndex(log, first),
+              order.authors(start),
+              new CutIndexWriter(start, order),
+              mends,
+              upkeep(definitions.altered()),
+              beginning.shell().extensionSettings());
     }
+    var storedTimes =
+        new StoredTimes(
+            schema,
+            beginning.hasRows()
+                ? new TimeWords(loads, start.base())::in
+                : TimeWords.anywhereIn(beginning.moment().catalog()));
+    return new Ordering(schema, beginning.shell().server(), first, rows, storedTimes, batches);
+  }
 
-    /** The transactions that may have set a sequence back, with -1 for one that has no ID. */
-    private LongStream sequenceMovers() {
-      return LongStream.concat(
-          commits(it -> it.has(WalTransaction.Mark.SEQUENCE))
-              .filter(xid -> !first.sees(xid) && ending.moment().snapshot().sees(xid)),
-          new WalCommits(loop, vault, GatewayControl.rawFolder(folder))
-              .setBacks()
-              .mapToLong(xid -> xid == 0 ? -1 : first.widen(xid)));
+  private void goOn(Ordering paused, @Nullable RowLog log, Definitions earlier, boolean redefined) {
+    if (log == null || rows == null || tracer == null) {
+      throw new Withdrawal("the capture has no row changes");
     }
+    boolean rekeyed = !log.keys.equals(rows.index().keys);
+    rows.index().extend(log);
+    List<AlteredRelation> altered = new ArrayList<>(definitions.altered());
+    altered.removeAll(new HashSet<>(earlier.altered()));
+    if (redefined || rekeyed || !altered.isEmpty()) {
+      tracer.redefine(log.keys);
+      paused.redefine(upkeep(altered));
+    }
+  }
 
-    /** Whether each has committed, as far as the WAL shows. */
-    private Map<Long, Boolean> outcomes(Set<Long> xids) {
-      var committed = new HashMap<Long, Boolean>();
-      WalCommits.Summary log =
-          new WalCommits(loop, vault, GatewayControl.rawFolder(folder))
-              .forEach(
-                  writer -> {
-                    if (xids.contains(first.widen(writer.xid()))) {
-                      committed.put(first.widen(writer.xid()), true);
-                    }
-                  });
-      if (log.whole() && ending.unread().isEmpty()) {
-        xids.stream()
-            .filter(xid -> !first.sees(xid) && ending.moment().snapshot().sees(xid))
-            .forEach(xid -> committed.putIfAbsent(xid, false));
-      }
-      return committed;
-    }
+  private UpkeepSchedule upkeep(List<AlteredRelation> altered) {
+    return new UpkeepFinder(beginning.moment(), definitions.moment()).find(altered, recent.wal());
+  }
 
-    /** The IDs of such transactions in the WAL. */
-    private LongStream commits(Predicate<WalTransaction> wanted) {
-      LongStream.Builder found = LongStream.builder();
-      new WalCommits(loop, vault, GatewayControl.rawFolder(folder))
-          .forEach(
-              writer -> {
-                if (wanted.test(writer)) {
-                  found.add(first.widen(writer.xid()));
-                }
-              });
-      return found.build();
+  /** Orders what has ended before the seam of {@code limit}. */
+  private void feed(
+      Ordering next,
+      SegmentManifest manifest,
+      SegmentManifest limit,
+      Function<SurvivingRows.Wanted, Stream<List<String>>> written,
+      Progress progress) {
+    Schema schema = window.schema();
+    next.expect(limit.seam(), manifest.jumps(), neighbours.lockers(limit));
+    if (!limit.last()) {
+      next.aimAt(limit.after());
     }
+    SurvivingRows survivors =
+        neighbours.survivors(schema, limit, written, rows == null ? null : rows.index());
+    for (SegmentManifest.Stretch it : manifest.streams()) {
+      streams
+          .computeIfAbsent(it.stream(), _ -> new RawStream(new Intake(schema, first)))
+          .extend(
+              new StreamPart(
+                  recent.stream(it.stream()),
+                  it.horizon(),
+                  it.ends(),
+                  record -> neighbours.isDue(record, limit)),
+              survivors,
+              limit.last() ? limit.after() : Long.MAX_VALUE);
+    }
+    long blocks = streams.values().stream().mapToLong(RawStream::blocksLeft).sum();
+    RawStream.merge(
+        List.copyOf(streams.values()),
+        next,
+        limit.last() ? Long.MAX_VALUE : limit.after() + 1,
+        done -> progress.update("ordering blocks", Math.min(done, blocks), blocks, ""));
+    assembledBefore = limit.after();
+  }
 
-    private Stream<List<String>> written(SurvivingRows.Wanted table) {
-      WrittenRows.Saved written =
-          ending.written() == null ? null : ending.written().get(table.qualified());
-      if (written == null) {
-        return Stream.empty();
-      }
-      var rows = new WrittenRows(loop, vault, GatewayControl.rawFolder(folder));
-      long last = ending.moment().snapshot().xmax();
-      if (last <= 1L << 32) {
-        return rows.load(table, written, null);
-      }
-      WrittenRows.Saved lookAlikes =
-          StartNotes.read(loop, vault, folder)
-              .map(outset -> outset.lookAlikes().get(table.qualified()))
-              .orElse(null);
-      boolean known =
-          lookAlikes == null
-              ? !start.opening.digests().tables().containsKey(table.qualified())
-              : last - first.xmax() <= WrittenRows.LOOK_AHEAD;
-      return known ? rows.load(table, written, lookAlikes) : Stream.empty();
+  /** Only the stop reads rows, which a table needs if its changes are not decoded. */
+  private Function<SurvivingRows.Wanted, Stream<List<String>>> written(
+      SegmentManifest manifest, @Nullable EndState ending) {
+    if (ending != null && manifest.number() == 0) {
+      return new RowsAtTheEnd(start, ending)::of;
     }
+    return table -> {
+      throw new Withdrawal(
+          "only the rows at the stop show the values that were generated for " + table.qualified());
+    };
+  }
+
+  private List<Catalog.Routine> newRoutines() {
+    var routines = new ArrayList<>(definitions.moment().catalog().routines());
+    routines.removeAll(new HashSet<>(beginning.moment().catalog().routines()));
+    return routines;
   }
 }

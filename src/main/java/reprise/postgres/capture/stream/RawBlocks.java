@@ -21,7 +21,7 @@ import reprise.sqltext.SqlShape;
 import reprise.vault.Vault;
 
 /**
- * The blocks of a gateway's raw stream. Each is fetched when an iterator comes to it.
+ * The blocks of a gateway's raw stream. Each is fetched when it is asked for.
  *
  * @param passwords a result that has one of these loses its rows
  */
@@ -36,8 +36,18 @@ public record RawBlocks(
   }
 
   @Override
-  public Iterator<CompletableFuture<List<Exchange>>> iterator() {
-    return keys.stream().map(key -> fetch(key).thenApplyAsync(this::decode)).iterator();
+  public int size() {
+    return keys.size();
+  }
+
+  @Override
+  public CompletableFuture<List<Exchange>> block(int number) {
+    return fetch(keys.get(number)).thenApplyAsync(this::decode);
+  }
+
+  /** The same stream from one block on. */
+  public RawBlocks from(int block) {
+    return new RawBlocks(loop, vault, folder, keys.subList(block, keys.size()), passwords);
   }
 
   /** The server's clock had reached this by its last record. */
@@ -74,6 +84,10 @@ public record RawBlocks(
   }
 
   @Override
+  public Stream<Exchange> records(int from) {
+    return from(from).records();
+  }
+
   public Stream<Exchange> records() {
     return keys.stream()
         .gather(Gatherers.mapConcurrent(READS_AT_ONCE, key -> decode(OffLoop.await(fetch(key)))))

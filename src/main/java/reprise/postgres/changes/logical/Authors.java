@@ -1,5 +1,6 @@
 package reprise.postgres.changes.logical;
 
+import java.util.function.LongUnaryOperator;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,12 +14,10 @@ import reprise.postgres.connection.OffLoop;
 import reprise.vault.Vault;
 
 /**
- * Which request made which row changes. The ordering pass notes each by its place. Some places stay
- * empty, so a request's ID is its place less the empty ones before it.
+ * Which request made which row changes. The ordering pass notes each by its place.
  */
 public final class Authors {
   public static final String PARTS = "postgres/rows/authors/";
-  private static final String EMPTY_PLACES = "postgres/rows/empty-places";
 
   /** A request's transaction, the LSN after it, and its place. */
   private record Author(long xid, long until, long place) {}
@@ -27,7 +26,6 @@ public final class Authors {
   private final Vault vault;
   private final String folder;
   private final String prefix;
-  private final BitSet emptyPlaces = new BitSet();
   private final ByteWriter part = new ByteWriter();
   private Author latest = new Author(0, 0, 0);
   private int parts;
@@ -51,17 +49,9 @@ public final class Authors {
     }
   }
 
-  public void noteEmpty(long place) {
-    emptyPlaces.set(Math.toIntExact(place));
-  }
-
-  public void save() {
+  public void save(EmptyPlaces empty) {
     cut();
-    loop.put(
-        vault,
-        folder,
-        prefix + EMPTY_PLACES,
-        Packing.of(new ByteWriter().raw(emptyPlaces.toByteArray())));
+    empty.save(loop, vault, folder, prefix);
   }
 
   /** The ID of the request that left each version. A bypass commit's are missing. */
@@ -81,9 +71,8 @@ public final class Authors {
         }
       }
     }
-    ByteReader bits = unpack(prefix + EMPTY_PLACES);
-    BitSet empty = BitSet.valueOf(bits.raw(bits.remaining()));
-    places.replaceAll((_, place) -> place - empty.get(0, Math.toIntExact(place)).cardinality());
+    LongUnaryOperator ids = EmptyPlaces.read(loop, vault, folder, prefix).ids();
+    places.replaceAll((_, place) -> ids.applyAsLong(place));
     return places;
   }
 

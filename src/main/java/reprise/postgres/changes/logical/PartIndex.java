@@ -30,7 +30,7 @@ final class PartIndex {
   }
 
   private final Snapshot first;
-  private final int parts;
+  private int parts;
 
   /** For each ID from the snapshot's lowest on, its first part plus one, or 0. */
   private final SpillingInts firstParts = new SpillingInts();
@@ -48,6 +48,12 @@ final class PartIndex {
 
   static PartIndex shared(RowLog log, Snapshot first) {
     return SHARED.get(Key.of(log, first), _ -> new PartIndex(first, log.parts()));
+  }
+
+  /** For a log that has grown to this many parts. */
+  synchronized void expect(int all) {
+    parts = all;
+    complete = ranges.size() == parts;
   }
 
   /** Takes the next part. */

@@ -48,9 +48,9 @@ public final class RowIndex {
     }
   }
 
-  public final RowKeys keys;
+  public RowKeys keys;
 
-  public final RowLog log;
+  public RowLog log;
   private final Snapshot first;
   private final PartIndex parts;
 
@@ -79,6 +79,14 @@ public final class RowIndex {
   /** One that reads the log only as far as it is asked, and as this process has not yet. */
   public static RowIndex onDemand(RowLog log, Snapshot first) {
     return new RowIndex(log, first, PartIndex.shared(log, first));
+  }
+
+  /** Takes the log again, with further parts or other keys. Nothing may be asked meanwhile. */
+  public void extend(RowLog longer) {
+    parts.expect(longer.parts());
+    longer.blobs(log.parts(), longer.parts()).forEachOrdered(parts::add);
+    log = longer;
+    keys = longer.keys;
   }
 
   /** Whether it committed changes to rows. */

@@ -1,5 +1,8 @@
 package reprise.postgres.changes.logical;
 
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -158,21 +161,25 @@ public final class RowLog {
   }
 
   /**
-   * Visits the changes to some tables that a snapshot does not see, the last first, as {@code
-   * digest} gives each part's on any thread. Stops at one in an unknown form, and then returns
-   * false.
+   * Visits the changes that a snapshot does not see, from one part on, as {@code digest} gives each
+   * part's on any thread. Stops at one in an unknown form, and then returns false.
+   *
+   * @param wanted takes a table and a part's number
    */
-  public <T> boolean backward(
+  public <T> boolean scan(
       Snapshot first,
-      Set<String> tables,
-      Function<List<RowChange>, T> digest,
+      int from,
+      BiPredicate<String, Integer> wanted,
+      BiFunction<List<RowChange>, Integer, T> digest,
       Consumer<T> visitor) {
-    return IntStream.range(0, parts)
-        .mapToObj(i -> parts - 1 - i)
+    return IntStream.range(from, parts)
+        .boxed()
         .gather(
             Gatherers.mapConcurrent(
                 WorkQueue.ofThisMachine(),
-                part -> changes(blob(part), first, tables).map(it -> digest.apply(it.reversed()))))
+                part ->
+                    changes(blob(part), first, table -> wanted.test(table, part))
+                        .map(it -> digest.apply(it, part))))
         .allMatch(
             changes -> {
               changes.ifPresent(visitor);
@@ -180,9 +187,10 @@ public final class RowLog {
             });
   }
 
-  /** The tables in an even sample of the parts. */
-  public Set<String> oftenChanged() {
-    return IntStream.iterate(0, i -> i < parts, i -> i + Math.ceilDiv(parts, SAMPLED_PARTS))
+  /** The tables in an even sample of the parts, as far as that lies from one on. */
+  public Set<String> oftenChanged(int from) {
+    return IntStream.range(from, parts)
+        .filter(part -> part % Math.ceilDiv(parts, SAMPLED_PARTS) == 0)
         .boxed()
         .gather(Gatherers.mapConcurrent(READS_AT_ONCE, part -> Part.tables(blob(part))))
         .flatMap(Set::stream)
@@ -195,14 +203,14 @@ public final class RowLog {
   }
 
   private static Optional<List<RowChange>> changes(
-      byte[] blob, Snapshot first, Set<String> tables) {
+      byte[] blob, Snapshot first, Predicate<String> tables) {
     var changes = new ArrayList<RowChange>();
     var parser = new ChangeParser();
     try {
       Part.forEachChange(
           blob,
           (xid, position, line) -> {
-            if (!first.sees(first.widen(xid)) && tables.contains(parser.tableOf(line))) {
+            if (!first.sees(first.widen(xid)) && tables.test(parser.tableOf(line))) {
               changes.add(parser.parse(position, line));
             }
           });

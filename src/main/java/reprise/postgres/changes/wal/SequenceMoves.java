@@ -60,9 +60,12 @@ final class SequenceMoves {
     return byFile.values().stream().flatMap(List::stream).toList();
   }
 
-  /** The moves that no draw can have made. Any may be given twice. */
-  static List<Move> setBacks(Origin origin, List<Move> moves) {
-    var latest = new HashMap<Integer, Move>();
+  /**
+   * The moves that no draw can have made. Any may be given twice.
+   *
+   * @param latest has each file's latest among earlier moves, and gets these too
+   */
+  static List<Move> setBacks(Origin origin, List<Move> moves, Map<Integer, Move> latest) {
     var found = new ArrayList<Move>();
     for (Move move :
         moves.stream()
@@ -72,7 +75,11 @@ final class SequenceMoves {
             .toList()) {
       Hazards.Position first =
           origin.sequences.getOrDefault(move.file, new Hazards.Position(Long.MIN_VALUE, 1));
-      Move earlier = latest.put(move.file, move);
+      Move earlier = latest.get(move.file);
+      if (earlier != null && earlier.position >= move.position) {
+        continue;
+      }
+      latest.put(move.file, move);
       if (earlier == null && first.last() == Long.MIN_VALUE) {
         continue;
       }

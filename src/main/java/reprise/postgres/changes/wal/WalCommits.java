@@ -1,5 +1,6 @@
 package reprise.postgres.changes.wal;
 
+import java.util.HashMap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -160,14 +161,22 @@ public final class WalCommits {
     loop.put(vault, folder, SEQUENCES + nameAt(origin.position()), Origin.CODEC.encode(origin));
   }
 
-  /** The transactions that have set a sequence back since then, with 0 for an unknown one. */
-  public IntStream setBacks() {
+  /** Where the parts that have been read leave each sequence. */
+  public static final class SequenceTrail {
+    private final Map<Integer, Move> latest = new HashMap<>();
+  }
+
+  /**
+   * The transactions that have set a sequence back since then, with 0 for an unknown one. {@code
+   * earlier} has had all earlier parts, and gets these.
+   */
+  public IntStream setBacks(SequenceTrail earlier) {
     List<Move> moves = parts().flatMap(part -> part.moves.stream()).toList();
     // Each try at a start adds one.
     return loop.call(() -> vault.keys(folder, SEQUENCES)).reversed().stream()
         .flatMap(key -> get(key).stream())
         .limit(1)
-        .flatMap(origin -> SequenceMoves.setBacks(Origin.CODEC.decode(origin), moves).stream())
+        .flatMap(origin -> SequenceMoves.setBacks(Origin.CODEC.decode(origin), moves, earlier.latest).stream())
         .mapToInt(Move::xid);
   }
 

@@ -130,6 +130,11 @@ public final class RecordedXids implements Tracker {
     applied.set(bit(xid));
   }
 
+  /** Whether a recorded transaction that has ended had this ID. */
+  public boolean wasShown(long xid) {
+    return xid >= base && shown.get(bit(xid));
+  }
+
   /** Whether a recorded transaction may have dropped something from the schema. */
   public boolean drops() {
     return drops;

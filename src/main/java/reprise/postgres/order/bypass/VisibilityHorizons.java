@@ -29,21 +29,33 @@ public final class VisibilityHorizons implements Tracker {
   }
 
   private final long base;
-  private final long idsInABucket;
+  private long idsInABucket = 1;
 
   /** The first place of a step with each horizon. */
-  private final long[] firstPlaces;
+  private long[] firstPlaces = {Long.MAX_VALUE};
 
   private final Map<CapturedSession, Pending> pending = new HashMap<>();
   private Snapshot latest;
   private long sweptAt;
 
-  public VisibilityHorizons(Snapshot first, Snapshot last) {
+  public VisibilityHorizons(Snapshot first) {
     latest = first;
     base = first.lowestUnseen();
-    idsInABucket = (last.xmax() - base) / MAX_BUCKETS + 1;
-    firstPlaces = new long[(int) ((last.xmax() - base) / idsInABucket) + 1];
+  }
+
+  /** Makes room for the horizons up to this one. */
+  public void expect(long xmax) {
+    long[] narrower = firstPlaces;
+    int merged = 1;
+    while ((xmax - base) / (idsInABucket * merged) >= MAX_BUCKETS) {
+      merged *= 2;
+    }
+    idsInABucket *= merged;
+    firstPlaces = new long[(int) ((xmax - base) / idsInABucket) + 1];
     Arrays.fill(firstPlaces, Long.MAX_VALUE);
+    for (int i = 0; i < narrower.length; i++) {
+      firstPlaces[i / merged] = Math.min(firstPlaces[i / merged], narrower[i]);
+    }
   }
 
   @Override

@@ -62,17 +62,18 @@ public final class CutSurvey {
 
   private final Schema schema;
   private final RowIndex rows;
-  private final RowKeys keys;
+  private final List<String> extensionSettings;
+  private RowKeys keys;
   private final CutIndexWriter index;
   private final UnfollowedCode unfollowed;
   private final Redefinitions redefinitions;
-  private final LibrarySettings libraries;
-  private final Set<String> undecoded;
+  private LibrarySettings libraries;
+  private Set<String> undecoded;
 
   /** The decoded tables whose updates and deletes do not say which row they are of. */
-  private final Set<String> keyless;
+  private Set<String> keyless;
 
-  private final Set<String> writingTables;
+  private Set<String> writingTables;
 
   /** For each connected session that has cached a plan, where it first did. */
   private final TreeSet<Long> cachedPlans = new TreeSet<>();
@@ -98,9 +99,15 @@ public final class CutSurvey {
     this.schema = schema;
     this.rows = rows;
     this.index = index;
-    keys = rows.keys.withRedefined();
-    unfollowed = new UnfollowedCode(schema.catalog());
+    this.extensionSettings = extensionSettings;
+    unfollowed = new UnfollowedCode(schema);
     redefinitions = new Redefinitions(unfollowed);
+    readSchema();
+  }
+
+  /** Call it again once the schema or the keys have changed. */
+  public void readSchema() {
+    keys = rows.keys.withRedefined();
     libraries = new LibrarySettings(schema.catalog(), extensionSettings);
     undecoded =
         schema.catalog().relations().stream()
@@ -122,10 +129,6 @@ public final class CutSurvey {
   /** A session's steps must come in their order. */
   void take(PendingStep step, long place) {
     sessions.computeIfAbsent(step.client, Session::new).take(step, place);
-  }
-
-  void noteEmpty(long place) {
-    index.noteEmpty(place);
   }
 
   /**

@@ -15,7 +15,7 @@ import reprise.postgres.order.output.StepOutput;
  * order depends on them, so they have a thread of their own.
  */
 public final class Indexing implements StepOutput.Listener {
-  private record Placed(@Nullable PendingStep step, long place, @Nullable Action action) {}
+  private record Placed(PendingStep step, long place, @Nullable Action action) {}
 
   private final Authors authors;
   private final CutSurvey cuts;
@@ -29,21 +29,23 @@ public final class Indexing implements StepOutput.Listener {
 
   @Override
   public void placed(@Nullable PendingStep step, long place) {
-    stage.add(new Placed(step, place, step == null ? null : step.action));
+    if (step != null) {
+ stage.add(new Placed(step, place, step.action));
+ }
   }
 
-  public void finish() {
-    stage.finish();
+  /** Waits until it has taken all steps so far. */
+  public void drain() {
+    stage.drain();
+  }
+
+  public void close() {
+    stage.close();
   }
 
   private void index(Placed next) {
-    if (next.step == null) {
-      authors.noteEmpty(next.place);
-      cuts.noteEmpty(next.place);
-    } else {
-      noteAuthor(next.step, next.place);
-      cuts.take(next.step, next.place);
-    }
+    noteAuthor(next.step, next.place);
+    cuts.take(next.step, next.place);
   }
 
   /** A commit is the author of what deferred triggers write. */

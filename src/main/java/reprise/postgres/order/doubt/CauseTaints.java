@@ -51,7 +51,11 @@ public final class CauseTaints implements StepOutput.Listener {
     bounds = new TaintBounds(schema);
   }
 
-  /** Takes their qualified names, before the first statement. */
+  void redefine() {
+    taints.forEach((cause, own) -> own.names().forEach(it -> tables.merge(it, cause, (a, b) -> a | b)));
+  }
+
+  /** Takes their qualified names, before the first statement that finds them unlogged. */
   public void followUnlogged(List<String> names) {
     for (String name : names) {
       String table =

@@ -70,14 +70,14 @@ public final class Doubts implements Tracker {
 
   public final ConnectedSessions sessions;
   public final CauseTaints causeTaints;
-  public final Lockers lockers;
+  public final Lockers lockers = new Lockers();
   public final NondeterministicChannels channels = new NondeterministicChannels();
   public final NondeterminismTracker nondeterminism;
   public final TaintHistory taints;
   public final AdvisoryDoubts advisoryLocks = new AdvisoryDoubts();
   private final AdvisoryKeys advisoryKeys = new AdvisoryKeys();
   private final LockTimeouts lockTimeouts;
-  private final EarlierSettings earlierSettings;
+  private EarlierSettings earlierSettings;
   private final StoredTimes storedTimes;
 
   private final UnreplayedCommands unreplayed;
@@ -94,19 +94,26 @@ public final class Doubts implements Tracker {
       CauseTaints causeTaints,
       ConnectedSessions sessions,
       StepOutput output,
-      UnseenLockers unseen,
       LockTimeouts lockTimeouts,
       StoredTimes storedTimes) {
     this.schema = schema;
     this.sessions = sessions;
     this.storedTimes = storedTimes;
     this.lockTimeouts = lockTimeouts;
-    lockers = new Lockers(unseen);
     earlierSettings = new EarlierSettings(schema.catalog());
     taints = new TaintHistory(schema, output);
     nondeterminism = new NondeterminismTracker(schema, storedTimes);
     unreplayed = new UnreplayedCommands(schema);
     this.causeTaints = causeTaints;
+  }
+
+  /** Follows a change of the schema. A table that has a taint may have further relations now. */
+  public void redefine() {
+    earlierSettings = new EarlierSettings(schema.catalog());
+    lockTimeouts.takeRoutines(schema.catalog());
+    causeTaints.redefine();
+    nondeterminism.redefine();
+    taints.redefine((cause, tables) -> tally(cause, Statement.plain("")).tables.addAll(tables));
   }
 
   @Override

@@ -43,7 +43,7 @@ public final class LockTimeouts {
   private final Catalog catalog;
 
   /** The shortest that a routine may set. */
-  private final long ofRoutines;
+  private long ofRoutines = Long.MAX_VALUE;
 
   /** The shortest in a definition that the capture has run, which neither catalog need show. */
   private long ofDefinitions = Long.MAX_VALUE;
@@ -56,8 +56,12 @@ public final class LockTimeouts {
     setInCode = Pattern.compile("(?i)\\b" + name + "\\b'*\\s*(?:=|,|to\\b)\\s*'*(\\d[\\w. ]*)?");
     this.catalog = catalog;
     this.serverDefaults = serverDefaults;
-    ofRoutines =
-        catalog.routines().stream().mapToLong(it -> setBy(it.body())).min().orElse(Long.MAX_VALUE);
+    takeRoutines(catalog);
+  }
+
+  /** Those of a later catalog count too. */
+  public void takeRoutines(Catalog later) {
+    ofRoutines = later.routines().stream().mapToLong(it -> setBy(it.body())).reduce(ofRoutines, Math::min);
   }
 
   /** Takes a session's next statement. Returns whether it may have caught a timeout. */

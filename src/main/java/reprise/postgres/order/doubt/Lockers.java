@@ -11,11 +11,9 @@ public final class Lockers implements Tracker {
   private static final Long SEVERAL = Long.MIN_VALUE;
 
   private final Map<String, Long> byTable = new HashMap<>();
-  private final UnseenLockers unseen;
 
-  Lockers(UnseenLockers unseen) {
-    this.unseen = unseen;
-  }
+  /** Those of the stretch that is being ordered. */
+  public UnseenLockers unseen = UnseenLockers.none();
 
   @Override
   public void began(Action action, long place) {

@@ -46,7 +46,10 @@ public final class Mender {
   /** Those to which a step may have to write production's rows. */
   public final Set<String> tables = new TreeSet<>();
 
-  private final Mends mends;
+
+  /** They are for one version of the schema. */
+  public Mends mends;
+
   private final Doubts doubts;
 
   public Mender(Mends mends, Doubts doubts) {

@@ -73,6 +73,10 @@ public final class NondeterminismTracker {
     tables.addAll(taints.add(rows, columns));
   }
 
+  void redefine() {
+    taints.names().forEach(tables::add);
+  }
+
   public Needs.NondeterminismSummary summary() {
     return new Needs.NondeterminismSummary(List.copyOf(tables), sparesRequests);
   }

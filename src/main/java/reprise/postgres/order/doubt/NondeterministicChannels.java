@@ -13,7 +13,14 @@ public final class NondeterministicChannels {
   private static final int MAX_STATEMENTS = 100;
 
   /** By channel, the texts of the statements in doubt that notify on it. */
-  public final Map<String, Set<String>> statements = new TreeMap<>();
+  private final Map<String, Set<String>> statements = new TreeMap<>();
+
+  /** A copy of those so far. */
+  public Map<String, Set<String>> statements() {
+    var copy = new TreeMap<>(statements);
+    copy.replaceAll((_, texts) -> new TreeSet<>(texts));
+    return copy;
+  }
 
   void note(Action action, boolean inDoubt) {
     Footprint footprint = action.footprint;

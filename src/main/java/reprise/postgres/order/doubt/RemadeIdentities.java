@@ -1,5 +1,6 @@
 package reprise.postgres.order.doubt;
 
+import reprise.postgres.analysis.walk.Schema;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Collections;
@@ -27,19 +28,15 @@ public final class RemadeIdentities implements Tracker {
   /** For a commit that no snapshot has seen yet. */
   private static final long JUST_NOW = Long.MAX_VALUE;
 
-  private final Set<String> withIdentities;
+  private final Schema schema;
 
   /** For each table, how many transactions had ended when a snapshot first saw its last ALTER. */
   private final Map<String, Long> altered = new HashMap<>();
 
   private boolean unseen;
 
-  public RemadeIdentities(Catalog catalog) {
-    withIdentities =
-        catalog.relations().stream()
-            .filter(it -> it.columns().stream().anyMatch(ColumnFills::isIdentity))
-            .map(Catalog.Relation::name)
-            .collect(toSet());
+  public RemadeIdentities(Schema schema) {
+    this.schema = schema;
   }
 
   @Override
@@ -93,6 +90,11 @@ public final class RemadeIdentities implements Tracker {
   private Stream<String> tablesWithIdentities(Tokens command) {
     return IntStream.range(0, command.size())
         .mapToObj(command::name)
-        .filter(withIdentities::contains);
+        .filter(this::hasIdentity);
+  }
+
+  private boolean hasIdentity(String relation) {
+    return schema.hasTable(relation) && schema.table(relation).definitions.stream()
+        .anyMatch(it -> it.name().equals(relation) && it.columns().stream().anyMatch(ColumnFills::isIdentity));
   }
 }

@@ -41,7 +41,7 @@ final class TaintBounds {
 
   TaintBounds(Schema schema) {
     this.schema = schema;
-    code = new UnfollowedCode(schema.catalog());
+    code = new UnfollowedCode(schema);
   }
 
   /** Gives some of a transaction's touches, with that of every table replaced if it can be. */

@@ -1,5 +1,7 @@
 package reprise.postgres.order.doubt;
 
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,14 +45,27 @@ public final class TaintHistory {
 
   /** Returns the table's names in digests if it had no taint, and otherwise none. */
   List<String> add(Touch rows, long columns, Doubt cause, CapturedTransaction by) {
+    boolean first = !taints.has(rows.table());
     List<String> names = taints.add(rows, columns, by.stamping.number);
-    if (!names.isEmpty()) {
+    if (first) {
       periods.merge(
           rows.table(),
           new Period(cause, names, output.next(), Uncertainty.END),
           (old, _) -> old.until(Uncertainty.END));
     }
     return names;
+  }
+
+  /** Gives the tables their present names too. {@code grown} hears of each that has further ones. */
+  void redefine(BiConsumer<Doubt, List<String>> grown) {
+    periods.replaceAll(
+        (table, it) -> {
+          List<String> names = Stream.concat(it.names.stream(), taints.namesOf(table).stream()).distinct().toList();
+          if (names.size() > it.names.size()) {
+            grown.accept(it.cause, names);
+          }
+          return new Period(it.cause, names, it.first, it.last);
+        });
   }
 
   /** Takes a statement that is in no doubt. */
@@ -87,6 +102,7 @@ public final class TaintHistory {
 
   public List<Uncertainty> history(LongUnaryOperator idOfPlace) {
     return periods.values().stream()
+        .filter(it -> !it.names.isEmpty())
         .map(
             it -> {
               long last = it.last == Uncertainty.END ? it.last : idOfPlace.applyAsLong(it.last);

@@ -1,5 +1,6 @@
 package reprise.postgres.order.doubt;
 
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,9 +34,19 @@ final class Taints {
     String table = rows.table();
     boolean first = !byTable.containsKey(table);
     byTable.computeIfAbsent(table, _ -> new Taint(schema.table(table))).add(rows, columns, by);
-    if (!first) {
-      return List.of();
-    }
+    return first ? namesOf(table) : List.of();
+  }
+
+  /** The names in digests of all tables that have a taint. */
+  Stream<String> names() {
+    return byTable.keySet().stream().flatMap(it -> namesOf(it).stream());
+  }
+
+  boolean has(String table) {
+    return byTable.containsKey(table);
+  }
+
+  List<String> namesOf(String table) {
     return table.equals(Touch.EVERY_TABLE) ? List.of(table) : schema.table(table).qualifiedNames();
   }
 

@@ -1,5 +1,6 @@
 package reprise.postgres.order.doubt;
 
+import reprise.postgres.analysis.walk.Schema;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Collections;
@@ -69,16 +70,12 @@ public final class UnfollowedCode {
       Set<String> prefixes,
       boolean beyondPartitions) {}
 
-  private final Set<String> volatileRoutines;
+  private final Schema schema;
   private final Cache<Effects, Extent> known =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
-  public UnfollowedCode(Catalog catalog) {
-    volatileRoutines =
-        catalog.routines().stream()
-            .filter(it -> it.volatility().equals("v"))
-            .map(Catalog.Routine::name)
-            .collect(Collectors.toSet());
+  public UnfollowedCode(Schema schema) {
+    this.schema = schema;
   }
 
   public Extent of(Footprint footprint) {
@@ -106,7 +103,7 @@ public final class UnfollowedCode {
     boolean hasCommands = words.contains("execute") && !Collections.disjoint(quoted, OF_ROWS);
     effects.routines().forEach(it -> quoted.remove(it.name()));
     if (words.stream().anyMatch(OF_MORE.asMatchPredicate())
-        || !Collections.disjoint(quoted, volatileRoutines)
+        || schema.catalog().routines().stream().anyMatch(it -> it.volatility().equals("v") && quoted.contains(it.name()))
         || new SessionResidue(footprint).runsForeignCode()) {
       return new Extent(Reach.ANYTHING, words, commands, prefixes, beyondPartitions);
     }

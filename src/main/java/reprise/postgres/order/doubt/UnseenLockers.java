@@ -27,8 +27,9 @@ public final class UnseenLockers {
   private @Nullable NavigableMap<Long, Long> notBefore;
 
   /**
-   * @param next no transaction of the window has this ID or a higher one
-   * @param records gives all gateways' records, each session's in their order
+   * @param first from before any statement that it is asked about
+   * @param next no transaction had this ID or a higher one when the last of those ended
+   * @param records gives all gateways' records in between, each session's in their order
    * @param harmless gives the IDs that are known to have locked no row of the database
    */
   public UnseenLockers(
@@ -40,6 +41,10 @@ public final class UnseenLockers {
     this.next = next;
     this.records = records;
     this.harmless = harmless;
+  }
+
+  public static UnseenLockers none() {
+    return new UnseenLockers(new Snapshot(0, new long[0], 0), 0, Stream::empty, LongStream::empty);
   }
 
   /** Whether one of them may have been open while the statement ran. */

@@ -40,8 +40,9 @@ final class BypassWrites {
 
   final UpkeepSchedule upkeep;
   private final RowIndex index;
-  private final RowKeys keys;
-  private final RowObjects objects;
+  private final Schema schema;
+  private RowKeys keys;
+  private RowObjects objects;
   private final RecordedXids recordedXids;
   private final TreeSet<String> tables = new TreeSet<>();
   private long transactions;
@@ -51,6 +52,12 @@ final class BypassWrites {
     this.index = index;
     this.upkeep = upkeep;
     this.recordedXids = recordedXids;
+    this.schema = schema;
+    readSchema();
+  }
+
+  /** Call it again once the schema, the keys or the upkeep have changed. */
+  void readSchema() {
     keys = index.keys.with(upkeep.attached());
     objects = new RowObjects(schema, keys);
   }

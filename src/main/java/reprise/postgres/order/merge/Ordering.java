@@ -1,5 +1,8 @@
 package reprise.postgres.order.merge;
 
+import java.util.Optional;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.order.model.Tracker;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -45,7 +48,8 @@ import reprise.postgres.state.describe.Needs;
 /**
  * The ordering pass: takes the gateways' transactions, and gives out the capture's requests, with
  * their keys. It holds only what lies beyond the streams' horizons. The caller's thread puts events
- * in order, and one more stamps them.
+ * in order, and one more stamps them. Between two segments it {@link #pause}s, and only then may
+ * the schema, the row changes or anything else that it reads be changed.
  */
 public final class Ordering {
 
@@ -75,7 +79,17 @@ public final class Ordering {
       UpkeepSchedule upkeep,
       List<String> extensionSettings) {}
 
-  private final Snapshot last;
+  /** How far it has come at a pause, and its totals. {@code rows} is as in a {@link Summary}. */
+  public record Interim(StepOutput.Prefix settled, Needs needs, @Nullable RowUse rows) {}
+
+  /** Most statements that run at this time ahead of a pause have ended by the pause. */
+  private static final long MARK_AHEAD_MICROS = 2_000_000;
+
+  private final Schema schema;
+  private final Snapshot first;
+  private final @Nullable Rows rows;
+  private final LockTimeouts deadlockTimeouts;
+  private final @Nullable CutSurvey cuts;
   private final RecordedXids recordedXids;
   private final VisibilityHorizons horizons;
   private final Timeline timeline;
@@ -93,39 +107,29 @@ public final class Ordering {
   private boolean asItself;
   private boolean changesSchema;
   private boolean deallocates;
+  private long markAt = Long.MAX_VALUE;
+  private long horizon;
 
-  /**
-   * The snapshots are the capture's two ends, each with a clock from before it was taken. {@code
-   * batches} gets the requests nearly in their order, as work that any thread may do.
-   *
-   * @param unlogged the qualified names of such tables
-   */
+  /** {@code batches} gets the requests nearly in their order, as work that any thread may do. */
   public Ordering(
       Schema schema,
       Map<String, String> serverDefaults,
       Snapshot first,
-      Snapshot last,
-      List<String> jumps,
       @Nullable Rows rows,
-      UnseenLockers lockers,
       StoredTimes storedTimes,
-      List<String> unlogged,
       Consumer<Supplier<List<Request>>> batches) {
-
-    this.last = last;
+    this.schema = schema;
+    this.first = first;
+    this.rows = rows;
     recordedXids = new RecordedXids(schema, first);
-    horizons = new VisibilityHorizons(first, last);
+    horizons = new VisibilityHorizons(first);
     var sessions = new ConnectedSessions();
     var causeTaints = new CauseTaints(schema, sessions);
-    causeTaints.followUnlogged(unlogged);
-    indexing =
-        rows == null
-            ? null
-            : new Indexing(
-                rows.authors, new CutSurvey(schema, rows.index, rows.cuts, rows.extensionSettings));
+    cuts = rows == null ? null : new CutSurvey(schema, rows.index, rows.cuts, rows.extensionSettings);
+    indexing = rows == null || cuts == null ? null : new Indexing(rows.authors, cuts);
     output =
         new StepOutput(
-            new ClockJumps(first.clock(), jumps),
+            new ClockJumps(first.clock(), List.of()),
             indexing == null ? List.of(causeTaints) : List.of(causeTaints, indexing),
             batches);
     doubts =
@@ -134,23 +138,80 @@ public final class Ordering {
             causeTaints,
             sessions,
             output,
-            lockers,
             new LockTimeouts(LockTimeouts.Setting.LOCK_TIMEOUT, schema.catalog(), serverDefaults),
             storedTimes);
     mender =
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
-    var deadlockTimeouts =
+    deadlockTimeouts =
         new LockTimeouts(LockTimeouts.Setting.DEADLOCK_TIMEOUT, schema.catalog(), serverDefaults);
     stamper =
         new Stamper(
-            schema.catalog(), output, doubts, deadlockTimeouts, recordedXids, horizons, mender);
-    dispatcher = new Dispatcher(stamper, new Connections(schema.catalog()));
+            schema, output, doubts, deadlockTimeouts, recordedXids, horizons, mender);
+    dispatcher = new Dispatcher(stamper, new Connections(schema.catalog()), output);
     stamping =
         new SerialStage<>("stamping", new GroupPrefetch(true), Event::firstUse, dispatcher::take);
     bypassWrites =
         rows == null ? null : new BypassWrites(schema, rows.index, rows.upkeep, recordedXids);
-    timeline = new Timeline(first, last, this::scheduleBypass, stamping::add);
+    timeline = new Timeline(first, this::scheduleBypass, stamping::add);
     scheduler = new Scheduler(timeline, first);
+  }
+
+  /**
+   * Comes ahead of each segment's transactions.
+   *
+   * @param seam none of those saw more than this
+   * @param jumps the keys of all that are known
+   */
+  public void expect(Snapshot seam, List<String> jumps, UnseenLockers lockers) {
+    horizons.expect(seam.xmax());
+    output.times = new ClockJumps(first.clock(), jumps);
+    doubts.lockers.unseen = lockers;
+  }
+
+  /** Takes their qualified names, ahead of the statements that find them so. */
+  public void followUnlogged(List<String> tables) {
+    doubts.causeTaints.followUnlogged(tables);
+  }
+
+  /** Follows a change of the schema or of the rows' keys, and takes what upkeep that shows. */
+  public void redefine(UpkeepSchedule upkeep) {
+    doubts.redefine();
+    deadlockTimeouts.takeRoutines(schema.catalog());
+    if (rows != null && cuts != null && bypassWrites != null) {
+      rows.upkeep.addAll(upkeep, timeline.current());
+      cuts.readSchema();
+      bypassWrites.readSchema();
+      if (mender != null) {
+        mender.mends = new Mends(schema, rows.index.keys);
+      }
+    }
+  }
+
+  /** For a table whose objects change at the seam that has this clock after it. */
+  public void fence(long seam, Table table) {
+    dispatcher.fences.add(seam, table);
+  }
+
+  /**
+   * Takes a snapshot that lets the order go on if no statement does. Its clock is from before it
+   * was taken, and {@code after} from afterwards.
+   */
+  public void addSeam(Snapshot seam, long after) {
+    timeline.atSnapshot(
+        new Timeline.Line(),
+        new Snapshot(seam.xmax(), seam.running(), after),
+        seam.clock() - Tracker.PROBE_MICROS,
+        new Event.Seam(after));
+  }
+
+  /** Says how far the order may come before the next pause. */
+  public void aimAt(long clock) {
+    markAt = clock - MARK_AHEAD_MICROS > horizon ? clock - MARK_AHEAD_MICROS : Long.MAX_VALUE;
+  }
+
+  /** Takes the capture's last snapshot, with a clock from before it was taken. */
+  public void endAt(Snapshot last) {
+    timeline.endAt(last);
   }
 
   /** Takes the next from a gateway's {@link Intake}. */
@@ -175,21 +236,89 @@ public final class Ordering {
   }
 
   /** Says that every transaction which began before this time, on any gateway, has been added. */
-  public void advance(long horizon) {
-    timeline.advance(horizon);
+  public void advance(long time) {
+    if (time > markAt) {
+      timeline.advance(markAt);
+      stamping.add(new Event.Mark(markAt));
+      markAt = Long.MAX_VALUE;
+    }
+    horizon = Math.max(horizon, time);
+    timeline.advance(time);
+  }
+
+  /** Waits until its other threads have nothing to do. No assembly may be running. */
+  public Interim pause() {
+    markAt = Long.MAX_VALUE;
+    scheduler.endSegment();
+    stamping.add(new Event.Mark(timeline.current().clock()));
+    stamping.drain();
+    if (indexing != null) {
+      indexing.drain();
+    }
+    return new Interim(output.settled(), needs(), rowUse());
+  }
+
+  /** At a pause, no statement that has yet to be stamped began earlier. */
+  public long oldestOpen() {
+    return Math.min(horizon, Math.min(timeline.oldestWaiting(), dispatcher.oldestOpen()));
+  }
+
+  /** At a pause, whether a recorded transaction that has ended in the order had this ID. */
+  public boolean hasShown(long xid) {
+    return recordedXids.wasShown(xid);
+  }
+
+  /** Why the first commit that bypassed the gateways and cannot be applied is so, if any is. */
+  public Optional<String> unapplied() {
+    return recordedXids.unapplied.values().stream().findFirst();
+  }
+
+  /** Ends its threads. */
+  public void close() {
+    stamping.close();
+    if (indexing != null) {
+      indexing.close();
+    }
+  }
+
+  /** Saves what it has learnt of the row changes' authors, and of cuts, once it has finished. */
+  public void saveIndexes() {
+    if (rows != null) {
+      rows.authors.save(output.emptyPlaces);
+      rows.cuts.save();
+    }
   }
 
   /** Ends the order at the last snapshot. What was open then is rolled back. */
   public Summary finish() {
     timeline.finish();
-    stamping.finish();
-    dispatcher.finish(last.clock());
+    stamping.drain();
+    dispatcher.finish(timeline.end());
     output.flush();
     if (indexing != null) {
-      indexing.finish();
+      indexing.drain();
     }
+    close();
+    LongUnaryOperator ids = output.ids();
+    return new Summary(
+        doubts.caveats(),
+        doubts.taints.history(ids),
+        needs(),
+        recordedXids.summary(),
+        BypassReach.of(horizons, doubts.causeTaints, ids),
+        rowUse(),
+        stamper.placedReads);
+  }
+
+  private @Nullable RowUse rowUse() {
+    return bypassWrites == null
+        ? null
+        : bypassWrites.use(mender == null ? List.of() : List.copyOf(mender.tables));
+  }
+
+  private Needs needs() {
     Needs.Causes causes = doubts.causeTaints.summary();
-    var needs =
+    return
         new Needs(
             dispatcher.connections.most(),
             dispatcher.connections.users(),
@@ -198,23 +327,12 @@ public final class Ordering {
             causes.followingPlans() != 0,
             dispatcher.connections.usage(),
             doubts.causeTaints.hasRaces(),
-            doubts.channels.statements,
+            doubts.channels.statements(),
             doubts.nondeterminism.summary(),
             changesSchema,
             causes,
             deallocates,
             stamper.phases.slots());
-    LongUnaryOperator ids = output.ids();
-    return new Summary(
-        doubts.caveats(),
-        doubts.taints.history(ids),
-        needs,
-        recordedXids.summary(),
-        BypassReach.of(horizons, doubts.causeTaints, ids),
-        bypassWrites == null
-            ? null
-            : bypassWrites.use(mender == null ? List.of() : List.copyOf(mender.tables)),
-        stamper.placedReads);
   }
 
   private void scheduleBypass(long xid) {

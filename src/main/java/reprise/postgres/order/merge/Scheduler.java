@@ -1,5 +1,6 @@
 package reprise.postgres.order.merge;
 
+import reprise.postgres.order.model.Withdrawal;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -26,9 +27,19 @@ final class Scheduler {
   private final Snapshot first;
   private final IdentityHashMap<CapturedSession, Timeline.Line> lines = new IdentityHashMap<>();
 
+  /** When the latest statement ended that may have waited for an advisory lock. */
+  private long awaited;
+
+  /** The same among those of earlier segments. */
+  private long awaitedEarlier;
+
   Scheduler(Timeline timeline, Snapshot first) {
     this.timeline = timeline;
     this.first = first;
+  }
+
+  void endSegment() {
+    awaitedEarlier = awaited;
   }
 
   void add(Intake.Arrival arrival) {
@@ -43,6 +54,10 @@ final class Scheduler {
     }
     if (arrival.type == Exchange.Type.GOODBYE) {
       long earliest = client.totals.advisoryLocks ? arrival.earliest : arrival.time;
+      if (client.totals.keptAdvisoryLocks && line.atLeast(earliest) < awaitedEarlier) {
+        throw new Withdrawal(
+            "the server ended a session whose advisory locks others may have taken before its gateway heard of that");
+      }
       timeline.at(line, earliest, new Event.MayHaveLeft(client));
       timeline.at(line, arrival.time, new Event.Disconnect(client, arrival.time));
       lines.remove(client);
@@ -112,6 +127,9 @@ final class Scheduler {
 
   private void schedule(Timeline.Line line, Action action, boolean mayWait) {
     Exchange call = action.call;
+    if (action.footprint.effects.awaitsAdvisoryLocks() && !action.isForced()) {
+      awaited = Math.max(awaited, call.end);
+    }
     var begin = new Event.Begin(action, mayWait);
     if (call.before != null) {
       timeline.atSnapshot(line, call.before, call.start, begin);

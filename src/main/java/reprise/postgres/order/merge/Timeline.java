@@ -1,5 +1,7 @@
 package reprise.postgres.order.merge;
 
+import reprise.postgres.order.model.Action;
+import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -32,6 +34,11 @@ final class Timeline {
   static final class Line {
     private final ArrayDeque<Entry> events = new ArrayDeque<>();
     private long latest;
+
+    /** The time that an event would get. */
+    long atLeast(long time) {
+      return Math.max(latest, time);
+    }
   }
 
   private enum Kind {
@@ -85,24 +92,25 @@ final class Timeline {
   /** The commits by their times. Null until a commit with deferred checks makes that matter. */
   private @Nullable NavigableSet<Entry> unseenCommits;
 
-  private final Snapshot unbounded;
-  private final long end;
+  private @Nullable Snapshot unbounded;
+  private long end = Long.MAX_VALUE;
   private Snapshot current;
   private Snapshot next;
   private long serial;
 
   /**
-   * Nothing fires after the last snapshot, whose clock must be from before it was taken. {@code
-   * firing} gets the events and the snapshots, in order. {@code unrecorded} gets each ID that ends
-   * with no commit here, and may still add one.
+   * {@code firing} gets the events and the snapshots, in order. {@code unrecorded} gets each ID that
+   * ends with no commit here, and may still add one.
    */
-  Timeline(Snapshot first, Snapshot last, LongConsumer unrecorded, Consumer<Event> firing) {
-
+  Timeline(Snapshot first, LongConsumer unrecorded, Consumer<Event> firing) {
     this.unrecorded = unrecorded;
     this.firing = firing;
-
     current = first;
     next = first;
+  }
+
+  /** Nothing fires after the last snapshot, whose clock must be from before it was taken. */
+  void endAt(Snapshot last) {
     end = last.clock();
     unbounded = new Snapshot(last.xmax(), last.running(), Long.MAX_VALUE - 1);
     atSnapshot(new Line(), unbounded, last.clock(), null);
@@ -158,6 +166,10 @@ final class Timeline {
     }
   }
 
+  long end() {
+    return end;
+  }
+
   /** The latest snapshot that has fired. */
   Snapshot current() {
     return current;
@@ -175,7 +187,7 @@ final class Timeline {
 
   /** Fires what is settled, given that every transaction begun before the horizon was added. */
   void advance(long horizon) {
-    while (!current.equals(unbounded) && snapshots.element().snapshot.clock() < horizon) {
+    while (!current.equals(unbounded) && !snapshots.isEmpty() && snapshots.element().snapshot.clock() < horizon) {
       Sighting next = snapshots.remove();
       if (next.snapshot.finished() < current.finished()) {
         throw disorder();
@@ -196,6 +208,16 @@ final class Timeline {
       firing.accept(new Event.Observe(current));
       fireChained(next.event);
     }
+  }
+
+  /** No statement that has yet to fire began earlier. */
+  long oldestWaiting() {
+    return Stream.of(timed.stream(), snapshots.stream().map(Sighting::event), commits.values().stream(), losses.values().stream())
+        .flatMap(it -> it)
+        .filter(it -> it.time > 0)
+        .mapToLong(it -> it.fire instanceof Event.RunAndCommit(Action write) ? write.call.start : it.time)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Fires the rest. A snapshot from before the last one's time cannot have seen more than that. */
@@ -231,7 +253,7 @@ final class Timeline {
 
   private Entry add(
       Line line, long time, Kind kind, long finished, List<Touch> locks, @Nullable Event fire) {
-    line.latest = Math.max(line.latest, time);
+    line.latest = line.atLeast(time);
     var event = new Entry(line, line.latest, ++serial, kind, finished, locks, fire);
     line.events.addLast(event);
     return event;

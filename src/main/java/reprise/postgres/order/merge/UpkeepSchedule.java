@@ -1,5 +1,9 @@
 package reprise.postgres.order.merge;
 
+import java.util.HashSet;
+import reprise.postgres.raw.Snapshot;
+import java.util.TreeMap;
+import reprise.postgres.order.model.Withdrawal;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +26,8 @@ public final class UpkeepSchedule {
   private final Map<Long, Set<Upkeep>> byXid;
   private final Set<Long> topLevel;
   private final Map<Long, Long> times;
-  private final Set<String> attached;
+  private final Set<String> attached = new HashSet<>();
+  private final Set<String> made = new HashSet<>();
 
   /** The recorded commits that may have changed the schema in subtransactions. */
   private final TreeSet<Long> nesting = new TreeSet<>();
@@ -38,14 +43,35 @@ public final class UpkeepSchedule {
    */
   public UpkeepSchedule(Map<Long, Set<Upkeep>> byXid, Set<Long> topLevel, Map<Long, Long> times) {
     this.byXid = new HashMap<>(byXid);
-    this.topLevel = topLevel;
-    this.times = times;
-    attached =
-        byXid.values().stream()
-            .flatMap(Set::stream)
-            .filter(it -> it.kind() == Upkeep.Kind.ATTACH)
-            .map(Upkeep::table)
-            .collect(Collectors.toSet());
+    this.topLevel = new HashSet<>(topLevel);
+    this.times = new HashMap<>(times);
+    byXid.values().forEach(this::noteTables);
+  }
+
+  /**
+   * Takes what a later catalog shows. {@code ordered} is the latest snapshot that has fired. It
+   * throws a {@link Withdrawal} if a table should have been made before that.
+   */
+  void addAll(UpkeepSchedule later, Snapshot ordered) {
+    for (var found : new TreeMap<>(later.byXid).entrySet()) {
+      if (!ordered.sees(found.getKey())) {
+        byXid.putIfAbsent(found.getKey(), found.getValue());
+        continue;
+      }
+      for (Upkeep it : found.getValue()) {
+        if (it.makesTable() && !made.contains(it.table())) {
+          throw new Withdrawal(it.table() + " became a partition some time after it was made");
+        }
+      }
+    }
+    later.byXid.values().forEach(this::noteTables);
+    topLevel.addAll(later.topLevel);
+    later.times.forEach(times::putIfAbsent);
+  }
+
+  private void noteTables(Set<Upkeep> upkeep) {
+    upkeep.stream().filter(Upkeep::makesTable).forEach(it -> made.add(it.table()));
+    upkeep.stream().filter(it -> it.kind() == Upkeep.Kind.ATTACH).forEach(it -> attached.add(it.table()));
   }
 
   /** The partitions that anyone has attached. */

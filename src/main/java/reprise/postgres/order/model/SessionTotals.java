@@ -10,4 +10,7 @@ public final class SessionTotals {
 
   /** Whether it has taken any. */
   public boolean advisoryLocks;
+
+  /** Whether one of those may have outlasted its transaction. */
+  public boolean keptAdvisoryLocks;
 }

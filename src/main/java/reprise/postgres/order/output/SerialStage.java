@@ -38,9 +38,13 @@ public final class SerialStage<T> {
   }
 
   /** Waits until all items are taken. */
-  public void finish() {
+  public void drain() {
     handOver();
     backlog.await();
+  }
+
+  /** Ends its thread. Items that have not been drained may be dropped. */
+  public void close() {
     thread.shutdown();
   }
 

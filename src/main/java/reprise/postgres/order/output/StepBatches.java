@@ -18,14 +18,14 @@ final class StepBatches {
   /** Late steps wait for at most this many other batches. */
   private static final int PATIENCE = 32;
 
-  private final ClockJumps times;
+  private final Supplier<ClockJumps> times;
   private final Consumer<Supplier<List<Request>>> receiver;
   private final List<PendingStep> ordinary = new ArrayList<>();
   private final List<PendingStep> late = new ArrayList<>();
   private long highest;
   private long batches;
 
-  StepBatches(ClockJumps times, Consumer<Supplier<List<Request>>> receiver) {
+  StepBatches(Supplier<ClockJumps> times, Consumer<Supplier<List<Request>>> receiver) {
     this.times = times;
     this.receiver = receiver;
   }
@@ -51,11 +51,12 @@ final class StepBatches {
     if (!batch.isEmpty()) {
       var steps = new ArrayList<>(batch);
       batch.clear();
-      receiver.accept(() -> requests(steps));
+      ClockJumps known = times.get();
+      receiver.accept(() -> requests(steps, known));
     }
   }
 
-  private List<Request> requests(List<PendingStep> steps) {
+  private static List<Request> requests(List<PendingStep> steps, ClockJumps times) {
     var requests = new ArrayList<Request>(steps.size());
     new GroupPrefetch(false)
         .forEach(steps, step -> step.action, step -> requests.add(step.toRequest(times)));

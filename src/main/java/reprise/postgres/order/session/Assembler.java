@@ -76,7 +76,7 @@ final class Assembler {
 
     transaction.closing = transaction.committed ? last.closing : last.start;
     if (last.is(Exchange.Flag.PREPARES)) {
-      transaction.prepares = survivors.twoPhase.of(last);
+      transaction.prepares = survivors.twoPhase.take(last);
       transaction.committed = transaction.prepares != null && transaction.prepares.commits();
       last.end = transaction.prepares == null ? last.end : transaction.prepares.preparedAt();
     }
@@ -106,7 +106,7 @@ final class Assembler {
             ? statements.stream().limit(records.size() - 1L).anyMatch(it -> it.command().size() > 0)
             : records.size() > 1;
     if (statements.getLast().verb() == Verb.TWO_PHASE && !last.is(Exchange.Flag.PREPARES)) {
-      transaction.resolves = survivors.twoPhase.of(last);
+      transaction.resolves = survivors.twoPhase.take(last);
     }
     if (last.is(Exchange.Flag.COMMITS_INSIDE)) {
       transaction.xid = 0;
@@ -285,6 +285,7 @@ final class Assembler {
     // A cursor needs a block, which a pipeline may have given it with no other record.
     transaction.block |= sql.is(0, "declare");
     session.client.totals.advisoryLocks |= effects.takesAdvisoryLocks();
+    session.client.totals.keptAdvisoryLocks |= effects.advisory.keeps;
     aborted = failed;
   }
 

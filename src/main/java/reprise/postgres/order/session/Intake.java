@@ -69,7 +69,6 @@ public final class Intake {
 
   private final Schema schema;
   private final long captureStart;
-  private final SurvivingRows survivors;
   private final EarlyTransactions earlyTransactions;
   private final List<Long2ObjectMap<OpenSession>> shares =
       Stream.<Long2ObjectMap<OpenSession>>generate(Long2ObjectOpenHashMap::new)
@@ -77,15 +76,14 @@ public final class Intake {
           .toList();
 
   /** {@code first} is the capture's first snapshot. */
-  public Intake(Schema schema, SurvivingRows survivors, Snapshot first) {
+  public Intake(Schema schema, Snapshot first) {
     earlyTransactions = new EarlyTransactions(schema, first);
     this.schema = schema;
     captureStart = first.clock();
-    this.survivors = survivors;
   }
 
   /** Takes the stream's next records. One call must end before the next begins. */
-  public List<Arrival> take(List<Exchange> records) {
+  public List<Arrival> take(List<Exchange> records, SurvivingRows survivors) {
     // Each share's records form a chain, from its first to -1.
     var firsts = new int[SHARES];
     var nexts = new int[records.size()];
@@ -101,23 +99,23 @@ public final class Intake {
         .forEach(
             share -> {
               for (int i = firsts[share]; i >= 0; i = nexts[i]) {
-                arrivals[i] = take(records.get(i), shares.get(share));
+                arrivals[i] = take(records.get(i), shares.get(share), survivors);
               }
             });
     return Arrays.stream(arrivals).filter(Objects::nonNull).toList();
   }
 
   /** Ends the sessions that the stream leaves open. */
-  public List<Arrival> finish() {
+  public List<Arrival> finish(SurvivingRows survivors) {
     return take(
         shares.stream()
             .flatMapToLong(clients -> clients.keySet().longStream())
             .sorted()
             .mapToObj(Exchange::cutOff)
-            .toList());
+            .toList(), survivors);
   }
 
-  private @Nullable Arrival take(Exchange record, Long2ObjectMap<OpenSession> clients) {
+  private @Nullable Arrival take(Exchange record, Long2ObjectMap<OpenSession> clients, SurvivingRows survivors) {
     if (record.type == Exchange.Type.HELLO) {
       byte[] state = Objects.requireNonNull(record.arguments.getFirst());
       var session = new OpenSession(record.session, SessionState.CODEC.decode(state), captureStart);

@@ -43,9 +43,9 @@ public final class Connections {
     return List.copyOf(users);
   }
 
-  /** That of the sessions which have ended. */
+  /** That of all sessions so far. No assembly may run meanwhile. */
   public Usage usage() {
-    return usage;
+    return taken.keySet().stream().map(it -> it.totals.meter.usage(it.state)).reduce(usage, Usage::and);
   }
 
   boolean has(CapturedSession client) {

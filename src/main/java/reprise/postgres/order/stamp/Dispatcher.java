@@ -1,5 +1,6 @@
 package reprise.postgres.order.stamp;
 
+import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.raw.Exchange;
@@ -11,11 +12,15 @@ import reprise.postgres.raw.Snapshot;
  */
 public final class Dispatcher {
   public final Connections connections;
+  public final LineFences fences;
+  private final StepOutput output;
   private final Stamper stamper;
   private final PendingFailures failures;
   private final Departures departures;
 
-  public Dispatcher(Stamper stamper, Connections connections) {
+  public Dispatcher(Stamper stamper, Connections connections, StepOutput output) {
+    this.output = output;
+    fences = new LineFences(output);
     this.stamper = stamper;
     this.connections = connections;
     failures = new PendingFailures(stamper, this);
@@ -25,6 +30,8 @@ public final class Dispatcher {
   public void take(Event event) {
     switch (event) {
       case Event.Observe(Snapshot snapshot) -> stamper.observe(snapshot);
+      case Event.Seam(long clock) -> fences.pass(clock);
+      case Event.Mark(long clock) -> output.mark(clock);
       case Event.Begin(Action action, boolean mayWait) -> {
         if (action.call.before != null) {
           failures.atSnapshot(action.transaction.client);
@@ -58,6 +65,11 @@ public final class Dispatcher {
       case Event.MayHaveLeft(var client) -> departures.mayHaveLeft(client);
       case Event.Disconnect disconnect -> departures.hasLeft(disconnect);
     }
+  }
+
+  /** No transaction that is still open began earlier. */
+  public long oldestOpen() {
+    return stamper.oldestOpen();
   }
 
   /** Ends the order at the capture's last snapshot. What was open then is rolled back. */

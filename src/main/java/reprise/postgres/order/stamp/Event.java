@@ -14,6 +14,12 @@ public sealed interface Event {
   /** The next snapshot, after all commits that it sees. */
   record Observe(Snapshot snapshot) implements Event {}
 
+  /** The seam of a manifest, with the clock from after it. */
+  record Seam(long clock) implements Event {}
+
+  /** A place at which a segment may end. */
+  record Mark(long clock) implements Event {}
+
   record Connect(CapturedSession client, long time) implements Event {}
 
   /** A statement that was only prepared. */

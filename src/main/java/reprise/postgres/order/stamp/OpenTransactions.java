@@ -80,6 +80,11 @@ final class OpenTransactions {
     return locks;
   }
 
+  /** When the one that began first did so. */
+  long oldest() {
+    return all.stream().mapToLong(it -> it.actions.getFirst().call.start).min().orElse(Long.MAX_VALUE);
+  }
+
   void forEach(Consumer<CapturedTransaction> visitor) {
     all.forEach(visitor);
   }

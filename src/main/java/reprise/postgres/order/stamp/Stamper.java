@@ -1,5 +1,6 @@
 package reprise.postgres.order.stamp;
 
+import reprise.postgres.analysis.walk.Schema;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -77,7 +78,7 @@ public final class Stamper {
 
   /** {@code mender} is null without row changes. */
   public Stamper(
-      Catalog catalog,
+      Schema schema,
       StepOutput output,
       Doubts doubts,
       LockTimeouts deadlockTimeouts,
@@ -105,7 +106,7 @@ public final class Stamper {
             existenceChecks,
             new StalePlans(doubts.sessions),
             new OldDefinitions(),
-            new RemadeIdentities(catalog),
+            new RemadeIdentities(schema),
             new SerializationFailures(),
             recordedXids,
             horizons);
@@ -117,6 +118,10 @@ public final class Stamper {
     for (Tracker tracker : trackers) {
       tracker.observe(snapshot);
     }
+  }
+
+  long oldestOpen() {
+    return open.oldest();
   }
 
   void connect(PendingStep step) {

@@ -35,13 +35,18 @@ final class LateEnds {
 
   private long place;
 
-  LateEnds(Stream<Exchange> stream) {
+  /** Takes the stream's records after the first {@code skipped}. */
+  LateEnds(Stream<Exchange> stream, long skipped) {
+    place = skipped;
     var open = new Long2ObjectOpenHashMap<End>();
     stream.forEachOrdered(
         record -> {
           place++;
           boolean goodbye = record.type == Exchange.Type.GOODBYE;
           End end = open.remove(record.session);
+          if (end == null && record.type != Exchange.Type.HELLO) {
+            end = new End(skipped);
+          }
           if (end != null && (goodbye || (end.records.isEmpty() && isUnanswered(record)))) {
             end.first = end.records.isEmpty() ? place : end.first;
             end.records.add(record);

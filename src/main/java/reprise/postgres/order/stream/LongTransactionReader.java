@@ -1,5 +1,6 @@
 package reprise.postgres.order.stream;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -29,26 +30,33 @@ final class LongTransactionReader {
   /** Every transaction that began before the horizon is in these records or earlier ones. */
   record Stretch(List<Exchange> records, long horizon) {}
 
-  /** How far one reader has come. */
-  private static final class Cursor {
-    final ArrayDeque<Long> blockTimes = new ArrayDeque<>();
-    long place;
-    long horizon;
+  /**
+   * How far one reader has come.
+   *
+   * @param place how many records its blocks have
+   * @param blockTimes when the last few of those ended
+   */
+  private record Cursor(int blocks, long place, long horizon, List<Long> blockTimes) {
+    static final Cursor START = new Cursor(0, 0, 0, List.of());
 
     /** A transaction that ends in the next block, or later, is long if it began before this. */
     long longBefore() {
       return blockTimes.size() < SPAN ? 0 : blockTimes.getFirst();
     }
 
-    void passed(List<Exchange> block) {
-      horizon = block.getLast().horizon;
-      blockTimes.addLast(
-          Math.max(block.getLast().start, blockTimes.isEmpty() ? 0 : blockTimes.getLast()));
-      if (blockTimes.size() > SPAN) {
-        blockTimes.removeFirst();
-      }
+    Cursor after(List<Exchange> block) {
+      var times = new ArrayList<>(blockTimes.subList(blockTimes.size() / SPAN, blockTimes.size()));
+      times.add(Math.max(block.getLast().start, blockTimes.isEmpty() ? 0 : blockTimes.getLast()));
+      return new Cursor(blocks + 1, place + block.size(), block.getLast().horizon, times);
+    }
+
+    Cursor reaching(long time) {
+      return new Cursor(blocks, place, Math.max(horizon, time), blockTimes);
     }
   }
+
+  /** Where a block begins that the pass has taken, and the latest start of its records. */
+  private record Passed(Cursor before, long latest) {}
 
   /** The records of a transaction, with their places in the stream. */
   private static final class Gathered {
@@ -63,10 +71,13 @@ final class LongTransactionReader {
     }
   }
 
-  private final Iterator<CompletableFuture<List<Exchange>>> blocks;
   private final ArrayDeque<CompletableFuture<List<Exchange>>> fetched = new ArrayDeque<>();
-  private final Cursor pass = new Cursor();
-  private final Cursor ahead = new Cursor();
+
+  /** From the first that may have a record of a transaction which is still open. */
+  private final ArrayDeque<Passed> recent = new ArrayDeque<>();
+
+  private Cursor pass = Cursor.START;
+  private Cursor ahead = Cursor.START;
   private final Long2ObjectMap<Gathered> open = new Long2ObjectOpenHashMap<>();
   private final PriorityQueue<Gathered> found =
       new PriorityQueue<>(
@@ -79,25 +90,34 @@ final class LongTransactionReader {
   /** By session, the place of the last record that was moved and has not been passed. */
   private final Long2LongMap moved = new Long2LongOpenHashMap();
 
-  /** {@code blocks} gives the stream from its start. */
-  LongTransactionReader(Iterator<CompletableFuture<List<Exchange>>> blocks) {
-    this.blocks = blocks;
-  }
-
-  /** Takes the stream's next block, and gives what to order in its place. */
-  Stretch rearrange(List<Exchange> block) {
-    var records = new ArrayList<Exchange>(block.size());
-    for (Exchange record : block) {
-      if (++pass.place > moved.get(record.session)) {
-        records.add(record);
-      } else {
-        moved.remove(record.session, pass.place);
+  /**
+   * Takes the stream's next block, and gives what to order in its place. Null if a long transaction
+   * goes on beyond the part, so that the block has to be given again.
+   */
+  @Nullable Stretch rearrange(List<Exchange> block, StreamPart part) {
+    Cursor next = pass.after(block);
+    long horizon = Math.max(next.horizon, next.longBefore());
+    while (next.horizon < horizon && ahead.horizon < horizon) {
+      skipEnded();
+      if (!readOn(part, next.place)) {
+        return null;
       }
     }
-    pass.passed(block);
-    long horizon = Math.max(pass.horizon, pass.longBefore());
-    while (pass.horizon < horizon && ahead.horizon < horizon) {
-      readOn();
+    var records = new ArrayList<Exchange>(block.size());
+    long place = pass.place;
+    long latest = 0;
+    for (Exchange record : block) {
+      latest = Math.max(latest, record.start);
+      if (++place > moved.get(record.session)) {
+        records.add(record);
+      } else {
+        moved.remove(record.session, place);
+      }
+    }
+    recent.addLast(new Passed(pass, latest));
+    pass = next;
+    while (!recent.isEmpty() && recent.getFirst().latest < pass.horizon) {
+      recent.removeFirst();
     }
     while (!found.isEmpty() && found.element().start < horizon) {
       Gathered transaction = found.remove();
@@ -111,22 +131,48 @@ final class LongTransactionReader {
     return new Stretch(records, horizon);
   }
 
-  private void readOn() {
-    while (fetched.size() < BLOCKS_AHEAD && blocks.hasNext()) {
-      fetched.addLast(blocks.next());
-    }
-    List<Exchange> block = OffLoop.await(fetched.removeFirst());
-    block.forEach(this::gather);
-    ahead.passed(block);
-    if (fetched.isEmpty() && !blocks.hasNext()) {
-      open.keySet().longStream().sorted().mapToObj(Exchange::cutOff).toList().forEach(this::gather);
-      ahead.horizon = Long.MAX_VALUE;
+  /** Passes over the blocks whose transactions the pass has had whole. */
+  private void skipEnded() {
+    Cursor needed = recent.isEmpty() ? pass : recent.getFirst().before;
+    if (ahead.blocks < needed.blocks) {
+      ahead = needed;
+      fetched.clear();
+      open.clear();
+      latestStart.clear();
     }
   }
 
-  private void gather(Exchange record) {
+  /** False if the part has no more. The pass is about to have had {@code passed} records. */
+  private boolean readOn(StreamPart part, long passed) {
+    int left = part.blocks().size() - ahead.blocks;
+    while (fetched.size() < Math.min(BLOCKS_AHEAD, left)) {
+      fetched.addLast(part.blocks().block(ahead.blocks + fetched.size()));
+    }
+    long place = ahead.place;
+    if (left == 0) {
+      long reached = part.ends() ? Long.MAX_VALUE : part.horizon();
+      for (long session : part.ends() ? open.keySet().longStream().sorted().toArray() : new long[0]) {
+        gather(Exchange.cutOff(session), ++place, passed);
+      }
+      boolean further = reached > ahead.horizon;
+      ahead = ahead.reaching(reached);
+      return further;
+    }
+    List<Exchange> block = OffLoop.await(fetched.getFirst());
+    if (!part.isDue(block)) {
+      return false;
+    }
+    var _ = fetched.removeFirst();
+    for (Exchange record : block) {
+      gather(record, ++place, passed);
+    }
+    ahead = ahead.after(block);
+    return true;
+  }
+
+  private void gather(Exchange record, long place, long passed) {
     Gathered transaction = open.computeIfAbsent(record.session, _ -> new Gathered());
-    transaction.add(record, ++ahead.place);
+    transaction.add(record, place);
     if (record.isAmidTransaction()) {
       return;
     }
@@ -135,7 +181,7 @@ final class LongTransactionReader {
     if (record.type != Exchange.Type.GOODBYE) {
       latestStart.put(record.session, transaction.start);
     }
-    if (transaction.start < ahead.longBefore() && ahead.place > pass.place) {
+    if (transaction.start < ahead.longBefore() && place > passed) {
       found.add(transaction);
     }
   }

@@ -3,54 +3,77 @@ package reprise.postgres.order.stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
-import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.order.session.Intake;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.order.merge.Ordering;
-import reprise.postgres.order.session.Intake;
-import reprise.postgres.raw.Exchange;
-
-/** A gateway's sealed raw stream, whose next blocks other threads decode and assemble. */
+import java.util.PriorityQueue;
+import reprise.postgres.analysis.generated.SurvivingRows;
+/** A gateway's raw stream, whose next blocks other threads decode and assemble. */
 public final class RawStream {
   private static final int BLOCKS_AHEAD = 3;
 
-  private record Assembled(List<Intake.Arrival> arrivals, long horizon) {}
+  /** {@code stalls} if it stands for a block that has to wait for a later segment. */
+  private record Assembled(List<Intake.Arrival> arrivals, long horizon, boolean stalls) {}
 
-  private final Iterator<CompletableFuture<List<Exchange>>> blocks;
-  private final RecordSource stream;
-  private final LongTransactionReader lookahead;
+  /** What it may read for one segment. Transactions that began after {@code end} are of no use. */
+  private record Turn(StreamPart part, SurvivingRows survivors, long end) {}
+
   private final Intake intake;
-  private final long end;
+  private final LongTransactionReader lookahead = new LongTransactionReader();
   private final ArrayDeque<CompletableFuture<Assembled>> ahead = new ArrayDeque<>();
   private CompletableFuture<Assembled> latest =
-      CompletableFuture.completedFuture(new Assembled(List.of(), 0));
+      CompletableFuture.completedFuture(new Assembled(List.of(), 0, false));
+  private @Nullable Turn turn;
+  private int requested;
+  private int blocksLeft;
   private long horizon;
-  private long assembled;
+
+  // Assembly's own.
+  private int blocks;
+  private long records;
+  private boolean locks;
   private @Nullable LateEnds lateEnds;
 
-  /** Transactions that began after {@code end} are of no use. */
-  public RawStream(RecordSource stream, Intake intake, long end) {
-    this.stream = stream;
-    blocks = stream.iterator();
+  public RawStream(Intake intake) {
     this.intake = intake;
-    this.end = end;
-    lookahead = new LongTransactionReader(stream.iterator());
+  }
+
+  /**
+   * Begins to assemble what has become known. Transactions that began after {@code end} are of no
+   * use.
+   */
+  public void extend(StreamPart part, SurvivingRows survivors, long end) {
+    turn = new Turn(part, survivors, end);
+    requested = blocks;
+    blocksLeft = part.blocks().size() - blocks;
+    lateEnds = null;
     readAhead();
   }
 
-  /** Always reads on from the stream that is furthest behind. */
-  public static void merge(List<RawStream> streams, Ordering ordering, LongConsumer blocksDone) {
+  /** As of its last {@link #extend}. */
+  public int blocksLeft() {
+    return blocksLeft;
+  }
+
+  /**
+   * Always reads on from the stream that is furthest behind, until that has no more. The order goes
+   * no further than {@code limit}. No assembly is running once this returns.
+   */
+  public static void merge(
+      List<RawStream> streams, Ordering ordering, long limit, LongConsumer blocksDone) {
     long done = 0;
     var behind = new PriorityQueue<RawStream>(Comparator.comparingLong(stream -> stream.horizon));
     behind.addAll(streams);
-    while (!behind.isEmpty()) {
+    while (!behind.isEmpty() && !behind.element().waits()) {
       RawStream stream = behind.remove();
-      if (!stream.ahead.isEmpty() && stream.horizon <= stream.end) {
-        ordering.advance(stream.horizon);
+      if (!stream.ahead.isEmpty() && stream.horizon <= stream.turn().end) {
+        ordering.advance(Math.min(stream.horizon, limit));
         Assembled block = OffLoop.await(stream.ahead.removeFirst());
         stream.readAhead();
         ordering.addAll(block.arrivals);
@@ -59,35 +82,72 @@ public final class RawStream {
         blocksDone.accept(++done);
       }
     }
+    if (limit != Long.MAX_VALUE) {
+      ordering.advance(behind.isEmpty() ? limit : Math.min(behind.element().horizon, limit));
+      streams.forEach(RawStream::pause);
+    }
+  }
+
+  /** Whether it has more to give, but only for a later segment. */
+  private boolean waits() {
+    return ahead.isEmpty() ? !turn().part.ends() : OffLoop.await(ahead.getFirst()).stalls;
+  }
+
+  private void pause() {
+    latest = CompletableFuture.completedFuture(new Assembled(List.of(), OffLoop.await(latest).horizon, false));
+    ahead.removeIf(it -> OffLoop.await(it).stalls);
+  }
+
+  private Turn turn() {
+    return Objects.requireNonNull(turn);
   }
 
   private void readAhead() {
-    while (ahead.size() < BLOCKS_AHEAD && blocks.hasNext()) {
-      CompletableFuture<List<Exchange>> block = blocks.next();
-      boolean last = !blocks.hasNext();
+    Turn now = turn();
+    int size = now.part.blocks().size();
+    while (ahead.size() < BLOCKS_AHEAD && requested <= size) {
       latest =
-          latest.thenCombineAsync(block, (previous, records) -> assemble(previous, records, last));
+          requested < size
+              ? latest.thenCombineAsync(
+                  now.part.blocks().block(requested), (previous, block) -> assemble(previous, block, now))
+              : latest.thenApplyAsync(previous -> endPart(previous, now));
+      requested++;
       ahead.addLast(latest);
     }
   }
 
   /** A block that the merge will not come to must leave the sessions as they are. */
-  private Assembled assemble(Assembled previous, List<Exchange> block, boolean last) {
-    if (previous.horizon > end) {
+  private Assembled assemble(Assembled previous, List<Exchange> block, Turn now) {
+    if (previous.stalls || previous.horizon > now.end) {
       return previous;
     }
-    LongTransactionReader.Stretch stretch = lookahead.rearrange(block);
-    var arrivals = new ArrayList<>(intake.take(stretch.records()));
-    assembled += block.size();
-    if (lateEnds == null && arrivals.stream().anyMatch(Intake.Arrival::mayHoldAdvisoryLocks)) {
-      lateEnds = new LateEnds(stream.records());
+    LongTransactionReader.Stretch stretch = now.part.isDue(block) ? lookahead.rearrange(block, now.part) : null;
+    if (stretch == null) {
+      return new Assembled(List.of(), previous.horizon, true);
     }
+    var arrivals = new ArrayList<>(intake.take(stretch.records(), now.survivors));
+    locks = locks || arrivals.stream().anyMatch(Intake.Arrival::mayHoldAdvisoryLocks);
+    if (locks && lateEnds == null) {
+      lateEnds = new LateEnds(now.part.blocks().records(blocks), records);
+    }
+    blocks++;
+    records += block.size();
     if (lateEnds != null) {
-      arrivals.addAll(intake.take(lateEnds.after(assembled)));
+      arrivals.addAll(intake.take(lateEnds.after(records), now.survivors));
     }
-    if (last) {
-      arrivals.addAll(intake.finish());
+    if (now.part.ends() && blocks == now.part.blocks().size()) {
+      arrivals.addAll(intake.finish(now.survivors));
     }
-    return new Assembled(arrivals, stretch.horizon());
+    return new Assembled(arrivals, stretch.horizon(), false);
+  }
+
+  /** Follows the part's last block. */
+  private Assembled endPart(Assembled previous, Turn now) {
+    if (previous.stalls || previous.horizon > now.end) {
+      return previous;
+    }
+    return now.part.ends()
+        ? new Assembled(intake.finish(now.survivors), previous.horizon, false)
+        : new Assembled(List.of(), Math.max(previous.horizon, now.part.horizon()), false);
   }
 }

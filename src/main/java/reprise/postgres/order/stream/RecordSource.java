@@ -1,12 +1,17 @@
 package reprise.postgres.order.stream;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import reprise.postgres.raw.Exchange;
+import java.util.List;
+import java.util.stream.Stream;
+/** A gateway's raw stream, as far as it is known. */
+public interface RecordSource {
+  /** How many blocks it has. */
+  int size();
 
-/** A gateway's raw stream. Each iterator reads its blocks from the start, as it comes to them. */
-public interface RecordSource extends Iterable<CompletableFuture<List<Exchange>>> {
-  /** From a pass of their own. */
-  Stream<Exchange> records();
+  /** Each call reads the block anew. */
+  CompletableFuture<List<Exchange>> block(int number);
+
+  /** Those from one block on, from a pass of their own. */
+  Stream<Exchange> records(int from);
 }

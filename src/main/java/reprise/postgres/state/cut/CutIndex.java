@@ -1,5 +1,7 @@
 package reprise.postgres.state.cut;
 
+import reprise.postgres.changes.logical.EmptyPlaces;
+import java.util.function.LongUnaryOperator;
 import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,7 +56,6 @@ public final class CutIndex {
       List<Range> spanParts,
       int changeParts,
       List<Pin> pins,
-      List<Long> emptyPlaces,
       @Nullable List<Redefinition> redefinitions) {}
 
   /** Before version 8 an obstacle was a sentence, and no cuts were noted beside it. */
@@ -65,7 +66,7 @@ public final class CutIndex {
   private final String folder;
   private final String prefix;
   private final Head head;
-  private final RequestIds ids;
+  private final LongUnaryOperator ids;
 
   /** A slice asks about each of its cuts several times, and a part has many spans. */
   private final Cache<Long, List<Span>> openAt = Caches.ofSize(64);
@@ -76,7 +77,7 @@ public final class CutIndex {
     this.vault = vault;
     this.folder = folder;
     this.head = head;
-    ids = new RequestIds(head.emptyPlaces.stream().mapToLong(Long::longValue));
+    ids = EmptyPlaces.read(loop, vault, folder, prefix).ids();
   }
 
   /** Empty if the capture has no row changes, or is from an earlier release. */
@@ -108,7 +109,7 @@ public final class CutIndex {
     return Optional.ofNullable(head.firstObstacle)
         .map(
             it -> {
-              long own = ids.of(it.first());
+              long own = ids.applyAsLong(it.first());
               long first = across(own).stream().mapToLong(Span::first).reduce(own, Math::min);
               return Uncertainty.since(first, it.cause(), it.detail(), it.tables());
             });
@@ -117,21 +118,21 @@ public final class CutIndex {
   /** In their order. */
   public List<Redefinition> redefinitions() {
     return Objects.requireNonNullElse(head.redefinitions, List.<Redefinition>of()).stream()
-        .map(it -> it.renumbered(ids::of))
+        .map(it -> it.renumbered(ids))
         .sorted(Comparator.comparingLong(Redefinition::at))
         .toList();
   }
 
   /** Whether any transaction begins before this request. */
   public boolean hasWorkBefore(long request) {
-    return head.spanParts.stream().anyMatch(it -> ids.of(it.first) < request);
+    return head.spanParts.stream().anyMatch(it -> ids.applyAsLong(it.first) < request);
   }
 
   /** The one that forbids a cut before this request. It reaches back to a cut that none forbids. */
   public Optional<Pin> pinAt(long cut) {
     Pin whole = null;
     for (Pin stored : head.pins.reversed()) {
-      var pin = new Pin(ids.of(stored.first), ids.of(stored.last), stored.what);
+      var pin = new Pin(ids.applyAsLong(stored.first), ids.applyAsLong(stored.last), stored.what);
       if (pin.forbids(whole == null ? cut : whole.first)) {
         whole = whole == null ? pin : whole.and(pin);
       }
@@ -163,7 +164,7 @@ public final class CutIndex {
     IntStream.range(0, head.changeParts)
         .mapToObj(part -> json(blob(changesKey(part)), SessionChange[].class))
         .flatMap(Stream::of)
-        .filter(it -> ids.of(it.place()) < cut)
+        .filter(it -> ids.applyAsLong(it.place()) < cut)
         .forEachOrdered(
             it -> {
               if (it.kind() == SessionChange.Kind.DISCONNECT) {
@@ -180,8 +181,8 @@ public final class CutIndex {
   /** At least those that overlap these requests. */
   private Stream<Span> spans(long low, long high) {
     return IntStream.range(0, head.spanParts.size())
-        .filter(part -> ids.of(head.spanParts.get(part).first) <= high)
-        .filter(part -> ids.of(head.spanParts.get(part).last) >= low)
+        .filter(part -> ids.applyAsLong(head.spanParts.get(part).first) <= high)
+        .filter(part -> ids.applyAsLong(head.spanParts.get(part).last) >= low)
         .boxed()
         .flatMap(part -> spansIn(part).stream());
   }
@@ -191,7 +192,7 @@ public final class CutIndex {
     Span span = Span.ORIGIN;
     for (ByteReader in = Packing.unpack(new ByteReader(blob(spansKey(part)))); in.hasMore(); ) {
       span = Span.readAfter(span, in);
-      spans.add(span.renumbered(ids::of));
+      spans.add(span.renumbered(ids));
     }
     return spans;
   }

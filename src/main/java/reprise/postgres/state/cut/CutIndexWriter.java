@@ -34,7 +34,6 @@ public final class CutIndexWriter {
   private final List<SessionChange> changes = new ArrayList<>();
   private final List<Redefinition> redefinitions = new ArrayList<>();
   private final TreeMap<Long, CutIndex.Pin> pins = new TreeMap<>();
-  private final LongArrayList emptyPlaces = new LongArrayList();
   private LongSummaryStatistics places = new LongSummaryStatistics();
   private Span previous = Span.ORIGIN;
   private int changeParts;
@@ -93,14 +92,9 @@ public final class CutIndexWriter {
     }
   }
 
-  public void noteEmpty(long place) {
-    emptyPlaces.add(place);
-  }
-
   public void save() {
     flushSpans();
     flushChanges();
-    emptyPlaces.sort(null);
     put(
         CutIndex.HEAD,
         json(
@@ -109,7 +103,6 @@ public final class CutIndexWriter {
                 spanParts,
                 changeParts,
                 List.copyOf(pins.values()),
-                emptyPlaces,
                 redefinitions)));
   }
 

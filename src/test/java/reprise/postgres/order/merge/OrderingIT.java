@@ -65,16 +65,14 @@ class OrderingIT {
             schema,
             Map.of(),
             new Snapshot(XID, new long[0], 0),
-            new Snapshot(XID + 1, new long[0], 99),
-            List.of(),
             null,
-            new UnseenLockers(
-                new Snapshot(XID, new long[0], 0), XID, Stream::empty, LongStream::empty),
-            new StoredTimes(schema, _ -> Set.of()),
-            List.of(),
+ new StoredTimes(schema, _ -> Set.of()),
             batch -> requests.addAll(batch.get()));
-    new Intake(schema, SurvivingRows.none(schema), new Snapshot(XID, new long[0], 0))
-        .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen))
+    var last = new Snapshot(XID + 1, new long[0], 99);
+    ordering.expect(last, List.of(), UnseenLockers.none());
+    ordering.endAt(last);
+    new Intake(schema, new Snapshot(XID, new long[0], 0))
+        .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen), SurvivingRows.none(schema))
         .forEach(it -> ordering.addAll(List.of(it)));
     ordering.finish();
     return requests.stream()

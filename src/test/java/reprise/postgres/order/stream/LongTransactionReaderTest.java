@@ -1,5 +1,6 @@
 package reprise.postgres.order.stream;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,20 +21,32 @@ class LongTransactionReaderTest {
 
   @Test
   void theHorizonKeepsUpAndNoTransactionComesAfterIt() {
-    IntStream.range(0, 200).forEach(seed -> check(new Random(seed)));
+    IntStream.range(0, 200).forEach(seed -> check(new Random(seed), RECORDS));
   }
 
-  private static void check(Random random) {
+  @Test
+  void itDoesSoTooOnAStreamThatComesInSegments() {
+    IntStream.range(0, 200).forEach(seed -> check(new Random(seed), 1 + seed % 7));
+  }
+
+  /** The stream grows by that many blocks whenever the reader has to wait. */
+  private static void check(Random random, int growth) {
     Map<Exchange, Long> began = new HashMap<>();
     List<Exchange> stream = stream(random, began);
     List<List<Exchange>> blocks = stream.stream().gather(Gatherers.windowFixed(BLOCK)).toList();
-    var lookahead =
-        new LongTransactionReader(
-            blocks.stream().map(CompletableFuture::completedFuture).iterator());
+    var lookahead = new LongTransactionReader();
     var given = new ArrayList<Exchange>();
     long horizon = 0;
-    for (List<Exchange> block : blocks) {
-      LongTransactionReader.Stretch stretch = lookahead.rearrange(block);
+    int known = 0;
+    for (int next = 0; next < blocks.size(); next++) {
+      List<Exchange> block = blocks.get(next);
+      LongTransactionReader.Stretch stretch =
+          next < known ? lookahead.rearrange(block, part(blocks, known)) : null;
+      while (stretch == null) {
+        assertThat(known).isLessThan(blocks.size());
+        known = Math.min(blocks.size(), known + growth);
+        stretch = lookahead.rearrange(block, part(blocks, known));
+      }
       for (Exchange record : stretch.records()) {
         if (record.type == Exchange.Type.STATEMENT) {
           assertThat(began.get(record)).isGreaterThanOrEqualTo(horizon);
@@ -45,6 +58,28 @@ class LongTransactionReaderTest {
     }
     assertThat(given.stream().collect(groupingBy(record -> record.session)))
         .isEqualTo(stream.stream().collect(groupingBy(record -> record.session)));
+  }
+
+  private static StreamPart part(List<List<Exchange>> blocks, int known) {
+    var source =
+        new RecordSource() {
+          @Override
+          public int size() {
+            return known;
+          }
+
+          @Override
+          public CompletableFuture<List<Exchange>> block(int number) {
+            return CompletableFuture.completedFuture(blocks.get(number));
+          }
+
+          @Override
+          public Stream<Exchange> records(int from) {
+            return blocks.subList(from, known).stream().flatMap(List::stream);
+          }
+        };
+    return new StreamPart(
+        source, blocks.get(known - 1).getLast().horizon, known == blocks.size(), _ -> true);
   }
 
   /** Sessions with higher numbers act more rarely, and some never end their last transaction. */

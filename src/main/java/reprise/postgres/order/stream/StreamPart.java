@@ -1,0 +1,22 @@
+package reprise.postgres.order.stream;
+
+import reprise.postgres.raw.Exchange;
+import java.util.List;
+import java.util.function.Predicate;
+/**
+ * What may be ordered of a gateway's stream for one segment.
+ *
+ * @param horizon every transaction that began before it is in those blocks
+ * @param ends whether the stream has no others
+ * @param due a block waits for a later segment unless all its records pass this
+ */
+public record StreamPart(RecordSource blocks, long horizon, boolean ends, Predicate<Exchange> due) {
+  boolean isDue(List<Exchange> block) {
+    for (int i = 0; i < block.size(); i++) {
+      if (!due.test(block.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
