@@ -52,7 +52,7 @@ final class RecentManifests {
     }
     links.addLast(new Link(next, firstBlocks));
     for (Link link : links) {
-      limit = link.manifest.after() < horizon ? link.manifest : limit;
+      limit = link.manifest.last() || link.manifest.after() < horizon ? link.manifest : limit;
     }
   }
 

@@ -1,5 +1,9 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import reprise.model.OrderKey;
+import reprise.postgres.changes.logical.RowLog;
+import reprise.postgres.state.stored.SegmentManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +55,7 @@ public final class OrderingInput {
   private static final Codec<Opening> OPENING_CODEC = Codec.json(Opening.class);
 
   /** All output of a pass but its requests. {@code blobs} are those that it saved. */
-  public record Findings(Ordering.Summary summary, SortedMap<String, byte[]> blobs) {
+  public record Findings(Ordering.Summary summary, SortedMap<String, byte[]> blobs, List<Published> segments) {
     /** Equal findings have equal lines. */
     public List<String> lines() {
       Base64.Encoder text = Base64.getEncoder();
@@ -60,15 +64,27 @@ public final class OrderingInput {
       lines.add(summary.caveats() + " " + summary.taints() + " " + summary.rows());
       lines.add(summary.recordedXids().recorded() + " " + summary.recordedXids().claimed());
       lines.add(Arrays.toString(summary.reach().firsts().requests()));
+      segments.forEach(it -> lines.add(it.end + " " + it.requests + " " + it.batches));
       blobs.forEach((key, bytes) -> lines.add(key + " " + text.encodeToString(bytes)));
       return lines;
     }
   }
 
-  public record Ordered(List<Request> requests, Findings findings) {}
+  /**
+   * What had become final with a manifest.
+   *
+   * @param batches how many had been given out by then
+   * @param lag how far that is behind the manifest's seam
+   */
+  public record Published(OrderKey end, long requests, int batches, Duration lag, Duration took) {}
+
+  public record Ordered(List<Request> requests, List<List<Request>> batches, Findings findings) {}
 
   /** By {@code folder@key}. */
   private final SortedMap<String, byte[]> blobs = new TreeMap<>();
+
+  /** Empty unless it is to be ordered in segments. */
+  private List<SegmentManifest> chain = List.of();
 
   private OrderingInput() {}
 
@@ -83,7 +99,7 @@ public final class OrderingInput {
                 bytes,
                 (one, other) -> one.length > other.length ? one : other);
     var start = new CaptureStart(loop, new TappedVault(vault, keep), capture);
-    finish(start, pass(start, _ -> {}));
+    pass(start, _ -> {}).finish(whole(start), ending(start), Progress.NONE);
     return input;
   }
 
@@ -106,6 +122,23 @@ public final class OrderingInput {
     }
   }
 
+  /** The same capture with a {@link MadeUpChain}. */
+  public OrderingInput inSegments(OffLoop loop, Duration segment, int blockRecords) {
+    var input = new OrderingInput();
+    input.blobs.putAll(blobs);
+    Vault vault = vault(loop);
+    var start = new CaptureStart(loop, vault, FOLDER, OPENING_CODEC.decode(blobs.get(OPENING)));
+    input.chain = MadeUpChain.of(start, whole(start), segment, blockRecords);
+    String raw = GatewayControl.rawFolder(FOLDER);
+    loop.call(() -> vault.keys(raw, ""))
+        .forEach(key -> input.blobs.put(raw + "@" + key, loop.require(vault, raw, key)));
+    return input;
+  }
+
+  public boolean hasRowChanges() {
+    return blobs.containsKey(FOLDER + "@" + RowLog.SEAL);
+  }
+
   /** The raw streams, one after the other. */
   public List<Exchange> records(OffLoop loop) {
     return streams(loop, vault(loop), FOLDER).stream().flatMap(RawBlocks::records).toList();
@@ -119,6 +152,7 @@ public final class OrderingInput {
             .flatMap(batch -> batch.join().stream())
             .sorted(Comparator.comparing(Request::key))
             .toList(),
+        batches.stream().map(CompletableFuture::join).toList(),
         found);
   }
 
@@ -126,14 +160,28 @@ public final class OrderingInput {
   public Findings run(OffLoop loop, Consumer<Supplier<List<Request>>> batches) {
     Vault vault = vault(loop);
     var start = new CaptureStart(loop, vault, FOLDER, OPENING_CODEC.decode(blobs.get(OPENING)));
-    OrderingPass pass = pass(start, batches);
-    Ordering.Summary summary = finish(start, pass);
+    var given = new AtomicInteger();
+    OrderingPass pass = pass(start, batches.andThen(_ -> given.incrementAndGet()));
+    List<SegmentManifest> manifests = chain.isEmpty() ? List.of(whole(start)) : chain;
+    var segments = new ArrayList<Published>();
+    for (SegmentManifest manifest : manifests.subList(0, manifests.size() - 1)) {
+      long began = System.nanoTime();
+      OrderingPass.Final reached = pass.take(manifest);
+      segments.add(
+          new Published(
+              reached.end(),
+              reached.requests(),
+              given.get(),
+              Duration.of(manifest.seam().clock() - reached.until(), ChronoUnit.MICROS),
+              Duration.ofNanos(System.nanoTime() - began)));
+    }
+    Ordering.Summary summary = pass.finish(manifests.getLast(), ending(start), Progress.NONE);
     pass.saveIndexes();
     var added = new TreeMap<String, byte[]>();
     loop.call(() -> vault.keys(FOLDER, "")).stream()
         .filter(key -> !blobs.containsKey(FOLDER + "@" + key))
         .forEach(key -> added.put(key, loop.require(vault, FOLDER, key)));
-    return new Findings(summary, added);
+    return new Findings(summary, added, segments);
   }
 
   /** From the first snapshot to the last. */
@@ -159,13 +207,12 @@ public final class OrderingInput {
     return new OrderingPass(start, Generation.FIRST, new KnownPasswords(Set.of()), batches);
   }
 
-  private static Ordering.Summary finish(CaptureStart start, OrderingPass pass) {
-    EndState ending = EndState.CODEC.decode(start.loop.require(start.vault, start.folder, End.KEY));
-    List<RawBlocks> streams = streams(start.loop, start.vault, start.folder);
-    return pass.finish(
-        WholeManifest.of(start, ending, start.beginning().roster(), streams),
-        ending,
-        Progress.NONE);
+  private static EndState ending(CaptureStart start) {
+    return EndState.CODEC.decode(start.loop.require(start.vault, start.folder, End.KEY));
+  }
+
+  private static SegmentManifest whole(CaptureStart start) {
+    return WholeManifest.of(start, ending(start), start.beginning().roster(), streams(start.loop, start.vault, start.folder));
   }
 
   private static List<RawBlocks> streams(OffLoop loop, Vault vault, String folder) {

@@ -1,5 +1,7 @@
 package reprise.postgres.order.merge;
 
+import java.time.Duration;
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -57,6 +59,16 @@ class OrderingTest {
     }
   }
 
+  static List<Path> samplesWithRowChanges() throws IOException {
+    var found = new ArrayList<Path>();
+    for (Path sample : samples()) {
+      if (OrderingInput.read(sample).hasRowChanges()) {
+        found.add(sample);
+      }
+    }
+    return found;
+  }
+
   /** Prints {@link #allOutput}. Takes a folder that it may use. */
   public static void main(String[] arguments) throws IOException {
     try (HOSTS) {
@@ -99,6 +111,38 @@ class OrderingTest {
               assertThat(request.call().arguments()).containsExactlyElementsOf(it.call.arguments);
               assertThat(request.outcome().sameResultAs(it.call.outcome)).isTrue();
             });
+  }
+
+  @ParameterizedTest
+  @MethodSource("samplesWithRowChanges")
+  void eachSegmentIsWholeBatchesThatHaveBeenGivenOut(Path sample) throws IOException {
+    OrderingInput.Ordered order = inSegments(sample).order(loop);
+    List<OrderingInput.Published> segments = order.findings().segments();
+
+    assertThat(segments.stream().map(OrderingInput.Published::end).distinct()).hasSizeGreaterThan(10);
+    assertThat(segments).map(OrderingInput.Published::end).isSorted();
+    for (OrderingInput.Published segment : segments) {
+      Predicate<Request> isFinal = it -> it.key().compareTo(segment.end()) < 0;
+      assertThat(order.requests().stream().filter(isFinal).count())
+          .isEqualTo(segment.requests())
+          .isEqualTo(
+              order.batches().subList(0, segment.batches()).stream()
+                  .filter(batch -> batch.stream().allMatch(isFinal))
+                  .mapToLong(List::size)
+                  .sum());
+    }
+  }
+
+  /** Seams fall inside transactions and queues, and objects are chosen as statements first come. */
+  @ParameterizedTest
+  @MethodSource("samplesWithRowChanges")
+  void shortSegmentsKeepEveryConflictAndAddNoDoubt(Path sample) throws IOException {
+    var whole = new StepGraph(OrderingInput.read(sample).order(loop).requests());
+    var chain = new StepGraph(inSegments(sample).order(loop).requests());
+
+    assertThat(chain.checks()).isEqualTo(whole.checks());
+    assertThat(whole.conflictsLeftOpenBy(chain)).isEmpty();
+    assertThat(chain.criticalPath()).isLessThan(whole.criticalPath() * 11 / 10);
   }
 
   @Test
@@ -211,13 +255,22 @@ class OrderingTest {
     var lines = new ArrayList<String>();
     Base64.Encoder text = Base64.getEncoder();
     for (Path sample : samples()) {
-      OrderingInput.Ordered ordered = OrderingInput.read(sample).order(loop);
-      var block = new BlockBuilder();
-      ordered.requests().forEach(block::add);
-      lines.add(text.encodeToString(block.finish().bytes()));
-      lines.addAll(ordered.findings().lines());
+      OrderingInput whole = OrderingInput.read(sample);
+      for (OrderingInput input : whole.hasRowChanges() ? List.of(whole, inSegments(sample)) : List.of(whole)) {
+        OrderingInput.Ordered ordered = input.order(loop);
+        for (List<Request> batch : ordered.batches()) {
+          var block = new BlockBuilder();
+          batch.forEach(block::add);
+          lines.add(text.encodeToString(block.finish().bytes()));
+        }
+        lines.addAll(ordered.findings().lines());
+      }
     }
     return lines;
+  }
+
+  private static OrderingInput inSegments(Path sample) throws IOException {
+    return OrderingInput.read(sample).inSegments(loop, Duration.ofMillis(20), 8);
   }
 
   private static List<Request> requests(String sample) throws IOException {
