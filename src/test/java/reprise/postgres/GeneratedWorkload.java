@@ -143,6 +143,7 @@ record GeneratedWorkload(
       }
       if (inTurns) {
         for (int i = 0; i < STEPS; i++) {
+          Rig.pace(STEPS);
           Grammar.any(all, random).step(inUse.get());
         }
       } else {
@@ -183,6 +184,7 @@ record GeneratedWorkload(
                 () -> {
                   try (session) {
                     for (int i = 0; i < STEPS / sessions; i++) {
+                      Rig.pace(STEPS / sessions);
                       session.step(inUse.get());
                     }
                   }

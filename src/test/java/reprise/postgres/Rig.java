@@ -9,11 +9,14 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
@@ -30,6 +33,15 @@ final class Rig implements AutoCloseable {
 
   /** The most sessions that a test opens at once. {@code -Dsessions=6000} is production's size. */
   static final int SESSIONS = Integer.getInteger("sessions", 80);
+
+  /**
+   * {@code -Dsegment=0.05} gives scripts and generated workloads segments of that many seconds, and
+   * slows their clients so that they meet many seams.
+   */
+  static final String SEGMENT = System.getProperty("segment");
+
+  private static final Duration SLOWED_TO = Duration.ofSeconds(3);
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(120);
 
   static final String[] SETTINGS = {
     "fsync = off", "deadlock_timeout = 50ms", "max_connections = " + (SESSIONS + 20)
@@ -105,6 +117,29 @@ final class Rig implements AutoCloseable {
     try (Connection direct = production.connect()) {
       execute(direct, "DROP SCHEMA public CASCADE; CREATE SCHEMA public;" + script);
     }
+  }
+
+  /** Comes before each of a client's so many steps. */
+  static void pace(int steps) {
+    if (SEGMENT != null) {
+      LockSupport.parkNanos(Math.min(LONGEST_PAUSE.toNanos(), SLOWED_TO.toNanos() / steps));
+    }
+  }
+
+  /** {@code segment} is in seconds, or null for the default. */
+  Ran start(String name, String segment, String... flags) {
+    var arguments = new ArrayList<>(List.of("capture", "start", name));
+    arguments.addAll(List.of(flags));
+    arguments.addAll(segment == null ? List.of() : List.of("--segment", segment));
+    return cluster.run(arguments.toArray(String[]::new));
+  }
+
+  /** Waits until a recording has that many further segments. */
+  void awaitSeams(String capture, int more) {
+    IntSupplier sealed =
+        () -> cluster.json("capture", "show", capture).at("/lag/segments").asInt(0);
+    int wanted = sealed.getAsInt() + more;
+    LocalCluster.awaitUntil("further segments", () -> sealed.getAsInt() >= wanted);
   }
 
   String newName() {

@@ -23,7 +23,9 @@ import java.util.stream.Stream;
  *       line, with {@code :client}, {@code :round} and {@code :any} (1 to 20) filled in. A line
  *       that starts with {@code @NAME} runs in another session of that client, which bypasses the
  *       gateways if the name starts with {@code direct}. A line that ends with {@code &} is waited
- *       for only when its session is next used.
+ *       for only when its session is next used. The line {@code SEAMS} waits for two segments.
+ *   <li>{@code \withdrawn} gives words of the reason why the capture's segments are. Otherwise,
+ *       with the option {@code segments}, they must not be.
  * </ul>
  *
  * <p>These describe a replay, and {@code \again} begins another of the same capture:
@@ -52,6 +54,7 @@ record Script(String name, List<Section> sections) {
           "servers",
           "schema",
           "clients",
+          "withdrawn",
           "again",
           "test",
           "test-server",
@@ -65,6 +68,8 @@ record Script(String name, List<Section> sections) {
   enum Option {
     /** Production allows logical decoding. */
     ROW_CHANGES,
+    /** The capture has very short segments. It needs row changes. */
+    SEGMENTS,
     /**
      * Reprise logs in as {@code admin}, a member of {@code shop}, which owns the database. Clients
      * log in as {@code shop}, and {@code \schema} and {@code \test} begin by taking that role.

@@ -17,6 +17,7 @@ final class ScriptClient implements AutoCloseable {
   private static final Pattern LINE = Pattern.compile("(?:@(\\w+) )?(.*?)( &)?");
 
   private final ScriptRig servers;
+  private final String capture;
   private final Section section;
   private final int number;
   private final Map<String, String> errors;
@@ -24,8 +25,10 @@ final class ScriptClient implements AutoCloseable {
   private final Map<String, CompletableFuture<Void>> running = new LinkedHashMap<>();
 
   /** The errors that it gets are added by SQLSTATE. */
-  ScriptClient(ScriptRig servers, Section section, int number, Map<String, String> errors) {
+  ScriptClient(
+      ScriptRig servers, String capture, Section section, int number, Map<String, String> errors) {
     this.servers = servers;
+    this.capture = capture;
     this.section = section;
     this.number = number;
     this.errors = errors;
@@ -33,8 +36,14 @@ final class ScriptClient implements AutoCloseable {
 
   void run() throws SQLException {
     var random = new Random(number);
-    for (int round = 0; round < Integer.parseInt(section.words().get(1)); round++) {
+    int rounds = Integer.parseInt(section.words().get(1));
+    for (int round = 0; round < rounds; round++) {
       for (String line : section.lines()) {
+        if (line.equals("SEAMS")) {
+          servers.rig.awaitSeams(capture, 2);
+          continue;
+        }
+        Rig.pace(rounds * section.lines().size());
         String filled = line.replace(":client", "" + number).replace(":round", "" + round);
         while (filled.contains(":any")) {
           filled = filled.replaceFirst(":any", "" + (1 + random.nextInt(20)));

@@ -21,6 +21,9 @@ final class ScriptRun {
     }
   }
 
+  private static final String SHORT_SEGMENT = "0.05";
+  private static final String WITHDRAWN = "ordered anew";
+
   private final ScriptRig servers;
   private final Rig rig;
   private final Script script;
@@ -41,10 +44,10 @@ final class ScriptRun {
   /** Captures, and expects of each replay what the script says. */
   void check() throws Exception {
     setUp(() -> servers.prepare(script));
+    boolean inSegments = servers.options.contains(Script.Option.SEGMENTS);
+    String segment = inSegments ? SHORT_SEGMENT : Rig.SEGMENT;
     expectUnlessRefused(
-        servers.isClone()
-            ? rig.cluster.run("capture", "start", capture, "--no-copy")
-            : rig.cluster.run("capture", "start", capture));
+        servers.isClone() ? rig.start(capture, segment, "--no-copy") : rig.start(capture, segment));
     Ran stop;
     try {
       if (servers.isClone()) {
@@ -55,6 +58,13 @@ final class ScriptRun {
       stop = rig.cluster.run("capture", "stop", capture);
     }
     expectUnlessRefused(stop);
+    List<String> withdrawn = stop.err().lines().filter(it -> it.contains(WITHDRAWN)).toList();
+    withdrawn.forEach(why -> System.out.println(script.name() + ": " + why));
+    if (inSegments) {
+      assertThat(withdrawn).as(script.name()).hasSameSizeAs(script.lines("withdrawn"));
+      assertThat(withdrawn)
+          .zipSatisfy(script.lines("withdrawn"), (why, said) -> assertThat(why).contains(said));
+    }
     if (servers.isClone()) {
       expectUnlessRefused(rig.cluster.run("adopt", capture));
     }
@@ -68,7 +78,7 @@ final class ScriptRun {
       rig.clients(
           Integer.parseInt(section.words().getFirst()),
           (_, number) -> {
-            try (var client = new ScriptClient(servers, section, number, errors)) {
+            try (var client = new ScriptClient(servers, capture, section, number, errors)) {
               client.run();
             }
           });

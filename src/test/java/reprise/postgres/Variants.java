@@ -93,6 +93,9 @@ final class Variants {
 
   /** Returns false if a mode does not apply. */
   private boolean addCapture() {
+    if (options.contains(Option.SEGMENTS)) {
+      return false;
+    }
     sections.addAll(script.all("servers"));
     if (modes.contains(Mode.ROWS) && !options.add(Option.ROW_CHANGES)) {
       options.remove(Option.ROW_CHANGES);

@@ -114,9 +114,7 @@ final class WorkloadRig implements AutoCloseable {
   private Manifest capture(GeneratedWorkload workload) throws Exception {
     rig.reset("DROP SCHEMA IF EXISTS other CASCADE;" + workload.schema());
     String name = rig.newName();
-    rig.cluster
-        .run("capture", "start", name, "--no-row-changes=" + !workload.rowChanges())
-        .expect(0);
+    rig.start(name, Rig.SEGMENT, "--no-row-changes=" + !workload.rowChanges()).expect(0);
     Manifest capture;
     try {
       workload.run(rig);

@@ -1,18 +1,17 @@
 package reprise.postgres.raw;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -116,14 +115,16 @@ public final class TwoPhaseCommits {
   public void dropEnded(Snapshot snapshot) {
     unpaired
         .values()
-        .removeIf(it -> it.prepares ? it.xid != 0 && snapshot.sees(it.xid) : it.end < snapshot.clock());
+        .removeIf(
+            it -> it.prepares ? it.xid != 0 && snapshot.sees(it.xid) : it.end < snapshot.clock());
   }
 
   /** Whether the record is a first phase whose second may be still to come. */
   public boolean awaitsEnd(Exchange record) {
     return record.is(Exchange.Flag.PREPARES)
         && !pairs.containsKey(new Command(record.session, record.number))
-        && unpaired.values().stream().anyMatch(it -> it.command.equals(new Command(record.session, record.number)));
+        && unpaired.values().stream()
+            .anyMatch(it -> it.command.equals(new Command(record.session, record.number)));
   }
 
   /** The session of the oldest such record. */

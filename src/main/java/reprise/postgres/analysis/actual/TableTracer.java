@@ -1,6 +1,5 @@
 package reprise.postgres.analysis.actual;
 
-import reprise.postgres.analysis.catalog.Catalog;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Catalog.Column;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.tables.LookupIndex;
@@ -59,7 +59,8 @@ public final class TableTracer {
       if (!table.storesItsRows()
           || !table.isDecoded(keys)
           || !table.parts.equals(parts.get(table))
-          || new Triggers(schema, table).maySkipRows() != Objects.requireNonNull(table.traced).skipsRows) {
+          || new Triggers(schema, table).maySkipRows()
+              != Objects.requireNonNull(table.traced).skipsRows) {
         table.untrace();
         tables.remove(table);
       }
@@ -127,8 +128,8 @@ public final class TableTracer {
         (table, lines) -> {
           TracedTable traced = Objects.requireNonNull(table.traced);
           if (lines.addTo(traced.lines, since)) {
- changed.add(table);
- }
+            changed.add(table);
+          }
           traced.lines.forEach(it -> follow(table, it.layout().columns()));
           table.contestedKeys().forEach(it -> follow(table, it.columns()));
         });

@@ -1,6 +1,5 @@
 package reprise.postgres.analysis.actual;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -49,9 +49,7 @@ public record Locks(
 
   /** A read of some columns, on the line that the fewest writes take. */
   public Touch narrowed(Table table, long uses, Touch read) {
-    return table.areSteady(uses, footprint.began)
-        ? on(table.steadyLine, read)
-        : read;
+    return table.areSteady(uses, footprint.began) ? on(table.steadyLine, read) : read;
   }
 
   public void take(Table table, Mode mode, long changes, Touch read) {

@@ -1,16 +1,17 @@
 package reprise.postgres.analysis.tables;
 
-import java.util.HashMap;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowLog;
-import reprise.postgres.raw.Snapshot;
 import reprise.postgres.connection.WorkQueue;
+import reprise.postgres.raw.Snapshot;
+
 /**
  * Feeds their sinks the row changes that they have yet to take. All work at once. It stays off the
  * common pool, whose threads may all be waiting for it.

@@ -3,6 +3,7 @@ package reprise.postgres.analysis.tables;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
 import reprise.postgres.changes.logical.RowChange;
+
 /** Takes a table's row changes in their order, in two steps of which only the second is serial. */
 abstract class ChangeSink {
   final Table table;

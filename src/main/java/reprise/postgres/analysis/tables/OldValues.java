@@ -94,7 +94,8 @@ public final class OldValues extends ChangeSink {
       return UNKNOWN;
     }
     Id cell = row.part(column.number());
-    long value = cell.part(change.position()).in(found, ValueNumbers.ofCell(column, change.after()));
+    long value =
+        cell.part(change.position()).in(found, ValueNumbers.ofCell(column, change.after()));
     return value == ABSENT && hasBase && base.succeeded() ? cell.in(inBase, ABSENT) : value;
   }
 

@@ -60,8 +60,8 @@ public final class TracedRows {
   /** As {@link Base#read}, with the qualified name of each row's table. */
   boolean readBase(Table table, List<String> columns, BiConsumer<String, @Nullable String[]> rows) {
     return table.roots().stream()
-            .map(Catalog.Relation::qualified)
-            .allMatch(root -> base.read(root, columns, row -> rows.accept(root, row)));
+        .map(Catalog.Relation::qualified)
+        .allMatch(root -> base.read(root, columns, row -> rows.accept(root, row)));
   }
 
   /** Namesakes share one allowance, apart from those that are tiny. */

@@ -1,11 +1,11 @@
 package reprise.postgres.analysis.walk;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.analysis.tables.Table;

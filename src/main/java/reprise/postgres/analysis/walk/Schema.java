@@ -19,7 +19,6 @@ import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.analysis.window.TemporaryVersions;
-import reprise.postgres.analysis.window.WindowCatalog;
 import reprise.postgres.raw.Hints;
 import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Command;
@@ -167,7 +166,10 @@ public final class Schema {
     for (Table child : new LinkedHashSet<>(tables.values())) {
       child.complete(type -> type >= Catalog.FIRST_USER_OID && !scalars.contains(type));
       for (Catalog.ForeignKey key : child.all(Catalog.Relation::foreignKeys)) {
-        tables.computeIfAbsent(key.parent(), this::unlisted).children.add(new Table.Child(child, key));
+        tables
+            .computeIfAbsent(key.parent(), this::unlisted)
+            .children
+            .add(new Table.Child(child, key));
       }
     }
     earlier.forEach(it -> tables.putIfAbsent(it.name, it));

@@ -1,21 +1,22 @@
 package reprise.postgres.analysis.walk;
 
-import reprise.postgres.analysis.catalog.Catalog;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.window.TemporaryVersions;
 import reprise.postgres.analysis.window.WindowCatalog;
+
 /**
- * A capture's {@link Schema}, as its statements and catalogs come in. After each stretch, it is what
- * it would be for a capture that ended there. Nothing may use the schema while it takes one.
+ * A capture's {@link Schema}, as its statements and catalogs come in. After each stretch, it is
+ * what it would be for a capture that ended there. Nothing may use the schema while it takes one.
  */
 public final class WindowSchema {
   private static final int MAX_DEFINITIONS = 100_000;

@@ -1,28 +1,29 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.stored.CaptureStart;
-import reprise.postgres.raw.Exchange;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import reprise.postgres.order.merge.Ordering;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.analysis.walk.Schema;
+import reprise.postgres.capture.production.StartNotes;
 import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.logical.RowIndex;
-import reprise.postgres.analysis.walk.Schema;
-import reprise.postgres.state.stored.SegmentManifest;
-import java.util.Set;
-import reprise.postgres.raw.Snapshot;
-import reprise.postgres.capture.production.StartNotes;
-import java.util.stream.Stream;
-import reprise.postgres.analysis.generated.SurvivingRows;
-import reprise.postgres.order.model.Tracker;
-import reprise.postgres.raw.TwoPhaseCommits;
-import reprise.postgres.order.doubt.UnseenLockers;
 import reprise.postgres.changes.wal.WalCommits;
+import reprise.postgres.order.doubt.UnseenLockers;
+import reprise.postgres.order.merge.Ordering;
+import reprise.postgres.order.model.Tracker;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.raw.TwoPhaseCommits;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.SegmentManifest;
+
 /**
  * Tells a segment's statements what ran beside them and after them: other phases of their
  * transactions, other draws from their sequences, and transactions that no gateway recorded.
@@ -84,7 +85,13 @@ final class Neighbours {
       Function<SurvivingRows.Wanted, Stream<List<String>>> written,
       @Nullable RowIndex rows) {
     return new SurvivingRows(
-        schema, written, recent::statements, recent::records, () -> movers.before(limit), twoPhase, rows);
+        schema,
+        written,
+        recent::statements,
+        recent::records,
+        () -> movers.before(limit),
+        twoPhase,
+        rows);
   }
 
   UnseenLockers lockers(SegmentManifest limit) {

@@ -1,55 +1,45 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.changes.logical.AlteredRelation;
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import reprise.postgres.analysis.catalog.Catalog;
-import reprise.model.Failure;
-import java.util.function.Function;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Optional;
-import reprise.postgres.order.output.StepOutput;
-import reprise.postgres.order.stream.StreamPart;
-import reprise.postgres.analysis.tables.Table;
-import reprise.postgres.order.merge.UpkeepSchedule;
-import reprise.postgres.analysis.walk.WindowSchema;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
+import reprise.model.Failure;
 import reprise.model.OrderKey;
 import reprise.model.Request;
 import reprise.postgres.analysis.actual.TableTracer;
+import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.footprint.StoredTimes;
 import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.walk.Schema;
+import reprise.postgres.analysis.walk.WindowSchema;
 import reprise.postgres.capture.production.StartNotes;
-import reprise.postgres.capture.production.WrittenRows;
+import reprise.postgres.capture.production.Surroundings;
 import reprise.postgres.capture.stream.RawBlocks;
+import reprise.postgres.changes.logical.AlteredRelation;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.changes.logical.RowLog;
-import reprise.postgres.changes.wal.WalCommits;
-import reprise.postgres.changes.wal.WalTransaction;
-import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.redact.KnownPasswords;
-import reprise.postgres.order.doubt.UnseenLockers;
 import reprise.postgres.order.merge.Ordering;
+import reprise.postgres.order.merge.UpkeepSchedule;
 import reprise.postgres.order.model.Withdrawal;
+import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.order.session.Intake;
 import reprise.postgres.order.stream.RawStream;
-import reprise.postgres.raw.ClockJumps;
-import reprise.postgres.raw.Exchange;
-import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.order.stream.StreamPart;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.state.base.BaseRows;
@@ -63,7 +53,6 @@ import reprise.postgres.state.stored.SegmentFacts;
 import reprise.postgres.state.stored.SegmentManifest;
 import reprise.postgres.state.stored.SegmentManifest.Definitions;
 import reprise.runtime.Progress;
-import reprise.vault.Vault;
 
 /**
  * Feeds a capture's raw streams to an {@link Ordering}, manifest by manifest. It reads only what
@@ -95,6 +84,7 @@ final class OrderingPass {
   private final Neighbours neighbours;
   private final WindowSchema window;
   private final Map<String, RawStream> streams = new LinkedHashMap<>();
+  private final Set<String> unlogged = new HashSet<>();
   private Definitions definitions;
   private Ordering.@Nullable Rows rows;
   private @Nullable TableTracer tracer;
@@ -118,7 +108,14 @@ final class OrderingPass {
     recent = new RecentManifests(start, passwords);
     neighbours = new Neighbours(start, recent);
     window = new WindowSchema(beginning.moment().catalog());
-    definitions = new Definitions(beginning.moment(), List.of(), List.of());
+    definitions =
+        new Definitions(
+            beginning.moment(),
+            List.of(),
+            StartNotes.read(start.loop, start.vault, start.folder)
+                .map(StartNotes::surroundings)
+                .map(Surroundings::unlogged)
+                .orElse(List.of()));
   }
 
   /** Takes each manifest but the last. It throws a {@link Withdrawal} if it cannot go on. */
@@ -208,7 +205,9 @@ final class OrderingPass {
     } else {
       next.addSeam(manifest.seam(), manifest.after());
     }
-    recent.limit().ifPresent(limit -> feed(next, manifest, limit, written(manifest, ending), progress));
+    recent
+        .limit()
+        .ifPresent(limit -> feed(next, manifest, limit, written(manifest, ending), progress));
     return next;
   }
 
@@ -230,8 +229,7 @@ final class OrderingPass {
     } else {
       goOn(next, log, earlier, redefined);
     }
-    next.followUnlogged(
-        definitions.unlogged().stream().filter(it -> !earlier.unlogged().contains(it)).toList());
+    next.followUnlogged(definitions.unlogged().stream().filter(unlogged::add).toList());
     var changed = new LinkedHashSet<>(window.chooseBusyColumns(assembledBefore));
     if (tracer != null && log != null) {
       changed.addAll(tracer.take(log, assembledBefore));

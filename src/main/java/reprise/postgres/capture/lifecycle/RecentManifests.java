@@ -2,22 +2,23 @@ package reprise.postgres.capture.lifecycle;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import reprise.postgres.state.stored.CaptureStart;
-import reprise.postgres.raw.Exchange;
-import reprise.postgres.raw.GatewayControl;
 import java.util.HashMap;
-import reprise.postgres.gateway.redact.KnownPasswords;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import reprise.postgres.capture.stream.RawBlocks;
-import reprise.postgres.state.stored.SegmentManifest;
-import reprise.postgres.raw.Snapshot;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.wal.WalCommits;
+import reprise.postgres.gateway.redact.KnownPasswords;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.SegmentManifest;
+
 /**
  * The manifests that can still bear on the order. A statement's neighbours are looked for in the
  * records and the WAL since a seam from before it began, and not in the whole capture's.
@@ -81,7 +82,8 @@ final class RecentManifests {
 
   /** From its first block. */
   RawBlocks stream(String name) {
-    return new RawBlocks(start.loop, start.vault, raw, Objects.requireNonNull(blocks.get(name)), passwords);
+    return new RawBlocks(
+        start.loop, start.vault, raw, Objects.requireNonNull(blocks.get(name)), passwords);
   }
 
   /** What the newest manifest has added to each stream. */

@@ -1,12 +1,13 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.stored.CaptureStart;
-import reprise.postgres.raw.GatewayControl;
 import java.util.List;
-import reprise.postgres.capture.production.StartNotes;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.capture.production.StartNotes;
 import reprise.postgres.capture.production.WrittenRows;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.state.stored.CaptureStart;
+
 /** Gives the {@link WrittenRows} that a stop has read, as {@link SurvivingRows} asks for them. */
 record RowsAtTheEnd(CaptureStart start, EndState ending) {
   Stream<List<String>> of(SurvivingRows.Wanted table) {

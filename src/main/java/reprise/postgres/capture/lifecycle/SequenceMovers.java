@@ -1,15 +1,15 @@
 package reprise.postgres.capture.lifecycle;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import reprise.postgres.state.stored.SegmentManifest;
-import reprise.postgres.raw.Snapshot;
 import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.changes.wal.WalTransaction;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.state.stored.SegmentManifest;
 
 /**
  * The transactions that may have set a sequence back, and that the order has not shown to be
@@ -67,7 +67,9 @@ final class SequenceMovers {
               committed.add(xid);
             }
           });
-      parts.setBacks(trail).forEach(xid -> settingBack.add(xid == 0 ? UNRECORDED : first.widen(xid)));
+      parts
+          .setBacks(trail)
+          .forEach(xid -> settingBack.add(xid == 0 ? UNRECORDED : first.widen(xid)));
     }
     unread.clear();
   }

@@ -1,6 +1,5 @@
 package reprise.postgres.capture.stream;
 
-import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;

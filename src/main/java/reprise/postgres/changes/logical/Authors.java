@@ -1,11 +1,10 @@
 package reprise.postgres.changes.logical;
 
-import java.util.function.LongUnaryOperator;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
@@ -13,9 +12,7 @@ import reprise.model.ByteWriter;
 import reprise.postgres.connection.OffLoop;
 import reprise.vault.Vault;
 
-/**
- * Which request made which row changes. The ordering pass notes each by its place.
- */
+/** Which request made which row changes. The ordering pass notes each by its place. */
 public final class Authors {
   public static final String PARTS = "postgres/rows/authors/";
 

@@ -1,14 +1,14 @@
 package reprise.postgres.changes.logical;
 
-import reprise.model.ByteReader;
-import reprise.model.ByteWriter;
-import java.util.function.LongUnaryOperator;
 import java.lang.foreign.MemorySegment;
-import reprise.postgres.connection.OffLoop;
-import reprise.capture.block.Packing;
-import reprise.vault.Vault;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.function.LongUnaryOperator;
+import reprise.capture.block.Packing;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
+import reprise.postgres.connection.OffLoop;
+import reprise.vault.Vault;
 
 /**
  * The places in an order that no request took, as a bit each in {@link SpillSpace}. A request's ID
@@ -16,7 +16,8 @@ import java.nio.ByteOrder;
  */
 public final class EmptyPlaces {
   private static final String KEY = "postgres/rows/empty-places";
-  private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int WORDS_A_COUNT = 64;
 
   private MemorySegment bits = SpillSpace.allocate(Long.BYTES);

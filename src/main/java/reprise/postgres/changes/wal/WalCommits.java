@@ -1,9 +1,9 @@
 package reprise.postgres.changes.wal;
 
-import java.util.HashMap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -176,7 +176,9 @@ public final class WalCommits {
     return loop.call(() -> vault.keys(folder, SEQUENCES)).reversed().stream()
         .flatMap(key -> get(key).stream())
         .limit(1)
-        .flatMap(origin -> SequenceMoves.setBacks(Origin.CODEC.decode(origin), moves, earlier.latest).stream())
+        .flatMap(
+            origin ->
+                SequenceMoves.setBacks(Origin.CODEC.decode(origin), moves, earlier.latest).stream())
         .mapToInt(Move::xid);
   }
 

@@ -30,8 +30,8 @@ public final class Indexing implements StepOutput.Listener {
   @Override
   public void placed(@Nullable PendingStep step, long place) {
     if (step != null) {
- stage.add(new Placed(step, place, step.action));
- }
+      stage.add(new Placed(step, place, step.action));
+    }
   }
 
   /** Waits until it has taken all steps so far. */

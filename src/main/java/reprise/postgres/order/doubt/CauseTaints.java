@@ -52,7 +52,8 @@ public final class CauseTaints implements StepOutput.Listener {
   }
 
   void redefine() {
-    taints.forEach((cause, own) -> own.names().forEach(it -> tables.merge(it, cause, (a, b) -> a | b)));
+    taints.forEach(
+        (cause, own) -> own.names().forEach(it -> tables.merge(it, cause, (a, b) -> a | b)));
   }
 
   /** Takes their qualified names, before the first statement that finds them unlogged. */

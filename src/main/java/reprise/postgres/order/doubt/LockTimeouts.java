@@ -61,7 +61,8 @@ public final class LockTimeouts {
 
   /** Those of a later catalog count too. */
   public void takeRoutines(Catalog later) {
-    ofRoutines = later.routines().stream().mapToLong(it -> setBy(it.body())).reduce(ofRoutines, Math::min);
+    ofRoutines =
+        later.routines().stream().mapToLong(it -> setBy(it.body())).reduce(ofRoutines, Math::min);
   }
 
   /** Takes a session's next statement. Returns whether it may have caught a timeout. */

@@ -46,7 +46,6 @@ public final class Mender {
   /** Those to which a step may have to write production's rows. */
   public final Set<String> tables = new TreeSet<>();
 
-
   /** They are for one version of the schema. */
   public Mends mends;
 

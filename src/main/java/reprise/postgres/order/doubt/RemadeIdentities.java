@@ -1,17 +1,14 @@
 package reprise.postgres.order.doubt;
 
-import reprise.postgres.analysis.walk.Schema;
-import static java.util.stream.Collectors.toSet;
-
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.ColumnFills;
 import reprise.postgres.analysis.effects.Doubt;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.Tracker;
@@ -88,13 +85,15 @@ public final class RemadeIdentities implements Tracker {
   }
 
   private Stream<String> tablesWithIdentities(Tokens command) {
-    return IntStream.range(0, command.size())
-        .mapToObj(command::name)
-        .filter(this::hasIdentity);
+    return IntStream.range(0, command.size()).mapToObj(command::name).filter(this::hasIdentity);
   }
 
   private boolean hasIdentity(String relation) {
-    return schema.hasTable(relation) && schema.table(relation).definitions.stream()
-        .anyMatch(it -> it.name().equals(relation) && it.columns().stream().anyMatch(ColumnFills::isIdentity));
+    return schema.hasTable(relation)
+        && schema.table(relation).definitions.stream()
+            .anyMatch(
+                it ->
+                    it.name().equals(relation)
+                        && it.columns().stream().anyMatch(ColumnFills::isIdentity));
   }
 }

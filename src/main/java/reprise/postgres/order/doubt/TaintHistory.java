@@ -1,13 +1,13 @@
 package reprise.postgres.order.doubt;
 
-import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import reprise.capture.Uncertainty;
 import reprise.model.Touch;
 import reprise.postgres.analysis.effects.Doubt;
@@ -56,11 +56,14 @@ public final class TaintHistory {
     return names;
   }
 
-  /** Gives the tables their present names too. {@code grown} hears of each that has further ones. */
+  /**
+   * Gives the tables their present names too. {@code grown} hears of each that has further ones.
+   */
   void redefine(BiConsumer<Doubt, List<String>> grown) {
     periods.replaceAll(
         (table, it) -> {
-          List<String> names = Stream.concat(it.names.stream(), taints.namesOf(table).stream()).distinct().toList();
+          List<String> names =
+              Stream.concat(it.names.stream(), taints.namesOf(table).stream()).distinct().toList();
           if (names.size() > it.names.size()) {
             grown.accept(it.cause, names);
           }

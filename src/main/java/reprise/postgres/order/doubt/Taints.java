@@ -1,9 +1,9 @@
 package reprise.postgres.order.doubt;
 
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import reprise.model.Touch;
 import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.analysis.walk.Schema;

@@ -1,6 +1,5 @@
 package reprise.postgres.order.doubt;
 
-import reprise.postgres.analysis.walk.Schema;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.SessionResidue;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.sql.text.Tokens;
 
 /**
@@ -103,7 +103,8 @@ public final class UnfollowedCode {
     boolean hasCommands = words.contains("execute") && !Collections.disjoint(quoted, OF_ROWS);
     effects.routines().forEach(it -> quoted.remove(it.name()));
     if (words.stream().anyMatch(OF_MORE.asMatchPredicate())
-        || schema.catalog().routines().stream().anyMatch(it -> it.volatility().equals("v") && quoted.contains(it.name()))
+        || schema.catalog().routines().stream()
+            .anyMatch(it -> it.volatility().equals("v") && quoted.contains(it.name()))
         || new SessionResidue(footprint).runsForeignCode()) {
       return new Extent(Reach.ANYTHING, words, commands, prefixes, beyondPartitions);
     }

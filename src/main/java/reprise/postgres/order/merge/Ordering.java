@@ -1,10 +1,8 @@
 package reprise.postgres.order.merge;
 
-import java.util.Optional;
-import reprise.postgres.analysis.tables.Table;
-import reprise.postgres.order.model.Tracker;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -14,6 +12,7 @@ import reprise.capture.Uncertainty;
 import reprise.model.Request;
 import reprise.postgres.analysis.footprint.Mends;
 import reprise.postgres.analysis.footprint.StoredTimes;
+import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.changes.logical.Authors;
 import reprise.postgres.changes.logical.RowIndex;
@@ -32,6 +31,7 @@ import reprise.postgres.order.doubt.Mender;
 import reprise.postgres.order.doubt.UnseenLockers;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.Tracker;
 import reprise.postgres.order.output.GroupPrefetch;
 import reprise.postgres.order.output.SerialStage;
 import reprise.postgres.order.output.StepOutput;
@@ -125,7 +125,8 @@ public final class Ordering {
     horizons = new VisibilityHorizons(first);
     var sessions = new ConnectedSessions();
     var causeTaints = new CauseTaints(schema, sessions);
-    cuts = rows == null ? null : new CutSurvey(schema, rows.index, rows.cuts, rows.extensionSettings);
+    cuts =
+        rows == null ? null : new CutSurvey(schema, rows.index, rows.cuts, rows.extensionSettings);
     indexing = rows == null || cuts == null ? null : new Indexing(rows.authors, cuts);
     output =
         new StepOutput(
@@ -144,9 +145,7 @@ public final class Ordering {
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
     deadlockTimeouts =
         new LockTimeouts(LockTimeouts.Setting.DEADLOCK_TIMEOUT, schema.catalog(), serverDefaults);
-    stamper =
-        new Stamper(
-            schema, output, doubts, deadlockTimeouts, recordedXids, horizons, mender);
+    stamper = new Stamper(schema, output, doubts, deadlockTimeouts, recordedXids, horizons, mender);
     dispatcher = new Dispatcher(stamper, new Connections(schema.catalog()), output);
     stamping =
         new SerialStage<>("stamping", new GroupPrefetch(true), Event::firstUse, dispatcher::take);
@@ -318,21 +317,20 @@ public final class Ordering {
 
   private Needs needs() {
     Needs.Causes causes = doubts.causeTaints.summary();
-    return
-        new Needs(
-            dispatcher.connections.most(),
-            dispatcher.connections.users(),
-            asItself,
-            causes.tablesOf(Needs.Causes.RACES),
-            causes.followingPlans() != 0,
-            dispatcher.connections.usage(),
-            doubts.causeTaints.hasRaces(),
-            doubts.channels.statements(),
-            doubts.nondeterminism.summary(),
-            changesSchema,
-            causes,
-            deallocates,
-            stamper.phases.slots());
+    return new Needs(
+        dispatcher.connections.most(),
+        dispatcher.connections.users(),
+        asItself,
+        causes.tablesOf(Needs.Causes.RACES),
+        causes.followingPlans() != 0,
+        dispatcher.connections.usage(),
+        doubts.causeTaints.hasRaces(),
+        doubts.channels.statements(),
+        doubts.nondeterminism.summary(),
+        changesSchema,
+        causes,
+        deallocates,
+        stamper.phases.slots());
   }
 
   private void scheduleBypass(long xid) {

@@ -1,6 +1,5 @@
 package reprise.postgres.order.merge;
 
-import reprise.postgres.order.model.Withdrawal;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.TransactionDraft;
+import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.session.Intake;
 import reprise.postgres.order.stamp.Event;
@@ -56,7 +56,8 @@ final class Scheduler {
       long earliest = client.totals.advisoryLocks ? arrival.earliest : arrival.time;
       if (client.totals.keptAdvisoryLocks && line.atLeast(earliest) < awaitedEarlier) {
         throw new Withdrawal(
-            "the server ended a session whose advisory locks others may have taken before its gateway heard of that");
+            "the server ended a session whose advisory locks others may have taken before its"
+                + " gateway heard of that");
       }
       timeline.at(line, earliest, new Event.MayHaveLeft(client));
       timeline.at(line, arrival.time, new Event.Disconnect(client, arrival.time));

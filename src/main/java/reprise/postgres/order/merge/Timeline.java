@@ -1,7 +1,5 @@
 package reprise.postgres.order.merge;
 
-import reprise.postgres.order.model.Action;
-import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -14,9 +12,11 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.model.Touch;
+import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.TouchSet;
 import reprise.postgres.order.stamp.Event;
 import reprise.postgres.raw.Snapshot;
@@ -99,8 +99,8 @@ final class Timeline {
   private long serial;
 
   /**
-   * {@code firing} gets the events and the snapshots, in order. {@code unrecorded} gets each ID that
-   * ends with no commit here, and may still add one.
+   * {@code firing} gets the events and the snapshots, in order. {@code unrecorded} gets each ID
+   * that ends with no commit here, and may still add one.
    */
   Timeline(Snapshot first, LongConsumer unrecorded, Consumer<Event> firing) {
     this.unrecorded = unrecorded;
@@ -187,7 +187,9 @@ final class Timeline {
 
   /** Fires what is settled, given that every transaction begun before the horizon was added. */
   void advance(long horizon) {
-    while (!current.equals(unbounded) && !snapshots.isEmpty() && snapshots.element().snapshot.clock() < horizon) {
+    while (!current.equals(unbounded)
+        && !snapshots.isEmpty()
+        && snapshots.element().snapshot.clock() < horizon) {
       Sighting next = snapshots.remove();
       if (next.snapshot.finished() < current.finished()) {
         throw disorder();
@@ -212,10 +214,15 @@ final class Timeline {
 
   /** No statement that has yet to fire began earlier. */
   long oldestWaiting() {
-    return Stream.of(timed.stream(), snapshots.stream().map(Sighting::event), commits.values().stream(), losses.values().stream())
+    return Stream.of(
+            timed.stream(),
+            snapshots.stream().map(Sighting::event),
+            commits.values().stream(),
+            losses.values().stream())
         .flatMap(it -> it)
         .filter(it -> it.time > 0)
-        .mapToLong(it -> it.fire instanceof Event.RunAndCommit(Action write) ? write.call.start : it.time)
+        .mapToLong(
+            it -> it.fire instanceof Event.RunAndCommit(Action write) ? write.call.start : it.time)
         .min()
         .orElse(Long.MAX_VALUE);
   }

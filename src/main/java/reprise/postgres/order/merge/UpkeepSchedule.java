@@ -1,19 +1,18 @@
 package reprise.postgres.order.merge;
 
-import java.util.HashSet;
-import reprise.postgres.raw.Snapshot;
-import java.util.TreeMap;
-import reprise.postgres.order.model.Withdrawal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import reprise.postgres.changes.logical.Upkeep;
 import reprise.postgres.order.model.CapturedTransaction;
+import reprise.postgres.order.model.Withdrawal;
+import reprise.postgres.raw.Snapshot;
 
 /**
  * Tells which of the IDs that no gateway recorded did what {@link Upkeep}.
@@ -71,7 +70,9 @@ public final class UpkeepSchedule {
 
   private void noteTables(Set<Upkeep> upkeep) {
     upkeep.stream().filter(Upkeep::makesTable).forEach(it -> made.add(it.table()));
-    upkeep.stream().filter(it -> it.kind() == Upkeep.Kind.ATTACH).forEach(it -> attached.add(it.table()));
+    upkeep.stream()
+        .filter(it -> it.kind() == Upkeep.Kind.ATTACH)
+        .forEach(it -> attached.add(it.table()));
   }
 
   /** The partitions that anyone has attached. */

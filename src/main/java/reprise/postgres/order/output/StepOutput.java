@@ -2,9 +2,6 @@ package reprise.postgres.order.output;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import reprise.postgres.changes.logical.EmptyPlaces;
-import reprise.model.Touch;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,9 +9,10 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
+import reprise.model.Touch;
+import reprise.postgres.changes.logical.EmptyPlaces;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.raw.ClockJumps;
-import reprise.postgres.state.cut.RequestIds;
 
 /**
  * Gives steps their places. A place can be kept for a step that is decided later, which holds back
@@ -54,7 +52,9 @@ public final class StepOutput {
     }
   }
 
-  /** Touches for the first step from a place on. Until that is known, each that may be gets them. */
+  /**
+   * Touches for the first step from a place on. Until that is known, each that may be gets them.
+   */
   private static final class Fence {
     final long from;
     final List<Touch> touches;

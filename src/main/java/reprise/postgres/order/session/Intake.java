@@ -112,10 +112,12 @@ public final class Intake {
             .flatMapToLong(clients -> clients.keySet().longStream())
             .sorted()
             .mapToObj(Exchange::cutOff)
-            .toList(), survivors);
+            .toList(),
+        survivors);
   }
 
-  private @Nullable Arrival take(Exchange record, Long2ObjectMap<OpenSession> clients, SurvivingRows survivors) {
+  private @Nullable Arrival take(
+      Exchange record, Long2ObjectMap<OpenSession> clients, SurvivingRows survivors) {
     if (record.type == Exchange.Type.HELLO) {
       byte[] state = Objects.requireNonNull(record.arguments.getFirst());
       var session = new OpenSession(record.session, SessionState.CODEC.decode(state), captureStart);

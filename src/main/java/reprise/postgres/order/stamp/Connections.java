@@ -45,7 +45,9 @@ public final class Connections {
 
   /** That of all sessions so far. No assembly may run meanwhile. */
   public Usage usage() {
-    return taken.keySet().stream().map(it -> it.totals.meter.usage(it.state)).reduce(usage, Usage::and);
+    return taken.keySet().stream()
+        .map(it -> it.totals.meter.usage(it.state))
+        .reduce(usage, Usage::and);
   }
 
   boolean has(CapturedSession client) {

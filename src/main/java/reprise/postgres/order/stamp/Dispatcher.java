@@ -1,8 +1,8 @@
 package reprise.postgres.order.stamp;
 
-import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 

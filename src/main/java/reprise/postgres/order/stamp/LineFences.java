@@ -1,16 +1,17 @@
 package reprise.postgres.order.stamp;
 
 import java.util.ArrayList;
-import reprise.postgres.analysis.footprint.Deviations;
 import java.util.List;
-import reprise.postgres.order.output.StepOutput;
-import reprise.postgres.analysis.tables.Table;
-import reprise.model.Touch;
 import java.util.TreeMap;
+import reprise.model.Touch;
+import reprise.postgres.analysis.footprint.Deviations;
+import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.order.output.StepOutput;
+
 /**
- * A line of objects may come into use in mid-capture. Transactions that ended before a seam have not
- * stamped it, and only those that begin after that seam read it. A fence at the seam keeps the two
- * in order.
+ * A line of objects may come into use in mid-capture. Transactions that ended before a seam have
+ * not stamped it, and only those that begin after that seam read it. A fence at the seam keeps the
+ * two in order.
  */
 public final class LineFences {
   private final StepOutput output;

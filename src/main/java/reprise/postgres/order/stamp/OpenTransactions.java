@@ -82,7 +82,10 @@ final class OpenTransactions {
 
   /** When the one that began first did so. */
   long oldest() {
-    return all.stream().mapToLong(it -> it.actions.getFirst().call.start).min().orElse(Long.MAX_VALUE);
+    return all.stream()
+        .mapToLong(it -> it.actions.getFirst().call.start)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   void forEach(Consumer<CapturedTransaction> visitor) {

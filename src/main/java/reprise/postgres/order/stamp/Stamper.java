@@ -1,6 +1,5 @@
 package reprise.postgres.order.stamp;
 
-import reprise.postgres.analysis.walk.Schema;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -9,11 +8,11 @@ import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
-import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.effects.Difference;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.SessionResidue;
+import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.bypass.RecordedXids;
 import reprise.postgres.order.bypass.VisibilityHorizons;

@@ -1,6 +1,5 @@
 package reprise.postgres.order.stream;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -9,10 +8,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Exchange;
 
@@ -151,7 +150,8 @@ final class LongTransactionReader {
     long place = ahead.place;
     if (left == 0) {
       long reached = part.ends() ? Long.MAX_VALUE : part.horizon();
-      for (long session : part.ends() ? open.keySet().longStream().sorted().toArray() : new long[0]) {
+      for (long session :
+          part.ends() ? open.keySet().longStream().sorted().toArray() : new long[0]) {
         gather(Exchange.cutOff(session), ++place, passed);
       }
       boolean further = reached > ahead.horizon;

@@ -3,17 +3,18 @@ package reprise.postgres.order.stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import reprise.postgres.raw.Exchange;
-import reprise.postgres.order.session.Intake;
 import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.order.merge.Ordering;
-import java.util.PriorityQueue;
-import reprise.postgres.analysis.generated.SurvivingRows;
+import reprise.postgres.order.session.Intake;
+import reprise.postgres.raw.Exchange;
+
 /** A gateway's raw stream, whose next blocks other threads decode and assemble. */
 public final class RawStream {
   private static final int BLOCKS_AHEAD = 3;
@@ -94,7 +95,9 @@ public final class RawStream {
   }
 
   private void pause() {
-    latest = CompletableFuture.completedFuture(new Assembled(List.of(), OffLoop.await(latest).horizon, false));
+    latest =
+        CompletableFuture.completedFuture(
+            new Assembled(List.of(), OffLoop.await(latest).horizon, false));
     ahead.removeIf(it -> OffLoop.await(it).stalls);
   }
 
@@ -109,7 +112,8 @@ public final class RawStream {
       latest =
           requested < size
               ? latest.thenCombineAsync(
-                  now.part.blocks().block(requested), (previous, block) -> assemble(previous, block, now))
+                  now.part.blocks().block(requested),
+                  (previous, block) -> assemble(previous, block, now))
               : latest.thenApplyAsync(previous -> endPart(previous, now));
       requested++;
       ahead.addLast(latest);
@@ -121,7 +125,8 @@ public final class RawStream {
     if (previous.stalls || previous.horizon > now.end) {
       return previous;
     }
-    LongTransactionReader.Stretch stretch = now.part.isDue(block) ? lookahead.rearrange(block, now.part) : null;
+    LongTransactionReader.Stretch stretch =
+        now.part.isDue(block) ? lookahead.rearrange(block, now.part) : null;
     if (stretch == null) {
       return new Assembled(List.of(), previous.horizon, true);
     }

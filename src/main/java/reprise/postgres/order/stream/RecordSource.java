@@ -1,9 +1,10 @@
 package reprise.postgres.order.stream;
 
-import java.util.concurrent.CompletableFuture;
-import reprise.postgres.raw.Exchange;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import reprise.postgres.raw.Exchange;
+
 /** A gateway's raw stream, as far as it is known. */
 public interface RecordSource {
   /** How many blocks it has. */

@@ -1,8 +1,9 @@
 package reprise.postgres.order.stream;
 
-import reprise.postgres.raw.Exchange;
 import java.util.List;
 import java.util.function.Predicate;
+import reprise.postgres.raw.Exchange;
+
 /**
  * What may be ordered of a gateway's stream for one segment.
  *

@@ -1,7 +1,5 @@
 package reprise.postgres.state.cut;
 
-import reprise.postgres.changes.logical.EmptyPlaces;
-import java.util.function.LongUnaryOperator;
 import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -18,6 +17,7 @@ import reprise.capture.Uncertainty;
 import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
 import reprise.model.Json;
+import reprise.postgres.changes.logical.EmptyPlaces;
 import reprise.postgres.connection.OffLoop;
 import reprise.runtime.Caches;
 import reprise.vault.Vault;

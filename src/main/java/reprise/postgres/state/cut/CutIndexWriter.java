@@ -1,6 +1,5 @@
 package reprise.postgres.state.cut;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -99,11 +98,7 @@ public final class CutIndexWriter {
         CutIndex.HEAD,
         json(
             new CutIndex.Head(
-                obstacle,
-                spanParts,
-                changeParts,
-                List.copyOf(pins.values()),
-                redefinitions)));
+                obstacle, spanParts, changeParts, List.copyOf(pins.values()), redefinitions)));
   }
 
   private void flushSpans() {

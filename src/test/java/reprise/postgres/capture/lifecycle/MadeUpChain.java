@@ -1,29 +1,29 @@
 package reprise.postgres.capture.lifecycle;
 
-import java.util.ArrayList;
-import reprise.capture.block.Block;
-import reprise.capture.block.BlockBuilder;
-import reprise.model.ByteReader;
-import reprise.postgres.state.stored.CaptureStart;
 import java.time.Duration;
-import reprise.postgres.raw.Exchange;
-import reprise.postgres.raw.GatewayControl;
-import java.util.stream.Gatherers;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import reprise.capture.block.Packing;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import reprise.capture.block.Block;
+import reprise.capture.block.BlockBuilder;
+import reprise.capture.block.Packing;
+import reprise.model.ByteReader;
 import reprise.model.Request;
 import reprise.postgres.changes.logical.RowLog;
-import reprise.postgres.state.stored.SegmentManifest;
-import reprise.postgres.raw.Snapshot;
-import java.util.TreeMap;
 import reprise.postgres.changes.wal.WalCommits;
-import java.util.concurrent.atomic.LongAccumulator;
+import reprise.postgres.raw.Exchange;
+import reprise.postgres.raw.GatewayControl;
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.SegmentManifest;
 import reprise.postgres.state.stored.SegmentManifest.Stretch;
 
 /**
@@ -57,7 +57,8 @@ final class MadeUpChain {
   }
 
   /** It stores the raw streams again, in blocks of at most that many records. */
-  static List<SegmentManifest> of(CaptureStart start, SegmentManifest whole, Duration segment, int blockRecords) {
+  static List<SegmentManifest> of(
+      CaptureStart start, SegmentManifest whole, Duration segment, int blockRecords) {
     var chain = new MadeUpChain(start, whole);
     whole.streams().forEach(it -> chain.read(it, segment.toNanos() / 1000, blockRecords));
     return chain.manifests();
@@ -68,7 +69,8 @@ final class MadeUpChain {
     var began = new HashMap<Long, Long>();
     for (String key : stream.blocks()) {
       List<Request> stored = Block.decode(start.loop.require(start.vault, raw, key));
-      for (List<Request> part : stored.stream().gather(Gatherers.windowFixed(blockRecords)).toList()) {
+      for (List<Request> part :
+          stored.stream().gather(Gatherers.windowFixed(blockRecords)).toList()) {
         var block = new BlockBuilder();
         part.forEach(block::add);
         String name = key + "." + blocks.size();
@@ -76,7 +78,8 @@ final class MadeUpChain {
         List<Exchange> records = Exchange.allOf(part);
         long highest = 0;
         for (Exchange it : records) {
-          xids.merge(began.computeIfAbsent(it.session, _ -> it.start) / 1000 * 1000, it.xid, Math::max);
+          xids.merge(
+              began.computeIfAbsent(it.session, _ -> it.start) / 1000 * 1000, it.xid, Math::max);
           if (!it.isAmidTransaction()) {
             began.remove(it.session);
           }
@@ -111,7 +114,8 @@ final class MadeUpChain {
     long bound = 0;
     Seam previous = new Seam(first, first.clock());
     for (Seam seam : seams.values()) {
-      if (seam.snapshot.clock() <= previous.after || seam.snapshot.finished() < previous.snapshot.finished()) {
+      if (seam.snapshot.clock() <= previous.after
+          || seam.snapshot.finished() < previous.snapshot.finished()) {
         continue;
       }
       previous = seam;
@@ -134,7 +138,8 @@ final class MadeUpChain {
               seam.snapshot,
               seam.after,
               seam.snapshot,
-              xids.headMap(seam.after).values().stream().reduce(seam.snapshot.xmax() - 1, Math::max) + 1,
+              xids.headMap(seam.after).values().stream().reduce(seam.snapshot.xmax() - 1, Math::max)
+                  + 1,
               stretches,
               new RowLog.Seal(partsUpTo(rowParts, bound), rows.keys(), "", rows.takeovers()),
               whole.walParts().subList(walGiven, wal),
@@ -181,7 +186,8 @@ final class MadeUpChain {
   }
 
   private static int partsUpTo(long[] lowestXids, long xid) {
-    return IntStream.range(0, lowestXids.length).filter(i -> lowestXids[i] <= xid).max().orElse(-1) + 1;
+    return IntStream.range(0, lowestXids.length).filter(i -> lowestXids[i] <= xid).max().orElse(-1)
+        + 1;
   }
 
   private long[] lowestXidsOfRowParts() {
@@ -189,7 +195,9 @@ final class MadeUpChain {
         .filter(ROW_PART.asMatchPredicate())
         .mapToLong(
             key -> {
-              ByteReader ids = Packing.unpack(new ByteReader(start.loop.require(start.vault, start.folder, key)));
+              ByteReader ids =
+                  Packing.unpack(
+                      new ByteReader(start.loop.require(start.vault, start.folder, key)));
               long lowest = Long.MAX_VALUE;
               while (ids.hasMore()) {
                 lowest = Math.min(lowest, first.widen(ids.int32()));
@@ -201,7 +209,9 @@ final class MadeUpChain {
 
   private long lowestXidOfWalPart(String key) {
     var lowest = new LongAccumulator(Math::min, Long.MAX_VALUE);
-    new WalCommits(start.loop, start.vault, raw).only(List.of(key)).forEach(it -> lowest.accumulate(first.widen(it.xid())));
+    new WalCommits(start.loop, start.vault, raw)
+        .only(List.of(key))
+        .forEach(it -> lowest.accumulate(first.widen(it.xid())));
     return lowest.get();
   }
 }

@@ -1,9 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import reprise.model.OrderKey;
-import reprise.postgres.changes.logical.RowLog;
-import reprise.postgres.state.stored.SegmentManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.ZipEntry;
@@ -28,8 +25,10 @@ import reprise.capture.CaptureSource.Opening;
 import reprise.capture.Manifest;
 import reprise.capture.SealedStream;
 import reprise.model.Codec;
+import reprise.model.OrderKey;
 import reprise.model.Request;
 import reprise.postgres.capture.stream.RawBlocks;
+import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.redact.KnownPasswords;
 import reprise.postgres.order.merge.Ordering;
@@ -40,6 +39,7 @@ import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.Generation;
+import reprise.postgres.state.stored.SegmentManifest;
 import reprise.runtime.Progress;
 import reprise.vault.MemoryVault;
 import reprise.vault.TappedVault;
@@ -55,7 +55,8 @@ public final class OrderingInput {
   private static final Codec<Opening> OPENING_CODEC = Codec.json(Opening.class);
 
   /** All output of a pass but its requests. {@code blobs} are those that it saved. */
-  public record Findings(Ordering.Summary summary, SortedMap<String, byte[]> blobs, List<Published> segments) {
+  public record Findings(
+      Ordering.Summary summary, SortedMap<String, byte[]> blobs, List<Published> segments) {
     /** Equal findings have equal lines. */
     public List<String> lines() {
       Base64.Encoder text = Base64.getEncoder();
@@ -212,7 +213,11 @@ public final class OrderingInput {
   }
 
   private static SegmentManifest whole(CaptureStart start) {
-    return WholeManifest.of(start, ending(start), start.beginning().roster(), streams(start.loop, start.vault, start.folder));
+    return WholeManifest.of(
+        start,
+        ending(start),
+        start.beginning().roster(),
+        streams(start.loop, start.vault, start.folder));
   }
 
   private static List<RawBlocks> streams(OffLoop loop, Vault vault, String folder) {

@@ -125,7 +125,9 @@ class WalDecoderIT {
     }
     var origin = SequenceMoves.Origin.of(database, positions);
     commits(statements);
-    return SequenceMoves.setBacks(origin, moves, new HashMap<>()).stream().map(SequenceMoves.Move::value).toList();
+    return SequenceMoves.setBacks(origin, moves, new HashMap<>()).stream()
+        .map(SequenceMoves.Move::value)
+        .toList();
   }
 
   private List<Mark> marks(String... statements) {

@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reprise.host.PostgresServer;
 import reprise.model.Outcome;
@@ -66,13 +64,15 @@ class OrderingIT {
             Map.of(),
             new Snapshot(XID, new long[0], 0),
             null,
- new StoredTimes(schema, _ -> Set.of()),
+            new StoredTimes(schema, _ -> Set.of()),
             batch -> requests.addAll(batch.get()));
     var last = new Snapshot(XID + 1, new long[0], 99);
     ordering.expect(last, List.of(), UnseenLockers.none());
     ordering.endAt(last);
     new Intake(schema, new Snapshot(XID, new long[0], 0))
-        .take(List.of(hello(1), hello(2), hello(3), write, loser, commit, seen), SurvivingRows.none(schema))
+        .take(
+            List.of(hello(1), hello(2), hello(3), write, loser, commit, seen),
+            SurvivingRows.none(schema))
         .forEach(it -> ordering.addAll(List.of(it)));
     ordering.finish();
     return requests.stream()

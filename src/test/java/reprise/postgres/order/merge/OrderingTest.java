@@ -1,12 +1,11 @@
 package reprise.postgres.order.merge;
 
-import java.time.Duration;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -119,7 +119,8 @@ class OrderingTest {
     OrderingInput.Ordered order = inSegments(sample).order(loop);
     List<OrderingInput.Published> segments = order.findings().segments();
 
-    assertThat(segments.stream().map(OrderingInput.Published::end).distinct()).hasSizeGreaterThan(10);
+    assertThat(segments.stream().map(OrderingInput.Published::end).distinct())
+        .hasSizeGreaterThan(10);
     assertThat(segments).map(OrderingInput.Published::end).isSorted();
     for (OrderingInput.Published segment : segments) {
       Predicate<Request> isFinal = it -> it.key().compareTo(segment.end()) < 0;
@@ -256,7 +257,8 @@ class OrderingTest {
     Base64.Encoder text = Base64.getEncoder();
     for (Path sample : samples()) {
       OrderingInput whole = OrderingInput.read(sample);
-      for (OrderingInput input : whole.hasRowChanges() ? List.of(whole, inSegments(sample)) : List.of(whole)) {
+      for (OrderingInput input :
+          whole.hasRowChanges() ? List.of(whole, inSegments(sample)) : List.of(whole)) {
         OrderingInput.Ordered ordered = input.order(loop);
         for (List<Request> batch : ordered.batches()) {
           var block = new BlockBuilder();

@@ -1,6 +1,5 @@
 package reprise.postgres.order.merge;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,8 +7,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import reprise.model.Request;
 import reprise.postgres.order.model.TouchSet;
+
 /** The conflicts among a short order's requests, found pair by pair. */
 final class StepGraph {
   /** A request that a client sent, by its number among those of its session. */
@@ -27,7 +28,8 @@ final class StepGraph {
     for (int i = 0; i < requests.size(); i++) {
       Request request = requests.get(i);
       if (request.kind() != Request.Kind.AUXILIARY) {
-        places.put(new Name(request.session(), counts.merge(request.session(), 1, Integer::sum)), i);
+        places.put(
+            new Name(request.session(), counts.merge(request.session(), 1, Integer::sum)), i);
       }
       var before = new BitSet();
       for (int j = before.previousClearBit(i - 1); j >= 0; j = before.previousClearBit(j - 1)) {
@@ -46,7 +48,8 @@ final class StepGraph {
   }
 
   Map<Name, Request.Check> checks() {
-    return places.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, it -> requests.get(it.getValue()).check()));
+    return places.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, it -> requests.get(it.getValue()).check()));
   }
 
   /** Its pairs of conflicting requests that have no path between them in another order. */
@@ -56,8 +59,13 @@ final class StepGraph {
         (one, earlier) ->
             places.forEach(
                 (two, later) -> {
-                  if (earlier < later && !other.areOrdered(other.places.get(one), other.places.get(two)) && conflict(earlier, later)) {
-                    open.add(requests.get(earlier).call().statement().text() + " / " + requests.get(later).call().statement().text());
+                  if (earlier < later
+                      && !other.areOrdered(other.places.get(one), other.places.get(two))
+                      && conflict(earlier, later)) {
+                    open.add(
+                        requests.get(earlier).call().statement().text()
+                            + " / "
+                            + requests.get(later).call().statement().text());
                   }
                 }));
     return open;
