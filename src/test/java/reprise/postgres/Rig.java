@@ -127,7 +127,7 @@ final class Rig implements AutoCloseable {
   }
 
   /** {@code segment} is in seconds, or null for the default. */
-  Ran start(String name, String segment, String... flags) {
+  Ran startCapture(String name, String segment, String... flags) {
     var arguments = new ArrayList<>(List.of("capture", "start", name));
     arguments.addAll(List.of(flags));
     arguments.addAll(segment == null ? List.of() : List.of("--segment", segment));

@@ -47,7 +47,7 @@ final class ScriptRun {
     boolean inSegments = servers.options.contains(Script.Option.SEGMENTS);
     String segment = inSegments ? SHORT_SEGMENT : Rig.SEGMENT;
     expectUnlessRefused(
-        servers.isClone() ? rig.start(capture, segment, "--no-copy") : rig.start(capture, segment));
+        servers.isClone() ? rig.startCapture(capture, segment, "--no-copy") : rig.startCapture(capture, segment));
     Ran stop;
     try {
       if (servers.isClone()) {

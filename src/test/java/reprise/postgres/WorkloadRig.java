@@ -114,7 +114,7 @@ final class WorkloadRig implements AutoCloseable {
   private Manifest capture(GeneratedWorkload workload) throws Exception {
     rig.reset("DROP SCHEMA IF EXISTS other CASCADE;" + workload.schema());
     String name = rig.newName();
-    rig.start(name, Rig.SEGMENT, "--no-row-changes=" + !workload.rowChanges()).expect(0);
+    rig.startCapture(name, Rig.SEGMENT, "--no-row-changes=" + !workload.rowChanges()).expect(0);
     Manifest capture;
     try {
       workload.run(rig);

@@ -12,7 +12,8 @@ import reprise.postgres.raw.Snapshot;
 class VisibilityHorizonsTest {
   @Test
   void aStepWithNoProbeMayHaveSeenAnyCommitUntilASnapshotSurelyFollowsIt() {
-    var horizons = new VisibilityHorizons(snapshot(100, 0), snapshot(110, 9_000_000));
+    var horizons = new VisibilityHorizons(snapshot(100, 0));
+    horizons.expect(110);
     var client = new CapturedSession(1, new SessionState("", Map.of(), Map.of(), List.of(), false));
     horizons.await(client, 5, 1_000_000);
     horizons.observe(snapshot(101, 1_050_000));
@@ -21,6 +22,19 @@ class VisibilityHorizonsTest {
     horizons.observe(snapshot(103, 2_000_000));
     assertThat(horizons.firsts(place -> place).after(102)).isEqualTo(5);
     assertThat(horizons.firsts(place -> place).after(103)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aStepStaysAheadOfLaterCommitsAsTheBucketsWiden() {
+    var horizons = new VisibilityHorizons(snapshot(100, 0));
+    var client = new CapturedSession(1, new SessionState("", Map.of(), Map.of(), List.of(), false));
+    horizons.expect(1000);
+    horizons.await(client, 5, 1_000_000);
+    horizons.observe(snapshot(900, 2_000_000));
+    horizons.expect(50_000_000);
+
+    assertThat(horizons.firsts(place -> place).after(899)).isEqualTo(5);
+    assertThat(horizons.firsts(place -> place).after(1000)).isEqualTo(Long.MAX_VALUE);
   }
 
   private static Snapshot snapshot(long xmax, long clock) {
