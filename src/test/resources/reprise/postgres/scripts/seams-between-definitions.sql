@@ -1,5 +1,5 @@
 -- Later segments define temporary tables, and change tables that earlier ones have used.
-\with row-changes segments
+\with row-changes segments same-version
 \schema
 CREATE TABLE items (id int PRIMARY KEY, kind int, price int);
 CREATE TABLE events (at int, item int, PRIMARY KEY (at, item)) PARTITION BY RANGE (at);

@@ -1,5 +1,5 @@
 -- Seams fall inside transactions, and a row's queue of waiters.
-\with row-changes segments
+\with row-changes segments same-version
 \schema
 CREATE TABLE accounts (id int PRIMARY KEY, owner int, balance int, note text);
 CREATE TABLE entries (id serial PRIMARY KEY, account int REFERENCES accounts, amount int);

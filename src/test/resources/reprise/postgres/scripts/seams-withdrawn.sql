@@ -1,5 +1,5 @@
 -- A table that earlier segments have as an object of its own becomes a partition.
-\with row-changes segments
+\with row-changes segments same-version
 \schema
 CREATE TABLE events (at int PRIMARY KEY) PARTITION BY RANGE (at);
 CREATE TABLE loaded (at int PRIMARY KEY);
