@@ -47,7 +47,9 @@ final class ScriptRun {
     boolean inSegments = servers.options.contains(Script.Option.SEGMENTS);
     String segment = inSegments ? SHORT_SEGMENT : Rig.SEGMENT;
     expectUnlessRefused(
-        servers.isClone() ? rig.startCapture(capture, segment, "--no-copy") : rig.startCapture(capture, segment));
+        servers.isClone()
+            ? rig.startCapture(capture, segment, "--no-copy")
+            : rig.startCapture(capture, segment));
     Ran stop;
     try {
       if (servers.isClone()) {
