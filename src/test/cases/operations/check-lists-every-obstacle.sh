@@ -28,15 +28,14 @@ for url in "$DIRECT" "$root"; do q "$url" -c 'ALTER ROLE admin RESET log_stateme
 jq -r '.problems[] | "\(.blocks) \(.what) => \(.fix)"' "$W/check.json" | tee "$W/problems"
 for wanted in 'true .*may not read public.t.* => .*pg_read_all_data, pg_stat_scan_tables' 'true .* => on production.*BYPASSRLS' 'true .*clock_timestamp' \
   'true .* => .*CREATEDB' 'true .*lacks the roles shop => .*reprise roles' 'true .*extension dblink' 'true the test server.* => .*BYPASSRLS' \
-  'false .*max_slot_wal_keep_size' 'false .*REPLICATION' 'false .*pg_read_binary_file' 'false .*session_replication_role'; do
+  'false .*--no-row-changes.*REPLICATION' 'false .*pg_read_binary_file' 'false .*session_replication_role'; do
   grep -q "^$wanted" "$W/problems" || fail "check does not list: $wanted"
 done
 r roles >"$W/roles.log" 2>&1
 [ $? = 3 ] && grep -q CREATEROLE "$W/roles.log" || fail "roles did not ask for CREATEROLE"
 
 setup -c 'GRANT pg_read_all_data, pg_stat_scan_tables TO admin; ALTER ROLE admin BYPASSRLS REPLICATION; DROP EXTENSION dblink CASCADE' \
-  -c 'GRANT EXECUTE ON FUNCTION clock_timestamp TO PUBLIC; GRANT EXECUTE ON FUNCTION pg_read_binary_file(text, bigint, bigint) TO admin' \
-  -c "ALTER SYSTEM SET max_slot_wal_keep_size = '1GB'" -c 'SELECT pg_reload_conf()'
+  -c 'GRANT EXECUTE ON FUNCTION clock_timestamp TO PUBLIC; GRANT EXECUTE ON FUNCTION pg_read_binary_file(text, bigint, bigint) TO admin'
 q "$root" -c 'ALTER ROLE admin CREATEDB CREATEROLE BYPASSRLS; GRANT SET ON PARAMETER session_replication_role TO admin'
 r roles --json | jq -e '.created == ["Read Only", "shop"] and (.left_out | length == 1 and (.[0] | contains("REPLICATION")))' >/dev/null || fail "roles did other work"
 r roles --json | jq -e '.created == []' >/dev/null || fail "roles made some twice"

@@ -1,7 +1,7 @@
 # A routine builds its query with format's %s, from a filter that it sets only under an IF. With CONTROL=1 it never does.
 # Right: the read waits for the update that it saw, so there is no mismatch. Promises B2, B3.
 . "$CASES_LIB"
-servers '-c wal_level=logical'
+servers
 setup <<SQL
 CREATE TABLE b (id int PRIMARY KEY, v int); INSERT INTO b VALUES (1, 0);
 CREATE FUNCTION total(only_two bool) RETURNS int LANGUAGE plpgsql AS \$\$

@@ -55,7 +55,7 @@ class RowChangesIT {
   @Test
   void anAbortDropsTheSlotOfAPausedGateway() throws SQLException {
     String capture = rig.start();
-    assertThat(slots()).as("the slot and its spare").isBetween(2L, 3L);
+    assertThat(slots()).as("the slot and its spares").isBetween(3L, 5L);
     rig.cluster.pause(Rig.GATEWAY);
     try {
       Rig.execute(
@@ -95,7 +95,7 @@ class RowChangesIT {
       Rig.execute(report, "BEGIN; TABLE rate");
       try (Running _ = rig.cluster.start("capture", "start", "killed")) {
         awaitUntil("the gateway records", RowChangesIT::isRecording);
-        assertThat(slots()).as("the slot and its spare").isBetween(2L, 3L);
+        assertThat(slots()).as("the slot and its spares").isBetween(3L, 5L);
       }
       awaitUntil("production is free", () -> slots() == 0 && !isRecording());
     }

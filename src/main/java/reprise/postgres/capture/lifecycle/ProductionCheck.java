@@ -6,6 +6,7 @@ import reprise.model.Failure;
 import reprise.postgres.capture.production.HazardFinder;
 import reprise.postgres.capture.production.Target;
 import reprise.postgres.capture.roster.Gateways;
+import reprise.postgres.changes.logical.RowRecording;
 import reprise.postgres.changes.logical.Slot;
 import reprise.postgres.changes.wal.WalFiles;
 import reprise.postgres.connection.Database;
@@ -25,6 +26,8 @@ public final class ProductionCheck {
   private static final String NO_ROW_CHANGES =
       "a write that bypasses the gateways will be a gap, and there will be no slices or clones,"
           + " since row changes cannot be recorded: ";
+  private static final String ONLY_WITHOUT =
+      "`capture start` will need --no-row-changes. Then " + NO_ROW_CHANGES;
 
   private ProductionCheck() {}
 
@@ -41,17 +44,19 @@ public final class ProductionCheck {
           "put the client programs of production's version, or a later one, first on the PATH",
           () -> Dump.requireProgram(program, production));
     }
+    String noRowChanges =
+        RowRecording.whyNotOffered(production).isEmpty() ? ONLY_WITHOUT : NO_ROW_CHANGES;
     found.ask(
         production,
         Database.script(ProductionCheck.class, "problems.sql")
             .replace("{users own}", ContentDigests.USERS_OWN)
             .replace("{closed large objects}", LastSnapshot.HAS_CLOSED_LARGE_OBJECTS)
-            .replace("{no row changes}", NO_ROW_CHANGES));
+            .replace("{no row changes}", noRowChanges));
     Slot.obstacles(production)
-        .forEach(it -> found.weakens(NO_ROW_CHANGES + it.getFirst(), it.getLast()));
+        .forEach(it -> found.weakens(noRowChanges + it.getFirst(), it.getLast()));
     if (production.isPooled()) {
       found.weakens(
-          NO_ROW_CHANGES
+          noRowChanges
               + "production's URL leads to a pooler, which a slot's connection cannot pass",
           "give Reprise the server's own address");
     }

@@ -20,6 +20,7 @@ import reprise.postgres.raw.Suspect;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
+import reprise.runtime.Metrics;
 import reprise.runtime.RpcClient;
 import reprise.runtime.RpcServer;
 import reprise.vault.Vault;
@@ -53,6 +54,7 @@ public final class RowRecorder {
   private final Map<String, Slot> slots = new HashMap<>();
   private BiConsumer<String, List<Suspect>> alarm = (_, _) -> {};
   private @Nullable Env loop;
+  private volatile @Nullable Slot latest;
 
   public RowRecorder(Env env, ServerUrl url, Vault vault, Supplier<List<RpcClient>> peers) {
     this.env = env;
@@ -70,6 +72,10 @@ public final class RowRecorder {
   /** {@code warn} takes a folder, and commits whose rows could not be applied, on any thread. */
   public void answer(RpcServer control, BiConsumer<String, List<Suspect>> warn) {
     alarm = warn;
+    Metrics metrics = env.metrics();
+    metrics.gauge("slot_lag_bytes", "WAL that the slot's reader has yet to get", () -> lag().unread());
+    metrics.gauge("slot_held_bytes", "WAL that the slot holds back on production", () -> lag().held());
+    metrics.gauge("slot_limit_bytes", "WAL that the slot may hold back, or 0 unless this gateway reads it", () -> lag().limit());
     control
         .on(START, this::start)
         .on(SEAL, this::seal)
@@ -79,6 +85,11 @@ public final class RowRecorder {
         env,
         Futures.retry(env, FOR_THE_RECORDERS, this::standByForOpenCaptures)
             .exceptionally(_ -> Done.DONE));
+  }
+
+  private Slot.Lag lag() {
+    Slot slot = latest;
+    return slot == null ? Slot.Lag.NONE : slot.lag();
   }
 
   private CompletableFuture<Done> standByForOpenCaptures() {
@@ -123,6 +134,7 @@ public final class RowRecorder {
                   () -> anyPeer(folder, GLANCE, Sealing::reading),
                   Slot.FOR_A_REPLY));
       slots.put(folder, slot);
+      latest = slot;
     }
     return slot;
   }

@@ -18,39 +18,52 @@ import reprise.runtime.Futures;
 import reprise.runtime.RpcClient;
 import reprise.vault.Vault;
 
-/** The commands' side of a {@link RowRecorder}. No failure here fails a capture. */
+/** The commands' side of a {@link RowRecorder}. Once begun, no failure here fails a capture. */
 public record RowRecording(OffLoop loop, Vault vault, List<RpcClient> gateways, String folder) {
   private static final Logger LOG = LoggerFactory.getLogger(RowRecording.class);
   static final String BEGUN = "postgres/rows/begun";
   private static final String NO_ANSWER = "no gateway answers";
-  private static final Duration FOR_WRITERS = Duration.ofSeconds(20);
+  private static final String NOT_OFFERED =
+      """
+      SELECT CASE WHEN current_setting('wal_level') <> 'logical' THEN 'wal_level is not logical'
+        WHEN current_setting('server_version_num')::int < 140000 THEN 'they need PostgreSQL 14 or later'
+        WHEN current_setting('server_encoding') <> 'UTF8' THEN 'the database''s encoding is not UTF8' END
+      """;
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(5);
   private static final Duration ANSWER = Duration.ofSeconds(CaptureSource.PATIENCE_SECONDS);
 
+  /** Why the server has no row changes to give, whatever a start does, or else nothing. */
+  public static String whyNotOffered(Database database) {
+    return database.text(NOT_OFFERED);
+  }
+
   /**
-   * Comes before the capture's first snapshot, and holds up no client. Returns why it could not
-   * begin, or nothing.
+   * Comes before the capture's first snapshot, and holds up no client. Returns {@link
+   * #whyNotOffered}. Refused if the server offers them, and it cannot begin.
    */
   public String begin(Database database, Duration patience) {
-    if (!database.text("SHOW wal_level").equals("logical")) {
-      return "wal_level is not logical";
+    String notOffered = whyNotOffered(database);
+    if (!notOffered.isEmpty()) {
+      if (database.text("SHOW wal_level").equals("logical")) {
+        LOG.warn("row changes are not recorded: {}", notOffered);
+      }
+      return notOffered;
     }
-    long millis = Math.clamp(patience.toMillis(), 1000, FOR_WRITERS.toMillis());
+    long millis = Math.max(patience.toMillis(), LEAST_PATIENCE.toMillis());
     var start = new RowRecorder.Start(folder, millis);
     String why =
         loop.call(
             () ->
-                gateways
-                    .getFirst()
-                    .callPatiently(RowRecorder.START, start, ANSWER.plusMillis(millis))
-                    .exceptionally(Failure::describe));
-    if (why.isEmpty()) {
-      loop.put(vault, folder, BEGUN, new byte[0]);
-      loop.call(this::inquire);
-      LOG.warn("recording row changes too, through a temporary replication slot");
-    } else {
-      LOG.warn("row changes are not recorded: {}", why);
+                gateways.getFirst().callPatiently(RowRecorder.START, start, ANSWER.plusMillis(millis)));
+    if (!why.isEmpty()) {
+      throw Failure.refused(
+          "row changes cannot be recorded: %s. `reprise check` lists what they need. With --no-row-changes, a capture has no slices, and a write that bypasses the gateways is a gap"
+              .formatted(why));
     }
-    return why;
+    loop.put(vault, folder, BEGUN, new byte[0]);
+    loop.call(this::inquire);
+    LOG.warn("recording row changes too, through a temporary replication slot");
+    return "";
   }
 
   /**

@@ -48,12 +48,10 @@ public final class Slot {
   private static final int MOST_VAIN_TRIES = 5;
   private static final Duration FOR_THE_SERVER = Duration.ofSeconds(45);
   private static final Duration LOOK = Duration.ofSeconds(1);
+  private static final Duration HASTY_LOOK = Duration.ofMillis(100);
   private static final Duration FOR_THE_RECORDERS = Duration.ofSeconds(30);
   private static final Duration TO_CATCH_UP = Duration.ofMinutes(10);
   private static final String SILENCE = "30s";
-
-  /** A smart shutdown waits this long for a gateway that stands still. */
-  private static final String BETWEEN_LOOKS = "10s";
 
   /** A server that shuts down waits this long for a gateway that stands still. */
   static final Duration FOR_A_REPLY = Duration.ofSeconds(6);
@@ -87,24 +85,23 @@ public final class Slot {
   private volatile @Nullable Thread thread;
   private volatile boolean sealing;
   private volatile boolean spared;
+  private volatile Lag lag = Lag.NONE;
 
   /** When it last read and heard from the server. */
   private volatile long readAt = System.nanoTime() - FOR_A_REPLY.toNanos();
 
   private final SettledPosition settled = new SettledPosition();
-  private @Nullable SlotGuard guard;
+  private final SlotGuard guard = new SlotGuard();
+  private final SecondSpare secondSpare = new SecondSpare();
+  private final RestartPoints restartPoints = new RestartPoints();
   private String whyLost = GONE;
   private long triedFrom = -1;
   private int vainTries;
   private CompletableFuture<Boolean> shuttingDown = CompletableFuture.completedFuture(false);
 
-  /** Ends the row changes for good, where other failures end one gateway's reading. */
-  private static final class Forfeit extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    Forfeit(String why) {
-      super(why);
-    }
+  /** In bytes of WAL: what the reader has yet to get, what the slot holds back, and the limit of that. */
+  record Lag(long unread, long held, long limit) {
+    static final Lag NONE = new Lag(0, 0, 0);
   }
 
   /**
@@ -156,6 +153,10 @@ public final class Slot {
     return !sealed.isDone() && System.nanoTime() - readAt < FOR_A_REPLY.toNanos() / 2;
   }
 
+  Lag lag() {
+    return isReading() ? lag : Lag.NONE;
+  }
+
   /** Whether another gateway could read on, as far as the reader has seen. */
   boolean hasSpare() {
     return spared;
@@ -173,13 +174,14 @@ public final class Slot {
     } catch (RuntimeException error) {
       seal = RowLog.Seal.lost(describe(error));
     }
+    secondSpare.drop();
     try (SlotCatalog server = connect()) {
       server.dismissGuard();
     } catch (RuntimeException error) {
       LOG.warn("the slot's guard is left to end by itself: {}", describe(error));
     }
     if (!seal.lost().isEmpty()) {
-      String complaint = guard == null ? "" : guard.complaint();
+      String complaint = guard.complaint();
       seal = complaint.isEmpty() ? seal : RowLog.Seal.lost(complaint);
       LOG.warn("row changes are not recorded: {}", seal.lost());
     }
@@ -197,17 +199,11 @@ public final class Slot {
       requireSafety(server);
       Subscription stream = subscribe(server, "", Bookmark.FIRST, patience);
       try {
-        guard = new SlotGuard(server, stream.sender);
-        long deadline = System.nanoTime() + patience.toNanos();
-        if (!within(stream.streaming, patience)
-            || !awaitEarlierCommits(server.database(), deadline)) {
-          server.terminateSender();
-          throw new Forfeit(
-              "a transaction that had written stayed open for " + patience.toSeconds() + " s");
-        }
+        awaitWriters(server, stream, patience);
         RowKeys keys = RowKeys.read(server.database());
         main.put(vault, GatewayControl.rawFolder(folder), FIRST_KEYS, KEYS.encode(keys));
         spared = server.awaitSpare();
+        server.holding().ifPresent(it -> secondSpare.keep(server, it));
         suspectFinder.keys = keys;
         readAt = System.nanoTime();
         begun.complete("");
@@ -221,6 +217,29 @@ public final class Slot {
       }
       noteLoss(failure);
       return Optional.empty();
+    }
+  }
+
+  /** The server waits for those that are open, and then for those that have begun meanwhile. */
+  private void awaitWriters(SlotCatalog server, Subscription stream, Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    try {
+      boolean streams;
+      do {
+        guard.keep(server, stream.sender);
+        streams = within(stream.streaming, LOOK);
+        if (!streams) {
+          requireCapture();
+        }
+      } while (!streams && System.nanoTime() - deadline < 0);
+      if (!streams || !awaitEarlierCommits(server.database(), deadline)) {
+        throw new Forfeit(
+            "transactions that had written stayed open for %d s, which is all that --wait allows"
+                .formatted(patience.toSeconds()));
+      }
+    } catch (Forfeit forfeit) {
+      server.terminateSender();
+      throw forfeit;
     }
   }
 
@@ -313,14 +332,13 @@ public final class Slot {
 
   private RowLog.Seal read(SlotCatalog server, Subscription stream, RowKeys keys) {
     Database database = server.database();
-    int guardProcess = server.guard();
-    server.endIfIdleFor(BETWEEN_LOOKS);
+    server.endIfIdle();
     while (!sealing && !stream.ended.isDone()) {
-      look(server, stream, guardProcess);
+      look(server, stream);
       requireCapture();
       // A wait for a future may have used up the wake-up.
       if (!sealing) {
-        LockSupport.parkNanos(LOOK.toNanos());
+        LockSupport.parkNanos((restartPoints.isUrgent() ? HASTY_LOOK : LOOK).toNanos());
       }
     }
     if (stream.ended.isDone()) {
@@ -333,7 +351,7 @@ public final class Slot {
       if (System.nanoTime() - began > TO_CATCH_UP.toNanos()) {
         throw new Forfeit("the server's decoding was too far behind");
       }
-      look(server, stream, guardProcess);
+      look(server, stream);
     }
     Bookmark last = OffLoop.await(stream.ended).asLast(keys.and(RowKeys.read(database)));
     OffLoop.await(store(GatewayControl.rawFolder(folder), last.key(), Bookmark.CODEC.encode(last)));
@@ -365,23 +383,35 @@ public final class Slot {
     return committing.isEmpty();
   }
 
-  private void look(SlotCatalog server, Subscription stream, int guardProcess) {
+  private void look(SlotCatalog server, Subscription stream) {
     giveWayToAShutdown(server, stream);
-    if (!server.isRunning(guardProcess)) {
-      throw new Forfeit("the slot's guard has ended");
-    }
+    guard.keep(server, stream.sender);
     requireSafety(server);
     long logged = stream.bookmarked;
     long position = settled.advance(logged, server.database().column(SettledPosition.COMMITTING));
     own.env().execute(() -> stream.release(position));
+    server.holding().ifPresent(it -> tend(server, stream, it));
     spared = server.spare().isPresent();
     readAt = System.nanoTime();
+  }
+
+  private void tend(SlotCatalog server, Subscription stream, SlotCatalog.Holding slot) {
+    long unread = Math.max(0, slot.end() - stream.reached());
+    lag = new Lag(unread, slot.bytes(), slot.limit());
+    // A reader that has caught up has not tried in vain, even if nothing was written.
+    vainTries = unread == 0 ? 0 : vainTries;
+    secondSpare.keep(server, slot);
+    restartPoints.askIfDue(server, slot);
+    if (restartPoints.isUrgent()) {
+      own.env().execute(stream::bookmark);
+    }
   }
 
   /** A smart shutdown waits for every session, and tells only new ones. */
   private void giveWayToAShutdown(SlotCatalog server, Subscription stream) {
     if (shuttingDown.getNow(false)) {
       leave(stream);
+      secondSpare.drop();
       server.dismissGuard();
       throw new Forfeit("the server was shut down");
     }

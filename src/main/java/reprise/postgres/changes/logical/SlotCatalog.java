@@ -7,20 +7,38 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
 
-/** What the server says of one capture's slot, its spare and its {@link SlotGuard}. */
+/** What the server says of one capture's slot, its spares and its {@link SlotGuard}. */
 record SlotCatalog(Database database, String folder) implements AutoCloseable {
   static final String UNSAFE = Database.script(SlotCatalog.class, "unsafe.sql");
 
-  /** Beside the slot, that takes a spare, its successor, and one for a backup. */
-  static final String ROOM_FOR_A_SPARE =
+  /** How many bytes of WAL a slot may hold back, and how many it may spill. */
+  static final String LIMIT =
       """
-      current_setting('max_replication_slots')::int >= 4 + (
+      least(nullif(pg_size_bytes(current_setting('max_slot_wal_keep_size')), -1),
+        4 * pg_size_bytes(current_setting('max_wal_size')))
+      """;
+
+  /** How many slots there are for the capture and for a backup. */
+  private static final String ROOM =
+      """
+      current_setting('max_replication_slots')::int - (
         SELECT count(*) FROM pg_replication_slots
         WHERE NOT slot_name ^@ '%s' AND slot_name !~ '^pg_basebackup_')
       """;
+
+  private static final String HOLDING =
+      """
+      SELECT pg_current_wal_lsn() - '0/0', pg_current_wal_lsn() - restart_lsn, %s, %s,
+        (restart_lsn, catalog_xmin)
+      FROM pg_replication_slots WHERE slot_name = ? AND restart_lsn IS NOT NULL
+      """;
+
+  /** A smart shutdown waits this long for a gateway that stands still. */
+  private static final String BETWEEN_LOOKS = "10s";
 
   /**
    * Beside the slot's and the guard's, two senders stay for a backup and two for standbys that come
@@ -38,6 +56,21 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
 
   /** A copy of the slot, which can give the commits from {@code position} on. */
   record Spare(String name, long position) {}
+
+  /**
+   * What the slot costs the server.
+   *
+   * @param end where the WAL ends
+   * @param bytes the WAL that it holds back
+   * @param room as {@link #ROOM} gives it
+   * @param horizons changes when it frees WAL or catalog rows
+   */
+  record Holding(long end, long bytes, long limit, int room, String horizons) {}
+
+  /** Beside the slot, that takes a spare, its successor, and one for a backup. */
+  static String roomForASpare(String slot) {
+    return ROOM.formatted(slot) + " >= 4";
+  }
 
   /** Every gateway uses the same, so the server lets only one of them read. */
   String name() {
@@ -78,23 +111,73 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
   }
 
   /** So a gateway that stands still holds up no smart shutdown for ever. */
-  void endIfIdleFor(String time) {
-    database.rows("SELECT set_config('idle_session_timeout', ?, false)", time);
+  void endIfIdle() {
+    database.rows("SELECT set_config('idle_session_timeout', ?, false)", BETWEEN_LOOKS);
   }
 
-  /** The guard's process, or 0. */
-  int guard() {
-    return (int)
-        database.number(
-            "SELECT coalesce(max(pid), 0) FROM pg_stat_activity"
-                + " WHERE application_name = ? AND usename = session_user",
-            guardUrl().application());
+  /** The spilled bytes that a guard knows to be gone, by its name. Empty if none runs. */
+  Optional<Long> freedByGuard() {
+    return database
+        .column(
+            "SELECT coalesce(substring(application_name FROM ' ([0-9]+)$'), '0')"
+                + " FROM pg_stat_activity WHERE application_name ^@ ? AND application_name !~ ' off$'"
+                + " AND usename = session_user AND state IS DISTINCT FROM 'idle'",
+            guardUrl().application())
+        .stream()
+        .map(Long::valueOf)
+        .findFirst();
   }
 
-  boolean isRunning(int process) {
-    return !database
-        .rows("SELECT FROM pg_stat_get_activity(?) WHERE state IS DISTINCT FROM 'idle'", process)
-        .isEmpty();
+  boolean hasProcess(int process) {
+    return !database.rows("SELECT FROM pg_stat_get_activity(?)", process).isEmpty();
+  }
+
+  /** Empty once the slot is gone. */
+  Optional<Holding> holding() {
+    return database.rows(HOLDING.formatted(LIMIT, ROOM.formatted(name())), name()).stream()
+        .findFirst()
+        .map(
+            row ->
+                new Holding(
+                    Long.parseLong(row.get(0)),
+                    Long.parseLong(row.get(1)),
+                    Long.parseLong(row.get(2)),
+                    Integer.parseInt(row.get(3)),
+                    row.get(4)));
+  }
+
+  /** A new session, which holds a spare until it is closed or stays idle. */
+  Database holdCopy() {
+    var holder =
+        new Database(database.url().withApplication(database.url().application() + " spare"));
+    try {
+      new SlotCatalog(holder, folder).endIfIdle();
+      holder.rows(
+          "SELECT pg_copy_logical_replication_slot(slot_name, concat(slot_name, '_',"
+              + " pg_backend_pid()), true) FROM pg_replication_slots WHERE slot_name = ?",
+          name());
+      return holder;
+    } catch (Failure failure) {
+      holder.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * The server does so as it begins a new slot, which takes no further right. It then waits for the
+   * transactions, which is of no use here.
+   */
+  void logRunningTransactions() {
+    database.execute("SET statement_timeout = '500ms'");
+    try {
+      database.rows(
+          "SELECT pg_drop_replication_slot(slot_name)"
+              + " FROM pg_create_logical_replication_slot(?::name, 'test_decoding', true)",
+          name() + "brief");
+    } catch (Failure _) {
+      // The error has dropped the slot. A lost connection fails the next statement too.
+    }
+    database.execute("SET statement_timeout = 0");
   }
 
   Optional<Spare> spare() {
@@ -110,7 +193,7 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
 
   /** Waits for a new guard's first spare. Returns false if it makes none. */
   boolean awaitSpare() {
-    return database.text("SELECT " + ROOM_FOR_A_SPARE.formatted(name())).equals("t")
+    return database.text("SELECT " + roomForASpare(name())).equals("t")
         && await(() -> spare().isPresent());
   }
 

@@ -50,7 +50,7 @@ final class Subscription implements Wire.Handler {
   private boolean paused;
 
   /** Every commit before this LSN has come. */
-  private long reached;
+  private volatile long reached;
 
   /** Every commit before this LSN is on the recorders, under a bookmark. */
   volatile long bookmarked;
@@ -80,6 +80,10 @@ final class Subscription implements Wire.Handler {
             ? "CREATE_REPLICATION_SLOT %s TEMPORARY LOGICAL test_decoding NOEXPORT_SNAPSHOT"
                 .formatted(slot)
             : "SELECT pg_copy_logical_replication_slot('%s', '%s', true)".formatted(spare, slot));
+  }
+
+  long reached() {
+    return reached;
   }
 
   /** Ends the stream once it has every commit before this position. */
@@ -173,7 +177,9 @@ final class Subscription implements Wire.Handler {
   }
 
   private void reach(long position) {
-    reached = Math.max(reached, position);
+    if (position > reached) {
+      reached = position;
+    }
     if (reached >= goal && !inTransaction && !complete && !ended.isDone()) {
       complete = true;
       leave();
@@ -182,7 +188,8 @@ final class Subscription implements Wire.Handler {
     }
   }
 
-  private void tick() {
+  /** Has what has come so far stored under a bookmark. */
+  void bookmark() {
     if (!complete && !ended.isDone()) {
       if (inTransaction) {
         parts.cutAtCommit();
@@ -190,6 +197,12 @@ final class Subscription implements Wire.Handler {
         parts.cutAt(reached);
       }
       parts.bookmark().ifPresent(it -> whenStored(it, stored -> bookmarked = stored.position()));
+    }
+  }
+
+  private void tick() {
+    if (!complete && !ended.isDone()) {
+      bookmark();
       confirm();
       suspectFinder.report();
       env.schedule(TICK, this::tick);

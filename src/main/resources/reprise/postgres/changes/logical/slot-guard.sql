@@ -4,19 +4,19 @@ DO $$
 DECLARE
   sender int := current_setting('reprise.sender');
   original CONSTANT text := current_setting('reprise.slot');
+  own_name CONSTANT text := current_setting('application_name');
   spare text;
   copies int := 0;
   copied text;
   -- Rounds are counted, since the clock may jump.
   rounds_unread int := 0;
-  most CONSTANT bigint := least(pg_size_bytes(current_setting('max_slot_wal_keep_size')),
-    4 * pg_size_bytes(current_setting('max_wal_size')));
+  most CONSTANT bigint := :limit;
   complaint text := '';
   slot record;
   -- The server counts all bytes ever spilled. Of those, `freed` are known to be gone. So are
   -- `spilled`, once the `writers` of that moment have ended, and the stream has passed `their_end`.
-  freed bigint := 0;
-  spilled bigint := 0;
+  freed bigint := current_setting('reprise.freed');
+  spilled bigint := freed;
   writers xid[];
   running xid[];
   their_end pg_lsn;
@@ -27,7 +27,7 @@ BEGIN
       spill_bytes + 4096 * spill_txns AS spill_bytes INTO slot
     FROM pg_replication_slots LEFT JOIN pg_stat_replication_slots USING (slot_name)
     WHERE slot_name = original;
-    IF slot.active_pid <> sender THEN
+    IF slot.active_pid <> sender OR slot.spill_bytes < spilled THEN
       SELECT slot.active_pid, 0, 0, NULL INTO sender, freed, spilled, their_end;
     END IF;
     IF slot.active_pid IS NOT NULL THEN
@@ -38,12 +38,14 @@ BEGIN
         complaint := 'no gateway read the slot for 45 s';
       END IF;
       EXIT WHEN spare IS NULL OR EXISTS (SELECT FROM pg_stat_activity
-        WHERE application_name = current_setting('application_name') || ' off' AND usename = session_user);
+        WHERE application_name = own_name || ' off' AND usename = session_user);
     END IF;
     IF slot.confirmed_flush_lsn >= their_end THEN
       freed := spilled;
       their_end := NULL;
     END IF;
+    -- The reader notes it, for a guard that must take this one's place.
+    PERFORM set_config('application_name', concat_ws(' ', own_name, nullif(freed, 0)), false);
     IF slot.spill_bytes > freed AND their_end IS NULL THEN
       running := ARRAY(
         SELECT backend_xid FROM pg_stat_activity WHERE datname = current_database()
@@ -79,15 +81,17 @@ BEGIN
       -- So the spare holds back nothing that the slot does not.
       BEGIN
         copies := copies + 1;
-        PERFORM pg_copy_logical_replication_slot(original, original || '_' || copies::text, true);
+        PERFORM pg_copy_logical_replication_slot(original, concat_ws('_', original, pg_backend_pid(), copies), true);
         PERFORM pg_drop_replication_slot(spare);
-        spare := original || '_' || copies::text;
+        spare := concat_ws('_', original, pg_backend_pid(), copies);
         copied := (slot.restart_lsn, slot.catalog_xmin)::text;
       EXCEPTION WHEN undefined_object THEN
         NULL; -- Its sender has just ended.
       END;
     END IF;
-    -- The spare has gone first, or a checkpoint that waits for the sender would end this loop next.
+    PERFORM pg_terminate_backend(active_pid) FROM pg_replication_slots
+    WHERE complaint <> '' AND slot_name ^@ (original || '_');
+    -- The spares have gone first, or a checkpoint that waits for the sender would end this loop next.
     -- One signal is not enough: the sender then blocks while it tells a client that does not read.
     PERFORM pg_terminate_backend(pid) FROM pg_stat_get_wal_senders()
     WHERE pid = sender AND complaint <> '';

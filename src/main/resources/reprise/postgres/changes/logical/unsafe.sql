@@ -5,8 +5,6 @@ SELECT why, fix FROM (VALUES
     'before version 14, the server does not tell how much a slot spills to its disk', 'upgrade production'),
   (current_setting('server_encoding') <> 'UTF8', 'the database''s encoding is not UTF8',
     'send every writer through the gateways'),
-  (current_setting('max_slot_wal_keep_size') = '-1',
-    'max_slot_wal_keep_size sets no limit, so a slot could fill the disk', 'set max_slot_wal_keep_size, and reload'),
   (current_setting('synchronous_standby_names') ~* '\*|reprise',
     'synchronous_standby_names would make commits wait for Reprise', 'list the standbys there by name'),
   -- Beside Reprise's own, a backup takes one slot and two senders.

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.Running;
 import reprise.host.Credentials;
@@ -239,16 +238,87 @@ class SlotIT {
         .isEqualTo(Map.of("k[ ]:", "null", "b", "t", "bits", "01", "a", "{1,2}", "n", "-1.50"));
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "max_slot_wal_keep_size = -1, could fill the disk",
-    "synchronous_standby_names = '*', would make commits wait"
-  })
-  void anUnsafeSettingEndsASlotAndPreventsAnother(String setting, String why) {
+  @Test
+  void anUnsafeSettingEndsASlotAndPreventsAnother() {
     Slot slot = begin();
-    configure("SET " + setting);
-    assertThat(slot.sealed.join().lost()).contains(why);
-    assertThat(slot(Duration.ofSeconds(5)).begun.join()).contains(why);
+    configure("SET synchronous_standby_names = '*'");
+    assertThat(slot.sealed.join().lost()).contains("would make commits wait");
+    assertThat(slot(Duration.ofSeconds(5)).begun.join()).contains("would make commits wait");
+  }
+
+  @Test
+  void whereTheServerSetsNoLimitTheGuardEnforcesItsOwn() {
+    configure("SET max_slot_wal_keep_size = -1");
+    configure("SET max_wal_size = '32MB'");
+    Slot slot = begin();
+    var resumed = new CompletableFuture<Done>();
+    loop.env().execute(resumed::join);
+    try {
+      for (int file = 0; file < 10; file++) {
+        admin.execute("INSERT INTO public.t VALUES (" + file + ", 0); SELECT pg_switch_wal()");
+      }
+      awaitUntil("the slot is gone", () -> admin.rows("TABLE pg_replication_slots").isEmpty());
+    } finally {
+      resumed.complete(Done.DONE);
+    }
+    assertThat(slot.sealed.join().lost()).contains("held back more than 128 MB");
+  }
+
+  /** More often than a reader may try in vain, and on a server that logs nothing meanwhile. */
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_terminate_backend", "pg_cancel_backend"})
+  void theChangesOutliveAWatchdogThatEndsTheSenderAndTheGuardAtOnce(String signal) {
+    Slot slot = begin();
+    Snapshot first = snapshot(admin);
+    admin.execute("INSERT INTO public.t VALUES (1, 1)");
+    String busy = "FROM pg_stat_activity WHERE query ~ '^(START_REPLICATION|-- Ends a WAL)'";
+    List<String> ended = List.of();
+    for (int round = 0; round < (signal.contains("cancel") ? 1 : 7); round++) {
+      List<String> earlier = ended;
+      awaitUntil(
+          "both are back, and the reader has caught up",
+          () ->
+              admin.column("SELECT pid " + busy).stream().filter(it -> !earlier.contains(it)).count() == 2
+                  && hasSecondSpare());
+      ended = admin.column("SELECT pid, " + signal + "(pid) " + busy);
+    }
+    admin.execute("INSERT INTO public.t VALUES (2, 2)");
+    Snapshot last = snapshot(admin);
+    var ids = new ArrayList<String>();
+    seal(slot).between(first, last, (_, change) -> ids.add(change.after().get("id")));
+    assertThat(ids).containsExactly("1", "2");
+  }
+
+  /** Whether the present reader has seen to it. */
+  private static boolean hasSecondSpare() {
+    return !admin
+        .rows(
+            "SELECT FROM pg_stat_activity WHERE application_name ~ ' spare$' AND query_start >"
+                + " (SELECT max(backend_start) + '1 s' FROM pg_stat_replication)")
+        .isEmpty();
+  }
+
+  @Test
+  void aGuardThatTakesAnothersPlaceKeepsItsCountAndItsLimit() {
+    Slot slot = begin();
+    admin.execute("CREATE TABLE public.batch (n int)");
+    while (admin.number("SELECT sum(spill_bytes) FROM pg_stat_replication_slots") < 40 << 20) {
+      admin.copyIn("COPY public.batch FROM STDIN", narrowRows(60_000));
+      awaitBookmark();
+    }
+    String guards = "FROM pg_stat_activity WHERE application_name ~ ' guard [0-9]+$'";
+    List<String> ended = admin.column("SELECT pid, pg_terminate_backend(pid) " + guards);
+    assertThat(ended).hasSize(1);
+    awaitUntil("another guard runs", () -> !ended.containsAll(admin.column("SELECT pid " + guards)));
+    admin.execute("INSERT INTO public.t VALUES (1, 1)");
+    awaitBookmark();
+    assertThat(slot.sealed).isNotDone();
+    try (var writer = new Database(url)) {
+      writer.execute("BEGIN");
+      writer.copyIn("COPY public.batch FROM STDIN", narrowRows(1_000_000));
+      awaitUntil("the slot is given up", slot.sealed::isDone);
+    }
+    assertThat(slot.sealed.join().lost()).contains("spilled more than 32 MB");
   }
 
   /** A reload may make the reader a standby just before any of its reports. */
