@@ -19,6 +19,7 @@ import reprise.runtime.Progress;
 /** A production database and its gateways, as {@code capture start} and {@code stop} see them. */
 public interface CaptureSource {
   int PATIENCE_SECONDS = 60;
+  int MOST_ADDED_MILLIS = 25;
 
   int SEGMENT_SECONDS = 10;
 
@@ -37,6 +38,16 @@ public interface CaptureSource {
 
   /** Sets the time between a capture's seams. With zero it has none, and the stop orders it all. */
   default void sealEvery(Duration time) {}
+
+  /** Has the recording pause whenever it adds more than this to the mean statement. */
+  default void addAtMost(Duration latency) {
+    throw Failure.badInput("--max-added-latency is for PostgreSQL: the store needs no probes");
+  }
+
+  /** Fails unless this process could reach production for a stop. */
+  default CompletableFuture<?> requireReach() {
+    return recording();
+  }
 
   /** Keeps a start and its stop from reading the rows that a physical clone has. */
   default void withoutCopy() {

@@ -75,19 +75,35 @@ public final class Captures {
 
   /** Completes once the source is recording. */
   public CompletableFuture<Manifest> start(String name, CaptureSource source) {
+    return start(name, source, null);
+  }
+
+  /** With a {@code timer}, the capture stops by itself. */
+  public CompletableFuture<Manifest> start(
+      String name, CaptureSource source, StopTimer.@Nullable Setting timer) {
     return catalog
         .claim(
             name,
             source,
             folder ->
-                discardIfFails(folder, source, () -> source.start(folder.path))
+                discardIfFails(folder, source, () -> begin(folder.path, source, timer))
                     .thenCompose(opening -> open(folder, source, opening))
                     .thenCompose(opening -> proof(folder, opening).soFar()))
         .exceptionallyCompose(
             error ->
                 Failure.unwrap(error) instanceof CaptureSource.TryAgain
-                    ? start(name, source)
+                    ? start(name, source, timer)
                     : failedFuture(error));
+  }
+
+  private CompletableFuture<Opening> begin(
+      String folder, CaptureSource source, StopTimer.@Nullable Setting timer) {
+    return timer == null
+        ? source.start(folder)
+        : timer
+            .check()
+            .thenCompose(_ -> source.start(folder))
+            .thenCompose(opening -> timer.set(vault, folder, opening).thenApply(_ -> opening));
   }
 
   /** False once the capture in this folder has been deleted, or if it had no production. */

@@ -6,9 +6,11 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +20,7 @@ import reprise.capture.CaptureSource;
 import reprise.capture.CaptureStatus;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
+import reprise.capture.StopTimer;
 import reprise.capture.lines.Export;
 import reprise.capture.lines.Import;
 import reprise.model.Failure;
@@ -74,6 +77,24 @@ final class CaptureCommands {
                 + ".")
     int patience = CaptureSource.PATIENCE_SECONDS;
 
+    @Option(
+        names = "--for",
+        paramLabel = "TIME",
+        converter = Durations.class,
+        description = "Stop by itself after this long, such as 2h or 90m.")
+    @Nullable Duration length;
+
+    @Option(
+        names = "--max-added-latency",
+        paramLabel = "TIME",
+        converter = Durations.class,
+        description =
+            "On PostgreSQL, pause the recording, which makes a gap, if it adds more than this to"
+                + " the mean statement. The default is "
+                + CaptureSource.MOST_ADDED_MILLIS
+                + "ms.")
+    @Nullable Duration mostAdded;
+
     // Spares production a replication slot, and about 13% of the recording rate. Off, since a write
     // that bypasses the gateways is then a gap, and a nondeterministic one taints its rows. Turn it
     // on where slots are not allowed, or the server has no time to spare. See
@@ -119,6 +140,9 @@ final class CaptureCommands {
       if (noRowChanges) {
         source.withoutDecoding();
       }
+      if (mostAdded != null) {
+        source.addAtMost(mostAdded);
+      }
       if (noCopy) {
         source.withoutCopy();
       }
@@ -126,14 +150,22 @@ final class CaptureCommands {
         source.trustOwners();
       }
       context.progress().update("saving the base", 0, 0, "");
+      StopTimer.Setting timer =
+          length == null ? null : new StopTimer.Setting(context.env(), context.cluster(), length);
       return captures(context)
-          .start(name, source)
+          .start(name, source, timer)
           .thenCompose(
               capture ->
                   BasisText.add(
                       source,
                       new CaptureStatus(capture),
-                      "Recording " + name + ". Stop it with 'reprise capture stop " + name + "'."));
+                      "Recording " + name + until(capture, timer) + ". Stop it with 'reprise capture stop " + name + "'."));
+    }
+
+    private static String until(Manifest capture, StopTimer.@Nullable Setting timer) {
+      return timer == null
+          ? ""
+          : " until " + Instant.ofEpochSecond(timer.dueMicros(capture.opening()) / 1_000_000);
     }
   }
 

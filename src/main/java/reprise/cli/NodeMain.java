@@ -116,6 +116,7 @@ public final class NodeMain {
                   return done;
                 });
     return Futures.done()
+        .thenRunAsync(() -> Roles.watchCaptures(env, deployment.cluster(), node, control), env)
         .thenComposeAsync(_ -> Roles.start(env, deployment.cluster(), node, control), env);
   }
 }

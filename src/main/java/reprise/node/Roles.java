@@ -3,6 +3,9 @@ package reprise.node;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import reprise.capture.CaptureSource;
+import reprise.capture.Captures;
+import reprise.capture.RecordingGauges;
+import reprise.capture.StopTimer;
 import reprise.model.Done;
 import reprise.plan.build.Planner;
 import reprise.postgres.PostgresBackend;
@@ -16,6 +19,8 @@ import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.backend.StoreBackend;
 import reprise.vault.Recorder;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
 
 /** Chooses the parts for a node's role and the cluster's back end. */
 public final class Roles {
@@ -44,6 +49,19 @@ public final class Roles {
           case AGENT -> Agent.start(env, cluster, control);
         };
     return started.thenCompose(_ -> control.listen(node.control()));
+  }
+
+  /** What a planner does for a capture while it records. */
+  public static void watchCaptures(Env env, Cluster cluster, Node node, RpcServer control) {
+    int rank = cluster.nodes(Node.Role.PLANNER).indexOf(node);
+    if (rank >= 0 && cluster.has(Node.Side.PRODUCTION)) {
+      Vault vault = Vaults.connect(env, cluster);
+      CaptureSource source = captureSource(env, cluster);
+      new StopTimer(env, vault, source, rank).answer(control);
+      if (rank == 0) {
+        new RecordingGauges(env, cluster, new Captures(env, vault), source).register();
+      }
+    }
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.CaptureSource;
 import reprise.gateway.Seat;
 import reprise.model.Codec;
 import reprise.model.Done;
@@ -129,8 +130,8 @@ public final class GatewayControl {
   /** From another gateway: a client is about to make probing unsafe, for this cause. */
   public static final Method<String, Done> VETO = Method.of("postgres.veto", Codec.STRING);
 
-  /** From another gateway: probing deepens a pile-up of writers. */
-  public static final Method<Done, Done> PILED_UP = Method.of("postgres.piled-up", Codec.DONE);
+  /** From another gateway: probing harms production, for this cause, and must pause. */
+  public static final Method<String, Done> BRAKE = Method.of("postgres.brake", Codec.STRING);
 
   /**
    * From another gateway: a client is about to make these names lead to passwords, or to set some.
@@ -180,17 +181,21 @@ public final class GatewayControl {
    * @param rowChanges whether they are known to be recorded
    */
   public record Survey(
-      Hints hints, Hazards hazards, Start rehearsal, Seat seat, boolean rowChanges) {
+      Hints hints, Hazards hazards, Start rehearsal, Seat seat, boolean rowChanges, long mostAddedMicros) {
     public Survey(Hints hints, Hazards hazards, Start rehearsal) {
-      this(hints, hazards, rehearsal, new Seat(0), false);
+      this(hints, hazards, rehearsal, new Seat(0), false, CaptureSource.MOST_ADDED_MILLIS * 1000L);
     }
 
     public Survey withRowChanges(boolean recorded) {
-      return new Survey(hints, hazards, rehearsal, seat, recorded);
+      return new Survey(hints, hazards, rehearsal, seat, recorded, mostAddedMicros);
+    }
+
+    public Survey addingAtMost(Duration latency) {
+      return new Survey(hints, hazards, rehearsal, seat, rowChanges, latency.dividedBy(Duration.ofNanos(1000)));
     }
 
     public Survey forSeat(int number) {
-      return new Survey(hints, hazards, rehearsal, new Seat(number), rowChanges);
+      return new Survey(hints, hazards, rehearsal, new Seat(number), rowChanges, mostAddedMicros);
     }
   }
 

@@ -19,6 +19,7 @@ import reprise.postgres.analysis.tables.Selection;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.analysis.walk.TableRoutines;
+import reprise.postgres.changes.logical.LargeChanges;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowObstacle;
@@ -73,13 +74,16 @@ public final class RowObjects {
         .findFirst()
         .or(
             () ->
-                toRows(changes).stream()
+                changes.stream()
+                    .filter(it -> it.kind() != RowChange.Kind.TRUNCATE)
                     .flatMap(it -> obstacle(it.table(), it.kind()).stream())
                     .findFirst());
   }
 
   private static List<RowChange> toRows(List<RowChange> changes) {
-    return changes.stream().filter(it -> it.kind() != RowChange.Kind.TRUNCATE).toList();
+    return changes.stream().anyMatch(it -> it.kind() == RowChange.Kind.TRUNCATE)
+        ? changes.stream().filter(it -> it.kind() != RowChange.Kind.TRUNCATE).toList()
+        : changes;
   }
 
   /**
@@ -124,7 +128,7 @@ public final class RowObjects {
         schema,
         effects,
         call,
-        effects.locking.exclusive
+        effects.locking.exclusive || all instanceof LargeChanges
             ? new WritingTransaction(noSurvivors, 0, true, List.of())
             : WritingTransaction.of(noSurvivors, changes));
   }
@@ -155,7 +159,10 @@ public final class RowObjects {
 
   private static void add(
       Map<Group, List<List<RowReach.Value>>> groups, Group group, List<RowReach.Value> key) {
-    groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(key);
+    List<List<RowReach.Value>> rows = groups.computeIfAbsent(group, _ -> new ArrayList<>());
+    if (rows.size() <= MAX_KEYS) {
+      rows.add(key);
+    }
   }
 
   private static List<RowReach.Value> key(Table table, Map<String, @Nullable String> row) {

@@ -29,6 +29,8 @@ import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowRecording;
 import reprise.postgres.changes.wal.BypassAlarm;
 import reprise.postgres.changes.wal.WalCommits;
+
+import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.raw.GatewayControl;
@@ -57,6 +59,7 @@ public final class Production implements CaptureSource {
   private final TrialRestore rehearsal;
   private final List<Salvage.Limit> limits = new ArrayList<>();
   private Duration patience = Duration.ofSeconds(PATIENCE_SECONDS);
+  private Duration mostAdded = Duration.ofMillis(MOST_ADDED_MILLIS);
   private boolean rowChanges = true;
   private boolean copy = true;
   private boolean trustsOwners;
@@ -89,6 +92,21 @@ public final class Production implements CaptureSource {
   @Override
   public void withoutDecoding() {
     rowChanges = false;
+  }
+
+  @Override
+  public void addAtMost(Duration latency) {
+    mostAdded = latency;
+  }
+
+  @Override
+  public CompletableFuture<?> requireReach() {
+    return env.offload(
+        () -> {
+          try (var database = new Database(url())) {
+            return database.serverIdentity();
+          }
+        });
   }
 
   @Override
@@ -165,7 +183,7 @@ public final class Production implements CaptureSource {
         folder,
         reader ->
             new Start(loop, vault, gateways, folder, reader, tries)
-                .run(patience, rowChanges, copy));
+                .run(patience, mostAdded, rowChanges, copy));
   }
 
   @Override

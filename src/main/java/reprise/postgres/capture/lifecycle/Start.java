@@ -99,7 +99,7 @@ final class Start {
   }
 
   /** Waits this long, at most, for the transactions that it cannot record. */
-  Opening run(Duration patience, boolean rowChanges, boolean copy) {
+  Opening run(Duration patience, Duration mostAdded, boolean rowChanges, boolean copy) {
     Database database = reader.present();
     requireNoPgpool(database);
     requireFit(database);
@@ -133,7 +133,7 @@ final class Start {
     Set<Long> contended = TableScans.families(database, tries.contended, copy);
     Map<String, SurvivingRows.Wanted> wanted = SurvivingRows.wanted(new Schema(earlier.catalog()));
     var base = new BaseCopy(loop, vault, folder, RowCopy.encodingOf(database));
-    var survey = new GatewayControl.Survey(hints, hazards, startNow());
+    var survey = new GatewayControl.Survey(hints, hazards, startNow()).addingAtMost(mostAdded);
     Begun begun = beginRecording(survey.withRowChanges(noChanges.isEmpty()), patience);
     long xid = begun.snapshot.xmax();
     var scans =

@@ -71,20 +71,28 @@ public record Edit(
 
   /** Those of the changes, encoded in lists that one statement can take. */
   public static List<byte[]> inSteps(List<RowChange> changes, RowKeys keys) {
-    var encoded = new ArrayList<byte[]>();
-    var edits = new ArrayList<Edit>();
+    return batches(changes).stream().map(it -> encode(it, keys)).toList();
+  }
+
+  /** Views of the changes, each of which one statement can take. There is at least one. */
+  public static List<List<RowChange>> batches(List<RowChange> changes) {
+    var batches = new ArrayList<List<RowChange>>();
+    int from = 0;
     long size = 0;
-    for (RowChange change : changes) {
+    for (int i = 0; i < changes.size(); i++) {
       if (size >= STEP_CHARACTERS) {
-        encoded.add(encode(edits));
-        edits.clear();
+        batches.add(changes.subList(from, i));
+        from = i;
         size = 0;
       }
-      edits.add(of(change, keys));
-      size += change.size();
+      size += changes.get(i).size();
     }
-    encoded.add(encode(edits));
-    return encoded;
+    batches.add(changes.subList(from, changes.size()));
+    return batches;
+  }
+
+  public static byte[] encode(List<RowChange> changes, RowKeys keys) {
+    return encode(changes.stream().map(it -> of(it, keys)).toList());
   }
 
   public static byte[] encode(List<Edit> edits) {

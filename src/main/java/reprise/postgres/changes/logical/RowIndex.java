@@ -2,6 +2,7 @@ package reprise.postgres.changes.logical;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -132,6 +133,33 @@ public final class RowIndex {
     return committed == 0
         ? Optional.empty()
         : Optional.of(new Commit(xid, Math.max(first.clock(), committed), changes));
+  }
+
+  /** As {@link #find}, but one that is too large for that has {@link LargeChanges}. */
+  public Optional<Commit> findOfAnySize(long xid) {
+    return find(xid).or(() -> findLarge(xid));
+  }
+
+  private Optional<Commit> findLarge(long xid) {
+    int from = parts.firstPartOf(xid, this::readForIndex);
+    var ends = new IntArrayList();
+    for (int part = from, count = 0; from >= 0 && part < log.parts(); part++) {
+      byte[] lines = lines(part, xid);
+      Part.Piece piece = lines == null ? null : parse(lines);
+      if (piece == null || piece.changes().size() > Integer.MAX_VALUE - count) {
+        break;
+      }
+      count += piece.changes().size();
+      ends.add(count);
+      if (piece.committedMicros() != 0) {
+        var changes =
+            new LargeChanges(
+                ends,
+                it -> Part.piece(Objects.requireNonNull(lines(from + it, xid)), PARSERS.get()).changes());
+        return Optional.of(new Commit(xid, Math.max(first.clock(), piece.committedMicros()), changes));
+      }
+    }
+    return Optional.empty();
   }
 
   /** A large transaction's lines in the parts after its first. None if there are too many. */

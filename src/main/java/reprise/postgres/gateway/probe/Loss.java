@@ -10,6 +10,10 @@ public record Loss(Cause code, String cause) {
   public static final Loss BEFORE_JOINING =
       new Loss(Cause.LATE_GATEWAY, "the gateway served before it had joined the capture");
 
+  static Loss sparing(String cause) {
+    return new Loss(Cause.OVERFLOW, cause + ", and probing stopped to spare the server");
+  }
+
   public static Loss unrecordable(String cause) {
     return new Loss(Cause.UNRECORDABLE, cause);
   }

@@ -1,6 +1,5 @@
 package reprise.postgres.gateway.probe;
 
-import reprise.capture.Uncertainty.Cause;
 import reprise.postgres.raw.Snapshot;
 
 /**
@@ -8,10 +7,7 @@ import reprise.postgres.raw.Snapshot;
  * for each probe. A gateway's workers share it.
  */
 public final class PileUp {
-  public static final Loss LOSS =
-      new Loss(
-          Cause.OVERFLOW,
-          "over 1,000 writing transactions were open, and probing stopped to spare the server");
+  public static final Loss LOSS = Loss.sparing("over 1,000 writing transactions were open");
 
   private static final int MANY_WRITERS = 1000;
 

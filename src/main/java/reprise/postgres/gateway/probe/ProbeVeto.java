@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,8 +17,8 @@ import reprise.sqltext.Lexer;
 
 /**
  * Ends all probing for the rest of a capture, once a client brings a change under which other
- * clients would notice it. A {@link PileUp} ends it for a while, twice as long each time. A
- * gateway's workers share it.
+ * clients would notice it. A {@link PileUp} or too much {@link AddedLatency} ends it for a while,
+ * twice as long each time. A gateway's workers share it.
  */
 public final class ProbeVeto {
   private static final KeywordPattern WORTH_A_LOOK =
@@ -38,17 +37,17 @@ public final class ProbeVeto {
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(30);
 
   private final Function<String, CompletableFuture<Done>> tellPeers;
-  private final Supplier<CompletableFuture<Done>> tellOfPileUp;
+  private final Function<Loss, CompletableFuture<Done>> tellOfPause;
   private volatile @Nullable String cause;
-  private volatile boolean paused;
+  private volatile @Nullable Loss paused;
   private volatile long pausedUntil;
   private Duration nextPause = FIRST_PAUSE;
 
   public ProbeVeto(
       Function<String, CompletableFuture<Done>> tellPeers,
-      Supplier<CompletableFuture<Done>> tellOfPileUp) {
+      Function<Loss, CompletableFuture<Done>> tellOfPause) {
     this.tellPeers = tellPeers;
-    this.tellOfPileUp = tellOfPileUp;
+    this.tellOfPause = tellOfPause;
   }
 
   /** Why no session may be probed now, if so. */
@@ -57,31 +56,31 @@ public final class ProbeVeto {
     if (lasting != null) {
       return Loss.unrecordable(lasting);
     }
-    return isPaused() ? PileUp.LOSS : null;
+    return isPaused() ? paused : null;
   }
 
   private boolean isPaused() {
-    return paused && System.nanoTime() - pausedUntil < 0;
+    return paused != null && System.nanoTime() - pausedUntil < 0;
   }
 
   public synchronized void reset() {
     cause = null;
-    paused = false;
+    paused = null;
     nextPause = FIRST_PAUSE;
   }
 
-  public synchronized Done pause() {
+  public synchronized Done pause(Loss why) {
     if (!isPaused()) {
       pausedUntil = System.nanoTime() + nextPause.toNanos();
-      paused = true;
+      paused = why;
       nextPause = nextPause.multipliedBy(2);
     }
     return Done.DONE;
   }
 
-  public CompletableFuture<Done> announcePileUp() {
-    pause();
-    return tellOfPileUp.get();
+  public CompletableFuture<Done> announcePause(Loss why) {
+    pause(why);
+    return tellOfPause.apply(why);
   }
 
   public @Nullable String cause() {

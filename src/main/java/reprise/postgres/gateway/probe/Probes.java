@@ -42,6 +42,11 @@ public final class Probes {
 
     /** {@code floor} is the {@link #earliestServerTime} from when the probe was sent. */
     void observe(Snapshot snapshot, long floor);
+
+    /** Asked once for each probe. */
+    boolean timesThisProbe();
+
+    void probeTook(long micros);
   }
 
   /** PostgreSQL counts time from the year 2000. */
@@ -194,6 +199,13 @@ public final class Probes {
       Consumer<Reading> found) {
     long floor = observer.earliestServerTime();
     int sent = keepsCommand() ? SnapshotProbe.ALL : parts;
+    var ahead = new LongArrayList(0);
+    if (!keepsCommand() && observer.timesThisProbe()) {
+      run(
+          SnapshotProbe.of(0),
+          List.of(),
+          listener(failed, row -> ahead.add(number(row.get(1), 0) + EPOCH_MICROS)));
+    }
     run(
         SnapshotProbe.of(sent),
         sent <= SnapshotProbe.ALL ? List.of() : List.of(Long.toString(sequence).getBytes(UTF_8)),
@@ -201,6 +213,9 @@ public final class Probes {
             failed,
             row -> {
               Reading reading = read(sent, parts, row.iterator());
+              if (!ahead.isEmpty()) {
+                observer.probeTook(reading.snapshot().clock() - ahead.getLong(0));
+              }
               observer.observe(reading.snapshot(), floor);
               found.accept(reading);
             }));

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Lease;
+import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.FrontDoor;
 import reprise.gateway.GatewayPeers;
 import reprise.gateway.Incarnation;
@@ -31,7 +32,9 @@ import reprise.postgres.connection.Database;
 import reprise.postgres.connection.Dialer;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.gateway.probe.AddedLatency;
 import reprise.postgres.gateway.probe.DeferredReaders;
+import reprise.postgres.gateway.probe.Loss;
 import reprise.postgres.gateway.probe.NewQuoting;
 import reprise.postgres.gateway.probe.ProbeVeto;
 import reprise.postgres.gateway.record.RawWriter;
@@ -76,7 +79,7 @@ public final class Proxy implements FrontDoor.Service {
   private final ProbeVeto veto =
       new ProbeVeto(
           cause -> announce(GatewayControl.VETO, cause),
-          () -> announce(GatewayControl.PILED_UP, Done.DONE));
+          why -> announce(GatewayControl.BRAKE, why.cause()));
   private final NewQuoting quoting =
       new NewQuoting(veto, news -> announce(GatewayControl.QUOTING, news));
   private final PasswordExposures exposures =
@@ -134,6 +137,7 @@ public final class Proxy implements FrontDoor.Service {
   /** Lets captures be started here. */
   public void answer(RpcServer control, GatewayPeers others) {
     peers = others;
+    var _ = AddedLatency.Totals.of(env.metrics());
     env.metrics().gauge("gateway_recording", "1 during a capture", () -> recording == null ? 0 : 1);
     env.metrics()
         .counter(
@@ -157,7 +161,7 @@ public final class Proxy implements FrontDoor.Service {
         .answer(GatewayControl.NEWS, this::news)
         .answer(GatewayControl.VETO, this::veto)
         .answer(GatewayControl.QUOTING, quoting::hear)
-        .answer(GatewayControl.PILED_UP, _ -> veto.pause())
+        .answer(GatewayControl.BRAKE, why -> veto.pause(new Loss(Cause.OVERFLOW, why)))
         .on(GatewayControl.EXPOSED, news -> exposures.hear(news).thenApplyAsync(done -> done, env))
         .answer(GatewayControl.RECORD_EARLY, this::recordEarly)
         .on(GatewayControl.HOLD, this::hold)

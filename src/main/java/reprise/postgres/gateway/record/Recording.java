@@ -14,6 +14,7 @@ import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.Seat;
 import reprise.model.ByteWriter;
 import reprise.model.Done;
+import reprise.postgres.gateway.probe.AddedLatency;
 import reprise.postgres.gateway.probe.HotResults;
 import reprise.postgres.gateway.probe.Loss;
 import reprise.postgres.gateway.probe.PileUp;
@@ -57,6 +58,7 @@ public final class Recording implements Probes.Observer {
       SequencePositions positions,
       Pooler pooler,
       PileUp pileUp,
+      AddedLatency latency,
       HotResults hotResults) {
     public Shared(GatewayControl.Survey survey, ServerClock clock, Seat seat) {
       this(
@@ -66,6 +68,7 @@ public final class Recording implements Probes.Observer {
           new SequencePositions(survey.hazards().sequences().positions()),
           new Pooler(),
           new PileUp(),
+          new AddedLatency(survey.mostAddedMicros()),
           new HotResults());
     }
   }
@@ -98,10 +101,14 @@ public final class Recording implements Probes.Observer {
   private final RawWriter.Feed feed;
   private final ProbeVeto veto;
   private final PileUp pileUp;
+  private final AddedLatency latency;
+  private final AddedLatency.Totals totals;
   private final Set<SessionLog> diaries = new LinkedHashSet<>();
   private final ArrayDeque<CompletableFuture<Done>> untaken = new ArrayDeque<>();
   private List<Exchange> batch = new ArrayList<>();
   private final Map<Loss, Long> lasting = new LinkedHashMap<>();
+  private AddedLatency.Tally tally = new AddedLatency.Tally();
+  private int untimedProbes = AddedLatency.PROBES_A_SAMPLE;
   private int greetings = GREETINGS_AT_ONCE;
   private boolean ending;
   private boolean closed;
@@ -112,6 +119,8 @@ public final class Recording implements Probes.Observer {
     this.exposures = exposures;
     this.veto = veto;
     pileUp = shared.pileUp;
+    latency = shared.latency;
+    totals = AddedLatency.Totals.of(env.metrics());
     this.feed = feed;
     clock = shared.clock;
     seat = shared.seat;
@@ -144,16 +153,42 @@ public final class Recording implements Probes.Observer {
 
   @Override
   public void observe(Snapshot snapshot, long floor) {
-
-    if (pileUp.isDeepenedBy(snapshot) && veto.inForce() == null) {
-      gap(PileUp.LOSS);
-      Futures.detach(env, veto.announcePileUp());
+    if (pileUp.isDeepenedBy(snapshot)) {
+      brake(PileUp.LOSS);
     }
     long reading = snapshot.clock();
     long answered = env.nanoTime();
     clock.jumpTo(reading, answered).ifPresent(jump -> store(jump.key(), new ByteWriter()));
     if (!clock.observe(reading, floor, answered)) {
       gap(new Loss(Cause.DISORDER, GatewayControl.SET_BACK));
+    }
+  }
+
+  /** By chance, so that no rhythm of the clients' keeps a kind of probe from being timed. */
+  @Override
+  public boolean timesThisProbe() {
+    if (early || --untimedProbes > 0) {
+      return false;
+    }
+    int mean = AddedLatency.PROBES_A_SAMPLE;
+    untimedProbes = mean / 2 + env.random().nextInt(mean + 1);
+    return true;
+  }
+
+  @Override
+  public void probeTook(long micros) {
+    tally.probeTook(micros);
+  }
+
+  /** For one that the client would not have had without the recording. */
+  void furtherTripTook(long micros) {
+    tally.furtherTripTook(micros);
+  }
+
+  private void brake(Loss why) {
+    if (veto.inForce() == null) {
+      gap(why);
+      Futures.detach(env, veto.announcePause(why));
     }
   }
 
@@ -169,6 +204,9 @@ public final class Recording implements Probes.Observer {
   void append(Exchange exchange) {
     if (!closed) {
       batch.add(exchange);
+      if (exchange.type == Exchange.Type.STATEMENT) {
+        tally.statement();
+      }
     }
   }
 
@@ -254,6 +292,11 @@ public final class Recording implements Probes.Observer {
   /** An idle worker does so too, since the stream's horizon waits for every worker's. */
   private void keepHandingOver() {
     if (!closed) {
+      long added = early || ending ? 0 : latency.take(tally, env.nanoTime(), totals);
+      tally = new AddedLatency.Tally();
+      if (added > 0) {
+        brake(latency.lossFor(added));
+      }
       handOver();
       env.schedule(HAND_OVER, this::keepHandingOver);
     }

@@ -36,6 +36,7 @@ final class SnapshotPin {
 
   private int binds;
   private long bindingMicros;
+  private long sentNanos;
 
   SnapshotPin(
       SessionRecorder recorder,
@@ -60,6 +61,7 @@ final class SnapshotPin {
   }
 
   private void bind(OutgoingMessage piece) {
+    sentNanos = recorder.recording.env.nanoTime();
     execution.probeBefore(piece);
     recorder.pipe.send(piece.frame(), execution.relay(piece, _ -> {}));
     execution.probe(piece, this::judge);
@@ -73,6 +75,7 @@ final class SnapshotPin {
     long micros = before == null ? 0 : bound.clock() - before.clock();
     bindingMicros += micros;
     if (before != null) {
+      recorder.recording.furtherTripTook((recorder.recording.env.nanoTime() - sentNanos) / 1000 - micros);
       first = first == 0 ? before.finished() : first;
       exchange.endedWhileBinding = (int) (before.finished() - first);
     }

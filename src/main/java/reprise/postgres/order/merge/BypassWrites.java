@@ -1,5 +1,6 @@
 package reprise.postgres.order.merge;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.RowObjects;
 import reprise.postgres.analysis.walk.Schema;
@@ -70,26 +72,30 @@ final class BypassWrites {
     }
     RowIndex.Commit commit =
         index.has(xid)
-            ? index.find(xid).orElse(null)
+            ? index.findOfAnySize(xid).orElse(null)
             : new RowIndex.Commit(xid, upkeep.timeOf(xid, timeline), List.of());
     if (commit == null) {
       recordedXids.unapplied.put(
-          xid, "transaction " + xid + " made row changes of over 128 MiB, or in an unknown form,");
+          xid, "transaction " + xid + " made row changes in an unknown form,");
       return Optional.empty();
     }
     var commands = new LinkedHashMap<String, Upkeep>();
     found.forEach(it -> commands.merge(it.table(), it, Upkeep::and));
-    var changes = new ArrayList<RowChange>(commit.changes().size());
+    boolean refreshes = false;
     for (RowChange change : commit.changes()) {
       if (keys.views().contains(change.table())) {
         commands.put(change.table(), Upkeep.refresh(change.table(), true));
+        refreshes = true;
       } else {
-        changes.add(change);
         upkeep
             .justAttached(change.table())
             .ifPresent(it -> commands.merge(it.table(), it, (own, attach) -> attach.and(own)));
       }
     }
+    List<RowChange> changes =
+        refreshes
+            ? commit.changes().stream().filter(it -> !keys.views().contains(it.table())).toList()
+            : commit.changes();
     Optional<RowObstacle> obstacle = objects.obstacleToApplying(changes);
     if (obstacle.isPresent()) {
       recordedXids.unapplied.put(xid, commit.describe() + " " + obstacle.get().describe() + ",");
@@ -111,25 +117,39 @@ final class BypassWrites {
 
   /**
    * A partition comes just before its first row, since rows may first have to leave the default
-   * one.
+   * one. Each step is encoded only when it is read, since all may not fit in memory.
    */
   private List<byte[]> steps(List<RowChange> changes, Map<String, Upkeep> commands) {
-    var steps = new ArrayList<byte[]>();
+    var steps = new ArrayList<Supplier<byte[]>>();
     int from = 0;
     for (int i = 0; i < changes.size() && !commands.isEmpty(); i++) {
       Upkeep command = commands.get(changes.get(i).table());
       if (command != null && command.makesTable()) {
-        steps.addAll(Edit.inSteps(changes.subList(from, i), keys));
-        steps.add(command.encode());
+        addEdits(steps, changes.subList(from, i));
+        steps.add(command::encode);
         commands.remove(command.table());
         from = i;
       }
     }
-    steps.addAll(Edit.inSteps(changes.subList(from, changes.size()), keys));
+    addEdits(steps, changes.subList(from, changes.size()));
     commands.values().stream()
         .sorted(Comparator.comparing(Upkeep::kind))
-        .forEach(it -> steps.add(it.encode()));
-    return steps;
+        .forEach(it -> steps.add(it::encode));
+    return new AbstractList<>() {
+      @Override
+      public byte[] get(int step) {
+        return steps.get(step).get();
+      }
+
+      @Override
+      public int size() {
+        return steps.size();
+      }
+    };
+  }
+
+  private void addEdits(List<Supplier<byte[]>> steps, List<RowChange> changes) {
+    Edit.batches(changes).forEach(batch -> steps.add(() -> Edit.encode(batch, keys)));
   }
 
   RowUse use(List<String> mended) {

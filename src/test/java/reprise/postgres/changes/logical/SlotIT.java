@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,7 +46,7 @@ class SlotIT {
   private static OffLoop loop;
 
   private final MemoryVault vault = new MemoryVault();
-  private final String folder = "capture/c/" + UUID.randomUUID();
+  private final String folder = "capture/c/%016x".formatted(ThreadLocalRandom.current().nextLong());
 
   @BeforeAll
   static void start(@TempDir Path scratch) {

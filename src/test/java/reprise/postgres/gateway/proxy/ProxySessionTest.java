@@ -267,7 +267,7 @@ class ProxySessionTest {
   }
 
   private static Worker.Commons commons() {
-    var veto = new ProbeVeto(_ -> Futures.done(), Futures::done);
+    var veto = new ProbeVeto(_ -> Futures.done(), _ -> Futures.done());
     return new Worker.Commons(
         new Deallocation(Futures::done),
         veto,

@@ -62,7 +62,7 @@ class RecordingTest {
                     env,
                     new Recording.Shared(ProxyTest.SURVEY, writer.clock, new Seat(0)),
                     writer.newFeed(),
-                    new ProbeVeto(_ -> Futures.done(), Futures::done),
+                    new ProbeVeto(_ -> Futures.done(), _ -> Futures.done()),
                     new PasswordExposures(_ -> Futures.done()));
             var session = new SessionLog(recording, 1, () -> null);
             session.append(session.newExchange(Exchange.Type.HELLO));
