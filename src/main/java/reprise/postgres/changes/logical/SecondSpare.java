@@ -31,7 +31,7 @@ final class SecondSpare {
       } else if (!slot.horizons().equals(copied) || System.nanoTime() - copiedAt > LIFE.toNanos()) {
         copied = slot.horizons();
         copiedAt = System.nanoTime();
-        Database next = server.holdCopy();
+        Database next = server.hasConnectionsToSpare() ? server.holdCopy() : null;
         drop();
         holder = next;
       } else if (holder != null) {

@@ -146,6 +146,18 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
                     row.get(4)));
   }
 
+  /** Whether one more session leaves room for clients, and for a command's seven. */
+  boolean hasConnectionsToSpare() {
+    return !database
+        .rows(
+            """
+            SELECT FROM pg_roles WHERE rolname = session_user
+              AND (rolsuper OR rolconnlimit NOT BETWEEN 0 AND 11)
+              AND current_setting('max_connections')::int > 12 + (SELECT sum(numbackends) FROM pg_stat_database)
+            """)
+        .isEmpty();
+  }
+
   /** A new session, which holds a spare until it is closed or stays idle. */
   Database holdCopy() {
     var holder =
