@@ -7,7 +7,7 @@ GATEWAYS=2 cluster
 mapfile -t pages < <(r status --json | jq -r '.nodes[] | select(.side != "test") | .metrics')
 scrape() { "$PY" -c 'import sys, urllib.request; [print(urllib.request.urlopen(it).read().decode()) for it in sys.argv[1:]]' "${pages[@]}"; }
 above_zero() { scrape | awk -v name="reprise_$1" '$1 == name && $2 > 0 { found = 1 } END { exit !found }'; }
-r capture start c --max-added-latency "$(when 1us 25ms)" >"$W/start.log" 2>&1 || fail "capture start: $(tail -1 "$W/start.log")"
+r capture start c --max-added-latency "$(when 1us 10ms)" >"$W/start.log" 2>&1 || fail "capture start: $(tail -1 "$W/start.log")"
 sessions "$GW" <<P &
 import os
 while not os.path.exists("$W/enough"):

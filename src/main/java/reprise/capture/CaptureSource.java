@@ -19,7 +19,7 @@ import reprise.runtime.Progress;
 /** A production database and its gateways, as {@code capture start} and {@code stop} see them. */
 public interface CaptureSource {
   int PATIENCE_SECONDS = 60;
-  int MOST_ADDED_MILLIS = 25;
+  int MOST_ADDED_MILLIS = 10;
 
   int SEGMENT_SECONDS = 10;
 
