@@ -26,8 +26,7 @@ public final class RecordingGauges {
   private volatile long readAt;
   private boolean looking;
 
-  public RecordingGauges(
-      Env env, Cluster cluster, Captures captures, CaptureSource source) {
+  public RecordingGauges(Env env, Cluster cluster, Captures captures, CaptureSource source) {
     this.env = env;
     this.cluster = cluster;
     this.captures = captures;

@@ -57,9 +57,7 @@ public final class StopTimer {
   }
 
   public void answer(RpcServer control) {
-    control
-        .on(CHECK, done -> source.requireReach().thenApply(_ -> done))
-        .answer(SET, this::watch);
+    control.on(CHECK, done -> source.requireReach().thenApply(_ -> done)).answer(SET, this::watch);
     persist(
         () ->
             captures
@@ -107,7 +105,8 @@ public final class StopTimer {
               all -> {
                 if (!all.contains("")) {
                   throw Failure.unreachable(
-                      "--for needs a planner that runs and can reach production, to stop the capture. "
+                      "--for needs a planner that runs and can reach production, to stop the"
+                          + " capture. "
                           + String.join(". ", all));
                 }
                 all.stream()

@@ -159,7 +159,12 @@ final class CaptureCommands {
                   BasisText.add(
                       source,
                       new CaptureStatus(capture),
-                      "Recording " + name + until(capture, timer) + ". Stop it with 'reprise capture stop " + name + "'."));
+                      "Recording "
+                          + name
+                          + until(capture, timer)
+                          + ". Stop it with 'reprise capture stop "
+                          + name
+                          + "'."));
     }
 
     private static String until(Manifest capture, StopTimer.@Nullable Setting timer) {

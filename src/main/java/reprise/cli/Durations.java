@@ -27,7 +27,9 @@ final class Durations implements ITypeConverter<Duration> {
             .reduce(Duration.ZERO, Duration::plus);
     if (sum.isZero() || !PART.matcher(text).replaceAll("").isEmpty()) {
       throw new TypeConversionException(
-          "'" + text + "' is no time: give whole numbers above 0 with h, m, s, ms or us, as in 1h30m");
+          "'"
+              + text
+              + "' is no time: give whole numbers above 0 with h, m, s, ms or us, as in 1h30m");
     }
     return sum;
   }

@@ -181,7 +181,12 @@ public final class GatewayControl {
    * @param rowChanges whether they are known to be recorded
    */
   public record Survey(
-      Hints hints, Hazards hazards, Start rehearsal, Seat seat, boolean rowChanges, long mostAddedMicros) {
+      Hints hints,
+      Hazards hazards,
+      Start rehearsal,
+      Seat seat,
+      boolean rowChanges,
+      long mostAddedMicros) {
     public Survey(Hints hints, Hazards hazards, Start rehearsal) {
       this(hints, hazards, rehearsal, new Seat(0), false, CaptureSource.MOST_ADDED_MILLIS * 1000L);
     }
@@ -191,7 +196,8 @@ public final class GatewayControl {
     }
 
     public Survey addingAtMost(Duration latency) {
-      return new Survey(hints, hazards, rehearsal, seat, rowChanges, latency.dividedBy(Duration.ofNanos(1000)));
+      return new Survey(
+          hints, hazards, rehearsal, seat, rowChanges, latency.dividedBy(Duration.ofNanos(1000)));
     }
 
     public Survey forSeat(int number) {

@@ -29,7 +29,6 @@ import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowRecording;
 import reprise.postgres.changes.wal.BypassAlarm;
 import reprise.postgres.changes.wal.WalCommits;
-
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;

@@ -155,8 +155,11 @@ public final class RowIndex {
         var changes =
             new LargeChanges(
                 ends,
-                it -> Part.piece(Objects.requireNonNull(lines(from + it, xid)), PARSERS.get()).changes());
-        return Optional.of(new Commit(xid, Math.max(first.clock(), piece.committedMicros()), changes));
+                it ->
+                    Part.piece(Objects.requireNonNull(lines(from + it, xid)), PARSERS.get())
+                        .changes());
+        return Optional.of(
+            new Commit(xid, Math.max(first.clock(), piece.committedMicros()), changes));
       }
     }
     return Optional.empty();

@@ -73,9 +73,14 @@ public final class RowRecorder {
   public void answer(RpcServer control, BiConsumer<String, List<Suspect>> warn) {
     alarm = warn;
     Metrics metrics = env.metrics();
-    metrics.gauge("slot_lag_bytes", "WAL that the slot's reader has yet to get", () -> lag().unread());
-    metrics.gauge("slot_held_bytes", "WAL that the slot holds back on production", () -> lag().held());
-    metrics.gauge("slot_limit_bytes", "WAL that the slot may hold back, or 0 unless this gateway reads it", () -> lag().limit());
+    metrics.gauge(
+        "slot_lag_bytes", "WAL that the slot's reader has yet to get", () -> lag().unread());
+    metrics.gauge(
+        "slot_held_bytes", "WAL that the slot holds back on production", () -> lag().held());
+    metrics.gauge(
+        "slot_limit_bytes",
+        "WAL that the slot may hold back, or 0 unless this gateway reads it",
+        () -> lag().limit());
     control
         .on(START, this::start)
         .on(SEAL, this::seal)

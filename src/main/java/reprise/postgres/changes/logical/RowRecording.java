@@ -54,7 +54,9 @@ public record RowRecording(OffLoop loop, Vault vault, List<RpcClient> gateways, 
     String why =
         loop.call(
             () ->
-                gateways.getFirst().callPatiently(RowRecorder.START, start, ANSWER.plusMillis(millis)));
+                gateways
+                    .getFirst()
+                    .callPatiently(RowRecorder.START, start, ANSWER.plusMillis(millis)));
     if (!why.isEmpty()) {
       throw Failure.refused(
           "row changes cannot be recorded: %s. `reprise check` lists what they need. With --no-row-changes, a capture has no slices, and a write that bypasses the gateways is a gap"

@@ -99,7 +99,10 @@ public final class Slot {
   private int vainTries;
   private CompletableFuture<Boolean> shuttingDown = CompletableFuture.completedFuture(false);
 
-  /** In bytes of WAL: what the reader has yet to get, what the slot holds back, and the limit of that. */
+  /**
+   * In bytes of WAL: what the reader has yet to get, what the slot holds back, and the limit of
+   * that.
+   */
   record Lag(long unread, long held, long limit) {
     static final Lag NONE = new Lag(0, 0, 0);
   }

@@ -119,8 +119,8 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
   Optional<Long> freedByGuard() {
     return database
         .column(
-            "SELECT coalesce(substring(application_name FROM ' ([0-9]+)$'), '0')"
-                + " FROM pg_stat_activity WHERE application_name ^@ ? AND application_name !~ ' off$'"
+            "SELECT coalesce(substring(application_name FROM ' ([0-9]+)$'), '0') FROM"
+                + " pg_stat_activity WHERE application_name ^@ ? AND application_name !~ ' off$'"
                 + " AND usename = session_user AND state IS DISTINCT FROM 'idle'",
             guardUrl().application())
         .stream()

@@ -59,7 +59,8 @@ public final class AddedLatency {
   public record Totals(LongAdder statements, LongAdder micros) {
     public static Totals of(Metrics metrics) {
       return new Totals(
-          metrics.events("gateway_recorded_statements", "Statements whose added latency is counted"),
+          metrics.events(
+              "gateway_recorded_statements", "Statements whose added latency is counted"),
           metrics.events("gateway_added_microseconds", "Latency that recording has added to them"));
     }
   }

@@ -75,7 +75,8 @@ final class SnapshotPin {
     long micros = before == null ? 0 : bound.clock() - before.clock();
     bindingMicros += micros;
     if (before != null) {
-      recorder.recording.furtherTripTook((recorder.recording.env.nanoTime() - sentNanos) / 1000 - micros);
+      recorder.recording.furtherTripTook(
+          (recorder.recording.env.nanoTime() - sentNanos) / 1000 - micros);
       first = first == 0 ? before.finished() : first;
       exchange.endedWhileBinding = (int) (before.finished() - first);
     }

@@ -277,7 +277,10 @@ class SlotIT {
       awaitUntil(
           "both are back, and the reader has caught up",
           () ->
-              admin.column("SELECT pid " + busy).stream().filter(it -> !earlier.contains(it)).count() == 2
+              admin.column("SELECT pid " + busy).stream()
+                          .filter(it -> !earlier.contains(it))
+                          .count()
+                      == 2
                   && hasSecondSpare());
       ended = admin.column("SELECT pid, " + signal + "(pid) " + busy);
     }
@@ -308,7 +311,8 @@ class SlotIT {
     String guards = "FROM pg_stat_activity WHERE application_name ~ ' guard [0-9]+$'";
     List<String> ended = admin.column("SELECT pid, pg_terminate_backend(pid) " + guards);
     assertThat(ended).hasSize(1);
-    awaitUntil("another guard runs", () -> !ended.containsAll(admin.column("SELECT pid " + guards)));
+    awaitUntil(
+        "another guard runs", () -> !ended.containsAll(admin.column("SELECT pid " + guards)));
     admin.execute("INSERT INTO public.t VALUES (1, 1)");
     awaitBookmark();
     assertThat(slot.sealed).isNotDone();

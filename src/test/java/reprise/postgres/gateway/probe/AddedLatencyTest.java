@@ -22,7 +22,8 @@ class AddedLatencyTest {
 
   @Test
   void costlyProbesBrakeWithinTwoSeconds() {
-    assertThat(brakesAt((tally, millis) -> tally.probeTook(millis < 10_000 ? 30 : 600)).orElseThrow())
+    assertThat(
+            brakesAt((tally, millis) -> tally.probeTook(millis < 10_000 ? 30 : 600)).orElseThrow())
         .isBetween(11_000, 12_000);
   }
 
