@@ -27,7 +27,6 @@ public record ManifestChain(OffLoop loop, Vault vault, String folder) {
   public static final String KEYS = "chain/";
 
   private static final String TERMS = KEYS + "terms";
-  private static final String STOPPING = KEYS + "stopping";
   private static final String MANIFESTS = KEYS + "manifest/";
 
   /**
@@ -46,15 +45,6 @@ public record ManifestChain(OffLoop loop, Vault vault, String folder) {
 
   public Optional<Terms> terms() {
     return loop.call(() -> vault.get(raw(), TERMS)).map(Terms.CODEC::decode);
-  }
-
-  /** Comes before a stop takes its snapshot. No seam that is taken later joins the chain. */
-  public void announceStop() {
-    loop.put(vault, raw(), STOPPING, new byte[0]);
-  }
-
-  public boolean isStopping() {
-    return !loop.call(() -> vault.keys(raw(), STOPPING)).isEmpty();
   }
 
   public Optional<SegmentManifest> find(int number) {
@@ -134,18 +124,22 @@ public record ManifestChain(OffLoop loop, Vault vault, String folder) {
 
   /** Leaves out the blocks that the chain has. {@code all} begins with its stream's first. */
   static Stretch beyond(@Nullable SegmentManifest before, Stretch all) {
-    int known =
-        Stream.ofNullable(before)
-            .flatMap(it -> it.streams().stream())
-            .filter(it -> it.stream().equals(all.stream()))
-            .mapToInt(Stretch::total)
-            .sum();
+    int known = blocksOf(all.stream(), before);
     return new Stretch(
         all.stream(),
         all.blocks().subList(known, all.total()),
         all.total(),
         all.horizon(),
         all.ends());
+  }
+
+  /** How many of a stream's blocks are sealed with this manifest. */
+  static int blocksOf(String stream, @Nullable SegmentManifest manifest) {
+    return Stream.ofNullable(manifest)
+        .flatMap(it -> it.streams().stream())
+        .filter(it -> it.stream().equals(stream))
+        .mapToInt(Stretch::total)
+        .sum();
   }
 
   /** The key of the furthest part of the WAL, up to this manifest. The first has some. */

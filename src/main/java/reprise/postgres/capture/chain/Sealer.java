@@ -65,6 +65,7 @@ final class Sealer {
   private final String raw;
   private final WalFollower wal;
   private final ManifestChain chain;
+  private final StopNotice stop;
   private final Lease lease;
 
   /** Null unless the last round succeeded. */
@@ -83,6 +84,7 @@ final class Sealer {
     vault = gateway.vault;
     raw = GatewayControl.rawFolder(folder);
     chain = new ManifestChain(loop, vault, folder);
+    stop = new StopNotice(loop, vault, folder);
     lease = new Lease(loop.env(), vault, folder);
   }
 
@@ -212,7 +214,7 @@ final class Sealer {
   }
 
   private void requireDemand() {
-    if (chain.isStopping()) {
+    if (stop.isGiven()) {
       throw Failure.failed("a stop has begun");
     }
     loop.call(() -> new Segments(loop.env(), vault, folder).withdrawal(Generation.FIRST.number()))
@@ -322,7 +324,7 @@ final class Sealer {
         delay = null;
         return found.get();
       }
-      if (!wal.leads() || chain.isStopping() || !isRecording()) {
+      if (!wal.leads() || stop.isGiven() || !isRecording()) {
         throw Failure.failed(cause);
       }
       sleep(

@@ -8,6 +8,7 @@ import reprise.capture.BlockInfo;
 import reprise.capture.PublishedSegment;
 import reprise.capture.Segments;
 import reprise.model.OrderKey;
+import reprise.postgres.capture.chain.SealedTexts;
 import reprise.postgres.capture.chain.TwoCopies;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.redact.KnownPasswords;
@@ -34,6 +35,7 @@ final class DraftOrder implements AutoCloseable {
   private final Segments segments;
   private final DraftStream stream;
   private final OrderingPass pass;
+  private final SealedTexts texts;
   private PublishedSegment published;
   private long bytes;
   private OrderKey end = new OrderKey(Long.MIN_VALUE, Long.MIN_VALUE);
@@ -46,6 +48,7 @@ final class DraftOrder implements AutoCloseable {
     segments = new Segments(loop.env(), start.vault, start.folder);
     published = PublishedSegment.before(generation.number());
     stream = new DraftStream(loop, start.vault, start.folder);
+    texts = new SealedTexts(start);
     pass =
         new OrderingPass(
             start,
@@ -83,6 +86,7 @@ final class DraftOrder implements AutoCloseable {
     }
     // One that was found may be on one recorder only.
     loop.call(() -> Futures.retry(loop.env(), PATIENCE, () -> segments.publish(next)));
+    texts.add(manifest);
     published = next;
     bytes += next.blocks().stream().mapToLong(BlockInfo::bytes).sum();
     end = reached.end();

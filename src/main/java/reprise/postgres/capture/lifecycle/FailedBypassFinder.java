@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reprise.postgres.capture.chain.StoppedStreams;
 import reprise.postgres.capture.production.LastWrite;
-import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.order.bypass.XidSummary;
 import reprise.postgres.raw.Exchange;
@@ -16,7 +16,7 @@ import reprise.postgres.sql.text.Tokens;
  * Looks for writes past the gateways that left no rows: those that the WAL shows to be undone, and
  * those that a session still shows. It passes over all that a recorded request may explain.
  */
-record FailedBypassFinder(XidSummary recordedXids, EndState ending, List<RawBlocks> streams) {
+record FailedBypassFinder(XidSummary recordedXids, EndState ending, StoppedStreams streams) {
   /** How far a gateway's time for an error may be from the server's for its rollback. */
   private static final long SLACK_MICROS = 100_000;
 
@@ -40,7 +40,10 @@ record FailedBypassFinder(XidSummary recordedXids, EndState ending, List<RawBloc
             .map(writer -> Integer.toUnsignedString(writer.file()))
             .distinct()
             .collect(Collectors.joining(","));
-    return files.isEmpty() || streams.stream().flatMap(RawBlocks::records).anyMatch(this::isAtEdge)
+    return files.isEmpty()
+            || streams
+                .atTheEdges(recordedXids.last().clock() - SLACK_MICROS)
+                .anyMatch(this::isAtEdge)
         ? Stream.empty()
         : stop.visit(it -> it.present().column(TABLES_OF_FILES, files)).stream();
   }
@@ -59,8 +62,8 @@ record FailedBypassFinder(XidSummary recordedXids, EndState ending, List<RawBloc
   private Stream<String> shown() {
     var writes = new ArrayList<>(Objects.requireNonNullElse(ending.lastWrites(), List.of()));
     if (!writes.isEmpty()) {
-      streams.stream()
-          .flatMap(RawBlocks::texts)
+      streams
+          .texts()
           .takeWhile(_ -> !writes.isEmpty())
           .map(text -> LastWrite.wordsOf(Tokens.of(text)))
           .forEach(words -> writes.removeIf(write -> write.mayBeIn(words)));

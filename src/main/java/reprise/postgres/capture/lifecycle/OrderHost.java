@@ -15,6 +15,7 @@ import reprise.model.Failure;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.chain.Orderers;
 import reprise.postgres.capture.chain.Orderers.State;
+import reprise.postgres.capture.chain.StopNotice;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.state.describe.End;
@@ -108,6 +109,7 @@ public final class OrderHost {
   private final class Job {
     private final String folder;
     private final ManifestChain chain;
+    private final StopNotice stop;
     private final Lease lease;
     private volatile boolean running = true;
     private volatile boolean dropped;
@@ -121,6 +123,7 @@ public final class OrderHost {
     Job(String folder) {
       this.folder = folder;
       chain = new ManifestChain(loop, vault, folder);
+      stop = new StopNotice(loop, vault, folder);
       lease = new Lease(loop.env(), vault, folder);
     }
 
@@ -193,7 +196,7 @@ public final class OrderHost {
       while (loop.call(() -> Room.tightest(loop.env(), cluster))
               .filter(it -> it.freeBytes() < taken + LEAST_ROOM)
               .isPresent()
-          && !chain.isStopping()) {
+          && !stop.isGiven()) {
         trouble = "ordering waits, since the recorders' disks are filling up";
         endWithTheCapture();
         beat();

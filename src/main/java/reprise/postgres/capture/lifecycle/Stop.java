@@ -23,6 +23,8 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.chain.Orderers;
+import reprise.postgres.capture.chain.StopNotice;
+import reprise.postgres.capture.chain.StoppedStreams;
 import reprise.postgres.capture.production.SnapshotAttempts;
 import reprise.postgres.capture.production.SnapshotReader;
 import reprise.postgres.capture.production.StartNotes;
@@ -209,14 +211,12 @@ final class Stop {
     report("digesting production's tables", 0, 0);
     var last = new LastSnapshot(start, url);
     lastSnapshot = last;
-    return last.take(
-        beginning.moment().snapshot(),
-        opening.digests(),
-        () -> {
-          new ManifestChain(loop, vault, folder).announceStop();
-          return new ClockWitnesses(
-              loop, vault, gateways, folder, Roster.streamsOf(loop, vault, folder, beginning));
-        });
+    Supplier<ClockWitnesses> witnesses =
+        () ->
+            new ClockWitnesses(
+                loop, vault, gateways, folder, Roster.streamsOf(loop, vault, folder, beginning));
+    return new StopNotice(loop, vault, folder)
+        .during(() -> last.take(beginning.moment().snapshot(), opening.digests(), witnesses));
   }
 
   void endRowChanges() {
@@ -259,6 +259,7 @@ final class Stop {
             .of(WholeManifest.of(start, ending, names, streams));
     Ordering.Summary summary = order.summary();
     report("looking for writes that bypassed the gateways", 0, 0);
+    var stopped = new StoppedStreams(new ManifestChain(loop, vault, folder), names, streams);
     var trail = new WalCommits(loop, vault, GatewayControl.rawFolder(folder));
     BypassCheck.Finding bypass =
         visit(
@@ -268,13 +269,13 @@ final class Stop {
                         summary.recordedXids(),
                         summary.reach(),
                         ending,
-                        () -> streams.stream().flatMap(RawBlocks::texts),
+                        stopped::texts,
                         order.decodedTables())
                     .find(trail, start.beginning()));
     if (bypass.gap() != null) {
       gap.accept(bypass);
     }
-    var finder = new FailedBypassFinder(summary.recordedXids(), ending, streams);
+    var finder = new FailedBypassFinder(summary.recordedXids(), ending, stopped);
     List<String> tried = bypass.gap() == null ? finder.tables(trail, this) : List.of();
     Optional<CaptureSource.Closing> agreed = agreedClosing(start);
     if (agreed.isPresent()) {

@@ -4,12 +4,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ public final class WalCommits {
   private static final String SERVING = "trail-serving/";
   private static final String RESTARTS = "trail-restarts/";
   private static final Duration POLL = Duration.ofMillis(100);
+  private static final int READS_AT_ONCE = 4;
   private static final int MAX_COMMITS = 500_000;
   private static final String WRITING =
       """
@@ -236,14 +239,12 @@ public final class WalCommits {
     long reached = 0;
     long end = 0;
     boolean madeUnlogged = false;
-    for (String key : keys()) {
-      Part part = get(key).map(Part.CODEC::decode).orElse(null);
-      if (part != null) {
-        part.commits.forEach(commit);
-        reached = part.from <= reached ? part.position : reached;
-        end = part.position;
-        madeUnlogged |= part.madeUnlogged;
-      }
+    for (Iterator<Part> parts = parts().iterator(); parts.hasNext(); ) {
+      Part part = parts.next();
+      part.commits.forEach(commit);
+      reached = part.from <= reached ? part.position : reached;
+      end = part.position;
+      madeUnlogged |= part.madeUnlogged;
     }
     return new Summary(end > 0 && reached == end, madeUnlogged);
   }
@@ -259,7 +260,9 @@ public final class WalCommits {
   }
 
   private Stream<Part> parts() {
-    return keys().stream().flatMap(key -> get(key).stream()).map(Part.CODEC::decode);
+    return keys().stream()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, key -> get(key).map(Part.CODEC::decode)))
+        .flatMap(Optional::stream);
   }
 
   private Part follow(Database database, Part from, LongSupplier goal, Consumer<Suspect> suspects) {
