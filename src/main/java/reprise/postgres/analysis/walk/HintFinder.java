@@ -1,11 +1,12 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +22,9 @@ import reprise.postgres.sql.text.Tokens;
 
 /** Works out the {@link Hints} that tell a gateway which probes a statement needs. */
 final class HintFinder {
+  /** The sequences that a statement which names it may draw from, and whether it may read any. */
+  private record Use(String name, List<Long> draws, boolean peeks) {}
+
   private final Schema schema;
   private final Catalog catalog;
 
@@ -33,39 +37,19 @@ final class HintFinder {
     var drawn = new TreeMap<String, List<Long>>();
     var peeking = new TreeSet<String>();
     var outgoing = new TreeSet<String>();
-    BiConsumer<String, String> notePeeks =
-        (name, sql) -> {
-          if (schema.effects(sql).generation.peeksAtSequences) {
-            peeking.add(name);
-          }
-        };
-    BiConsumer<String, String> noteDraws =
-        (name, sql) ->
-            drawn.merge(
-                name,
-                schema.effects(sql).generation.values.stream()
-                    .flatMap(value -> schema.sequences(value.sequence()).stream())
-                    .filter(sequence -> !sequence.cached())
-                    .map(Catalog.Sequence::oid)
-                    .toList(),
-                (first, more) -> Stream.concat(first.stream(), more.stream()).distinct().toList());
-    BiConsumer<String, String> note = noteDraws.andThen(notePeeks);
-    // All partitions of a table have the same effects, which are worked out once.
-    schema.tables.forEach(
-        (name, table) ->
-            note.accept(
-                name,
-                "MERGE INTO %s USING (SELECT) ON true WHEN MATCHED THEN DELETE"
-                    .formatted(Database.quote(table.name))));
-    for (String name : schema.routines.keySet()) {
-      String call = "SELECT " + Database.quote(name) + "()";
-      note.accept(name, call);
-      if (schema.effects(call).doubts.contains(Doubt.UNREPLAYED)) {
-        outgoing.add(name);
+    for (Use use : uses()) {
+      drawn.merge(
+          use.name,
+          use.draws,
+          (first, more) -> Stream.concat(first.stream(), more.stream()).distinct().toList());
+      if (use.peeks) {
+        peeking.add(use.name);
       }
     }
-    for (String name : schema.sequences.keySet()) {
-      note.accept(name, "SELECT nextval(" + Database.literal(Database.quote(name)) + ")");
+    for (String name : schema.routines.keySet()) {
+      if (schema.effects(callOf(name)).doubts.contains(Doubt.UNREPLAYED)) {
+        outgoing.add(name);
+      }
     }
     drawn.values().removeIf(List::isEmpty);
     peeking.addAll(schema.sequences.keySet());
@@ -97,6 +81,39 @@ final class HintFinder {
             .map(Catalog.Routine::name)
             .collect(Collectors.toSet()),
         deallocatingRoutines());
+  }
+
+  /** Of each table, routine and sequence. All partitions of a table have the same effects. */
+  private List<Use> uses() {
+    var statements = new ArrayList<Map.Entry<String, String>>();
+    schema.tables.forEach((name, table) -> statements.add(Map.entry(name, anyWriteOf(table))));
+    schema.routines.keySet().forEach(name -> statements.add(Map.entry(name, callOf(name))));
+    for (String name : schema.sequences.keySet()) {
+      statements.add(
+          Map.entry(name, "SELECT nextval(" + Database.literal(Database.quote(name)) + ")"));
+    }
+    return statements.parallelStream().map(it -> use(it.getKey(), it.getValue())).toList();
+  }
+
+  private Use use(String name, String sql) {
+    var generation = schema.effects(sql).generation;
+    return new Use(
+        name,
+        generation.values.stream()
+            .flatMap(value -> schema.sequences(value.sequence()).stream())
+            .filter(sequence -> !sequence.cached())
+            .map(Catalog.Sequence::oid)
+            .toList(),
+        generation.peeksAtSequences);
+  }
+
+  private static String anyWriteOf(Table table) {
+    return "MERGE INTO %s USING (SELECT) ON true WHEN MATCHED THEN DELETE"
+        .formatted(Database.quote(table.name));
+  }
+
+  private static String callOf(String routine) {
+    return "SELECT " + Database.quote(routine) + "()";
   }
 
   private Set<String> deallocatingRoutines() {

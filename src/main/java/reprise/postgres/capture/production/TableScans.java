@@ -165,6 +165,8 @@ public final class TableScans {
     List<ScanRange> due = reader.read(database -> ScanRange.of(database, readable));
     sources.forEach(source -> digests.put(source, ContentDigests.UNKNOWN));
     readable.forEach(source -> digests.put(source, ContentDigests.EMPTY));
+    // All readers share this session, where planning each piece's checks takes most of its time.
+    reader.present().execute("SET plan_cache_mode = force_generic_plan");
     reader
         .crew()
         .forEach(
@@ -186,6 +188,7 @@ public final class TableScans {
                                       });
                               digests.merge(piece.source(), digest, ContentDigests::sum);
                             })));
+    reader.present().execute("RESET plan_cache_mode");
     pieces.addAll(due);
   }
 

@@ -174,8 +174,9 @@ public final class StandIns {
                 CASE part.tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA'
                   WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE' END, part.tgname), '' ORDER BY level)
               FROM (SELECT g.tgrelid, 0 UNION SELECT relid, level FROM pg_partition_tree(g.tgrelid))
-                AS tree (relid, level) JOIN pg_trigger part ON part.tgrelid = relid
-              WHERE part.tgname = g.tgname)
+                AS tree (relid, level),
+                -- OFFSET keeps the planner from reading all triggers for each.
+                LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = relid AND tgname = g.tgname OFFSET 0) AS part)
         FROM pg_trigger g WHERE tgqual IS NOT NULL AND tgparentid = 0
         """);
   }

@@ -7,7 +7,9 @@ WITH RECURSIVE family (oid) AS (
   UNION SELECT unnest(?::bigint[]::oid[])
   UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = oid
 )
-SELECT oid, fact, of_file FROM family LEFT JOIN pg_class c USING (oid), LATERAL (
+SELECT family.oid, fact, of_file
+-- OFFSET keeps a generic plan from reading all of pg_class.
+FROM family LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = family.oid OFFSET 0) AS c ON true, LATERAL (
   SELECT relfilenode::text, true WHERE relkind IN ('r', 'm')
   UNION ALL
   -- The row type's version shows a name that was changed and changed back.
