@@ -142,6 +142,16 @@ final class Rig implements AutoCloseable {
     LocalCluster.awaitUntil("further segments", () -> sealed.getAsInt() >= wanted);
   }
 
+  /** Waits until all that a recording has had so far is published. */
+  void awaitOrder(String capture) {
+    long began = System.nanoTime();
+    LocalCluster.awaitUntil(
+        "the order",
+        () ->
+            Duration.ofNanos(System.nanoTime() - began).toSeconds()
+                > cluster.json("capture", "show", capture).at("/lag/ordering_seconds").asLong());
+  }
+
   String newName() {
     return "c" + ++captures;
   }

@@ -43,6 +43,10 @@ final class ScriptClient implements AutoCloseable {
           servers.rig.awaitSeams(capture, 2);
           continue;
         }
+        if (line.equals("ORDERED")) {
+          servers.rig.awaitOrder(capture);
+          continue;
+        }
         Rig.pace(rounds * section.lines().size());
         String filled = line.replace(":client", "" + number).replace(":round", "" + round);
         while (filled.contains(":any")) {

@@ -32,6 +32,9 @@ public final class Exchange {
    */
   public static final long EARLY_SESSION = 1L << 52;
 
+  /** Up to this, a session's end is taken for the answer to its Terminate. */
+  private static final long PROMPT_MICROS = 100_000;
+
   /** Set in the first byte since format 4: the optional fields come before the COPY data. */
   private static final int HAS_OPTIONAL = 0x80;
 
@@ -68,7 +71,8 @@ public final class Exchange {
               (e, v) -> e.versionColumns = v)
           .with(RecordCodecs.NATURAL, e -> e.leadMillis, (e, v) -> e.leadMillis = v)
           .with(RecordCodecs.NATURAL, e -> e.commitMillis, (e, v) -> e.commitMillis = v)
-          .with(RecordCodecs.NATURAL, e -> e.twin, (e, v) -> e.twin = v);
+          .with(RecordCodecs.NATURAL, e -> e.twin, (e, v) -> e.twin = v)
+          .with(Codec.LONG, e -> e.pastReaders, (e, v) -> e.pastReaders = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -81,7 +85,9 @@ public final class Exchange {
     /**
      * A statement that was prepared, and not run in the transaction that has just ended or is left.
      */
-    PREPARED
+    PREPARED,
+    /** What {@link #splitReaders} makes of a {@link #stillOpen} heartbeat. It is never stored. */
+    STILL_OPEN
   }
 
   /** Facts about a statement. They are stored by their places, so new ones go last. */
@@ -189,6 +195,9 @@ public final class Exchange {
   /** Every transaction of this stream that began before this time is in earlier records. */
   public long horizon;
 
+  /** How much later that is without the transactions that are {@link #stillOpen}. */
+  public long pastReaders;
+
   /** How far the server's clock was ahead of its gateway's then, if at all. */
   public int leadMillis;
 
@@ -290,6 +299,33 @@ public final class Exchange {
     var goodbye = new Exchange(Type.GOODBYE, 0);
     goodbye.start = time;
     return goodbye;
+  }
+
+  /**
+   * A heartbeat which says that a session's open transaction has only read, and that all its
+   * statements so far are in earlier records.
+   */
+  public static Exchange stillOpen(long session, long time) {
+    Exchange heartbeat = heartbeat(time);
+    heartbeat.number = session;
+    return heartbeat;
+  }
+
+  /** Changes a block so that its horizons take the part of a reader up to there for a whole. */
+  public static List<Exchange> splitReaders(List<Exchange> block) {
+    for (Exchange record : block) {
+      record.horizon += record.pastReaders;
+      if (record.isHeartbeat() && record.number != 0) {
+        record.type = Type.STILL_OPEN;
+        record.session = record.number;
+      }
+    }
+    return block;
+  }
+
+  /** Whether a goodbye's session may have ended well before its gateway heard of that. */
+  public boolean isLateGoodbye() {
+    return closing != 0 && (closing < horizon || start - closing > PROMPT_MICROS);
   }
 
   public boolean isHeartbeat() {

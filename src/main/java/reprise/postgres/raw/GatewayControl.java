@@ -86,11 +86,12 @@ public final class GatewayControl {
   public static final Method<Flush, Flushed> FLUSH =
       Method.of("postgres.flush", Codec.json(Flush.class), Codec.json(Flushed.class));
 
-  public record Flush(String folder, long time) {}
+  /** Idle transactions that began before {@code readersBefore} and have only read are set aside. */
+  public record Flush(String folder, long time, long readersBefore) {}
 
   /**
    * @param blocks how many the stream has so far
-   * @param horizon each transaction that began before it is in those
+   * @param horizon each transaction that began before it is in those, or a reader's first part is
    * @param whole false if the stream has a gap
    */
   public record Flushed(String stream, int blocks, long horizon, boolean whole) {}

@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -125,14 +124,6 @@ public final class TwoPhaseCommits {
         && !pairs.containsKey(new Command(record.session, record.number))
         && unpaired.values().stream()
             .anyMatch(it -> it.command.equals(new Command(record.session, record.number)));
-  }
-
-  /** The session of the oldest such record. */
-  public Optional<Long> oldestAwaiting() {
-    return unpaired.values().stream()
-        .filter(Phase::prepares)
-        .min(Comparator.comparingLong(Phase::start))
-        .map(it -> it.command.session);
   }
 
   /** Null unless both phases were recorded. Each may be asked for once. */

@@ -117,7 +117,7 @@ final class Sealer {
           forget();
         } else if (System.nanoTime() - due >= 0) {
           due = System.nanoTime() + Duration.ofMillis(terms.millis()).toNanos();
-          due += RESTS_PER_READING * round(start, terms.mends()).toNanos();
+          due += RESTS_PER_READING * round(start, terms).toNanos();
           delay = null;
           complaint = "";
         }
@@ -151,7 +151,7 @@ final class Sealer {
   }
 
   /** Returns how long it has read production's catalog for. */
-  private Duration round(CaptureStart start, boolean mends) {
+  private Duration round(CaptureStart start, ManifestChain.Terms terms) {
     requireDemand();
     SegmentManifest before = newest != null ? newest : chain.newest().orElse(null);
     CatalogWatch watch =
@@ -171,7 +171,9 @@ final class Sealer {
         throw Failure.failed(GatewayControl.SET_BACK);
       }
       streams =
-          flush(start, seam.after).stream().map(it -> ManifestChain.beyond(before, it)).toList();
+          flush(start, seam.after, terms.millis()).stream()
+              .map(it -> ManifestChain.beyond(before, it))
+              .toList();
       bound = look(production);
       reloadedAt = Surroundings.loadTime(production);
     }
@@ -197,7 +199,7 @@ final class Sealer {
             walParts,
             jumps,
             reading.changed(),
-            mends,
+            terms.mends(),
             null,
             false);
     SegmentManifest agreed = chain.propose(manifest);
@@ -236,8 +238,8 @@ final class Sealer {
         production.endOfLastRecord());
   }
 
-  /** Each stream from its first block. */
-  private List<Stretch> flush(CaptureStart start, long time) {
+  /** Each stream from its first block. A reader is long once it has outlasted a segment. */
+  private List<Stretch> flush(CaptureStart start, long time, long segmentMillis) {
     List<String> roster = Roster.streamsOf(loop, vault, folder, start.beginning());
     var stretches = new ConcurrentHashMap<String, Stretch>();
     roster.forEach(stream -> ended(stream).ifPresent(it -> stretches.put(stream, it)));
@@ -256,7 +258,7 @@ final class Sealer {
             enough.complete(Done.DONE);
           }
         };
-    var request = new GatewayControl.Flush(folder, time);
+    var request = new GatewayControl.Flush(folder, time, time - 1000 * segmentMillis);
     loop.call(
         () ->
             Futures.all(

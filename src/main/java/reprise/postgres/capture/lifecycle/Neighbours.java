@@ -3,7 +3,6 @@ package reprise.postgres.capture.lifecycle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -62,7 +61,7 @@ final class Neighbours {
 
   /** Whether all is known that assembly and stamping may ask about a record, up to that seam. */
   boolean isDue(Exchange record, SegmentManifest limit) {
-    if (limit.last() || record.isHeartbeat()) {
+    if (limit.last() || record.isHeartbeat() || record.type == Exchange.Type.STILL_OPEN) {
       return true;
     }
     Snapshot seam = limit.seam();
@@ -72,11 +71,6 @@ final class Neighbours {
         && isBefore(record.after, seam)
         && isBefore(record.bound, seam)
         && !twoPhase.awaitsEnd(record);
-  }
-
-  /** The session whose prepared transaction has waited longest for its second phase. */
-  Optional<Long> holder() {
-    return twoPhase.oldestAwaiting();
   }
 
   SurvivingRows survivors(

@@ -71,9 +71,8 @@ final class OrderingPass {
    *     sides
    * @param requests how many those are, from the capture's start
    * @param until the server's clock up to which the order has come
-   * @param holder the session whose open transaction keeps that back, or 0 if none is known to
    */
-  record Final(OrderKey end, long requests, long until, long holder, SegmentFacts facts) {}
+  record Final(OrderKey end, long requests, long until, SegmentFacts facts) {}
 
   private final CaptureStart start;
   private final Beginning beginning;
@@ -130,7 +129,6 @@ final class OrderingPass {
               new OrderKey(settled.end(), 0),
               settled.requests(),
               Math.max(first.clock(), settled.clock()),
-              neighbours.holder().orElse(0L),
               new SegmentFacts(manifest.seam(), reached.needs(), reached.rows(), newRoutines()));
         });
   }
@@ -304,6 +302,7 @@ final class OrderingPass {
                   recent.stream(it.stream()),
                   it.horizon(),
                   it.ends(),
+                  manifest.number() > 0 || !manifest.last(),
                   record -> neighbours.isDue(record, limit)),
               survivors,
               limit.last() ? limit.after() : Long.MAX_VALUE);

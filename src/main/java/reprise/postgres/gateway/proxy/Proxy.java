@@ -567,7 +567,7 @@ public final class Proxy implements FrontDoor.Service {
   private CompletableFuture<GatewayControl.Flushed> flush(GatewayControl.Flush flush) {
     sharedFor(flush.folder());
     RawWriter writer = Objects.requireNonNull(recording);
-    return askAll(Worker::storeNotifications).thenCompose(_ -> writer.flush(flush.time()));
+    return askAll(Worker::storeNotifications).thenCompose(_ -> writer.flush(flush));
   }
 
   private String censors(GatewayControl.Secrets secrets) {

@@ -6,11 +6,16 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
+import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.sql.text.Verb;
 
 /** A session's current transaction: its portals, and what the probes have shown of it. */
 final class ProbedTransaction {
+  private static final Set<String> OF_READERS = Tokens.words("declare fetch move close set show");
+
   final Map<String, ProbedExecution> portals = new HashMap<>();
 
   /** The portals of statements from PREPARE, which are not recorded. */
@@ -23,6 +28,10 @@ final class ProbedTransaction {
   private long described;
   private boolean probed;
   private boolean aborted;
+  private boolean didMoreThanRead;
+
+  /** How many of its statements have rows left to fetch. */
+  private int suspended;
 
   @Nullable ProbedExecution portal(String name) {
     ProbedExecution latest = portals.get(name);
@@ -35,6 +44,24 @@ final class ProbedTransaction {
 
   boolean hasWritten() {
     return latest != null && latest.xid() != 0;
+  }
+
+  /** Takes a statement that has succeeded. */
+  void ran(StatementShapes.Shape shape) {
+    didMoreThanRead =
+        didMoreThanRead
+            || !(shape.reads() != null
+                || shape.verb() == Verb.BEGIN
+                || shape.tokens().isAny(0, OF_READERS)
+                || shape.tokens().is(0, "select", "set_config"));
+  }
+
+  /** Whether it has only read, and its records so far have all that it has begun to read. */
+  boolean hasOnlyRead() {
+    return !(didMoreThanRead || aborted || hasWritten() || owesProbe())
+        && suspended == 0
+        && unrecorded == null
+        && portals.values().stream().allMatch(ProbedExecution::hasRun);
   }
 
   boolean hasOneSnapshot() {
@@ -80,6 +107,10 @@ final class ProbedTransaction {
 
   /** Adds what is known to a finished statement. The first one carries the one snapshot. */
   void describe(Exchange exchange) {
+    boolean goesOn = exchange.is(Exchange.Flag.SUSPENDED);
+    if (goesOn == (exchange.type == Exchange.Type.STATEMENT)) {
+      suspended += goesOn ? 1 : -1;
+    }
     if (latest != null) {
       exchange.xid = latest.xid();
       exchange.now = latest.now();

@@ -65,6 +65,7 @@ public final class RawWriter {
   /** The horizon when the latest record was appended. */
   private long beatAt;
 
+  private volatile long readersBefore;
   private boolean closed;
 
   public RawWriter(Env env, Vault vault, GatewayControl.Start start, String name) {
@@ -98,12 +99,16 @@ public final class RawWriter {
   }
 
   /** See {@link GatewayControl#FLUSH}. */
-  public CompletableFuture<GatewayControl.Flushed> flush(long time) {
+  public CompletableFuture<GatewayControl.Flushed> flush(GatewayControl.Flush request) {
+    readersBefore = request.readersBefore();
     long deadline = env.nanoTime() + FOR_OPEN_TRANSACTIONS.toNanos();
     return Futures.repeat(
             () ->
                 Futures.sleep(env, POLL)
-                    .thenApply(_ -> horizon() <= time && env.nanoTime() - deadline < 0))
+                    .thenApply(
+                        _ ->
+                            horizonPastReaders() <= request.time()
+                                && env.nanoTime() - deadline < 0))
         .thenCompose(_ -> flushNow());
   }
 
@@ -112,6 +117,7 @@ public final class RawWriter {
       throw Failure.refused("the stream has ended");
     }
     long horizon = horizon();
+    long pastReaders = horizonPastReaders();
     append(List.of(Exchange.heartbeat(horizon)), horizon);
     return stream
         .flush()
@@ -119,14 +125,16 @@ public final class RawWriter {
             piecesStored,
             (blocks, _) ->
                 new GatewayControl.Flushed(
-                    name, Math.toIntExact(blocks), horizon, stream.isWhole()));
+                    name, Math.toIntExact(blocks), pastReaders, stream.isWhole()));
   }
 
   private void append(List<Exchange> batch, long horizon) {
     int lead = leadMillis();
+    long pastReaders = horizonPastReaders() - horizon;
     boolean kept = true;
     for (Exchange exchange : batch) {
       exchange.horizon = horizon;
+      exchange.pastReaders = pastReaders;
       exchange.leadMillis = lead;
       beatAt = horizon;
       xids.mergeLong((int) exchange.xid >>> 6, 1L << exchange.xid, (a, b) -> a | b);
@@ -170,6 +178,11 @@ public final class RawWriter {
     return feeds.stream().mapToLong(feed -> feed.horizon).min().orElseThrow();
   }
 
+  /** The same, but for the further statements of readers that are set aside. */
+  private long horizonPastReaders() {
+    return feeds.stream().mapToLong(feed -> feed.pastReaders).min().orElseThrow();
+  }
+
   /** Every session loses its open transaction, and the records that still wait in its worker. */
   private void noteDrop(String cause) {
     drops.incrementAndGet();
@@ -203,12 +216,13 @@ public final class RawWriter {
   /** One worker's way into the stream. Its methods may be called from any loop. */
   public final class Feed {
     private long horizon = began;
+    private long pastReaders = began;
 
     /**
      * Completes on the main loop. Every transaction of the worker that began before {@code reached}
-     * is in this batch or an earlier one.
+     * is in this batch or an earlier one. {@code beyond} is the same without its idle readers.
      */
-    CompletableFuture<Done> append(List<Exchange> batch, long reached) {
+    CompletableFuture<Done> append(List<Exchange> batch, long reached, long beyond) {
       var taken = new CompletableFuture<Done>();
       whileOpen(
           () -> {
@@ -216,6 +230,7 @@ public final class RawWriter {
             boolean idle = batch.isEmpty() && common - beatAt > HEARTBEAT_MICROS;
             RawWriter.this.append(idle ? List.of(Exchange.heartbeat(common)) : batch, common);
             horizon = reached;
+            pastReaders = beyond;
             taken.complete(Done.DONE);
           });
       return taken;
@@ -243,6 +258,11 @@ public final class RawWriter {
 
     CompletableFuture<Done> encoded() {
       return new OffLoop(env).start(stream::encoded);
+    }
+
+    /** As in the latest {@link GatewayControl.Flush}, or 0. */
+    long readersBefore() {
+      return readersBefore;
     }
 
     MemoryBudget roomForCopies() {

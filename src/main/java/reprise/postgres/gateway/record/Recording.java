@@ -285,7 +285,7 @@ public final class Recording implements Probes.Observer {
               pooler.sharedSince().ifPresent(since -> prolong(Pooler.SHARES, since));
               lasting.forEach(this::gapSince);
               closed = true;
-              return feed.append(batch, horizon());
+              return feed.append(batch, horizon(), horizonPastReaders());
             });
   }
 
@@ -310,13 +310,28 @@ public final class Recording implements Probes.Observer {
     return horizon;
   }
 
+  private long horizonPastReaders() {
+    long now = now();
+    long horizon = now;
+    for (SessionLog sessionLog : diaries) {
+      horizon = Math.min(horizon, sessionLog.unsplitSince(now));
+    }
+    return horizon;
+  }
+
+  /** See {@link GatewayControl.Flush}. */
+  long readersBefore() {
+    return feed.readersBefore();
+  }
+
   private void handOver() {
+    diaries.forEach(SessionLog::setAsideIfDue);
     greetings = Math.min(greetings + 1, GREETINGS_AT_ONCE);
     lasting.forEach(this::gapSince);
     lasting.clear();
     untaken.removeIf(CompletableFuture::isDone);
     if (untaken.size() < MAX_BATCHES_UNTAKEN) {
-      untaken.add(feed.append(batch, horizon()));
+      untaken.add(feed.append(batch, horizon(), horizonPastReaders()));
     } else if (!batch.isEmpty()) {
       feed.dropped("requests were dropped because the gateway's main loop stood still");
     }

@@ -16,6 +16,9 @@ import reprise.postgres.sql.text.Verb;
 
 /** One session's records, and where its transactions begin and end among them. */
 public final class SessionLog {
+  /** The server may end an idle session, and free its locks, this long before its gateway hears. */
+  private static final long UNHEARD_END_MICROS = 500_000;
+
   ProbedTransaction transaction = new ProbedTransaction();
 
   /** Whether a BEGIN is in force. The pipe's status tells that only after a Sync. */
@@ -35,6 +38,13 @@ public final class SessionLog {
 
   private long statements;
   private long busySince = Long.MAX_VALUE;
+
+  /** The same, for what it has done since it was last set aside. */
+  private long unsplitSince = Long.MAX_VALUE;
+
+  /** Whether the server has answered all that it has sent. */
+  private boolean quiet;
+
   private long syncedAt;
 
   /** No later than when the server can have ended the session. */
@@ -93,6 +103,24 @@ public final class SessionLog {
     return loss == null ? busySince : Long.MAX_VALUE;
   }
 
+  /** As {@link #busySince}, without the statements that it had run when it was set aside. */
+  long unsplitSince(long now) {
+    return busySince() == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : Math.min(unsplitSince, Math.max(busySince, now - UNHEARD_END_MICROS));
+  }
+
+  /** Lets the order go on past a long transaction that has only read, between two statements. */
+  void setAsideIfDue() {
+    if (quiet
+        && unsplitSince < recording.readersBefore()
+        && (session & Exchange.EARLY_SESSION) == 0
+        && transaction.hasOnlyRead()) {
+      append(Exchange.stillOpen(session, recording.now()));
+      unsplitSince = Long.MAX_VALUE;
+    }
+  }
+
   /** When the latest statement since a Sync ended, or 0 if there is none. */
   long lastEnd() {
     return last == null ? 0 : last.end;
@@ -101,8 +129,14 @@ public final class SessionLog {
   Exchange newExchange(Exchange.Type type) {
     var exchange = new Exchange(type, session);
     exchange.start = recording.now();
-    busySince = Math.min(busySince, exchange.start);
+    becomeBusy(exchange.start);
     return exchange;
+  }
+
+  private void becomeBusy(long since) {
+    busySince = Math.min(busySince, since);
+    unsplitSince = Math.min(unsplitSince, since);
+    quiet = false;
   }
 
   CopyIn newCopy() {
@@ -112,6 +146,7 @@ public final class SessionLog {
   /** Learns from a command's tag what it did to the transaction. */
   void tagged(StatementShapes.Shape shape, String tag, Exchange exchange) {
     Verb verb = shape.verb();
+    transaction.ran(shape);
     if (tag.equals("BEGIN") || tag.equals("START TRANSACTION")) {
       inBlock = true;
     } else if (verb.endsTransaction() || verb == Verb.TWO_PHASE) {
@@ -197,6 +232,8 @@ public final class SessionLog {
     if (inBlock) {
       transaction.setAborted(status == 'E');
       appendLast();
+      quiet = true;
+      setAsideIfDue();
       return;
     }
     if (last != null) {
@@ -210,6 +247,7 @@ public final class SessionLog {
     endTransaction();
     unrun.flush();
     busySince = Long.MAX_VALUE;
+    unsplitSince = Long.MAX_VALUE;
   }
 
   /** Notes that a Terminate goes to the server now. Only the first finds the session there. */
@@ -217,7 +255,7 @@ public final class SessionLog {
     if (!ending) {
       ending = true;
       endsAfter = recording.now();
-      busySince = Math.min(busySince, endsAfter);
+      becomeBusy(endsAfter);
     }
   }
 

@@ -182,6 +182,9 @@ public final class CutSurvey {
     /** Whether its transaction has changed a setting, maybe only for as long as that lasts. */
     private boolean hasSet;
 
+    /** Whether it did so in a part that took it for granted that the transaction commits. */
+    private boolean setInEarlierPart;
+
     /** The first place of its first transaction that may have left a custom setting defined. */
     private long definedSetting = NEVER;
 
@@ -204,7 +207,12 @@ public final class CutSurvey {
 
     void take(PendingStep step, long place) {
       CapturedTransaction transaction = step.transaction;
-      if (!Objects.equals(transaction, open)) {
+      if (open != null && open.continues && transaction != null && !transaction.equals(open)) {
+        open.actions.forEach(this::follow);
+        setInEarlierPart |=
+            open.actions.stream().anyMatch(it -> it.footprint.effects.changesSession());
+        open = transaction;
+      } else if (!Objects.equals(transaction, open)) {
         if (open != null) {
           end(open);
         }
@@ -343,6 +351,10 @@ public final class CutSurvey {
                       + " cut");
         }
       }
+      if (setInEarlierPart && !transaction.keepsSettings) {
+        hold(UNREPEATABLE);
+      }
+      setInEarlierPart = false;
       redefining = null;
       hasSet = false;
       outdatedPlan = NEVER;

@@ -32,8 +32,14 @@ public final class DoubledKeys implements Tracker {
   /** Only the open transactions that take a key at some time. */
   private final Map<CapturedTransaction, Keys> watched = new HashMap<>();
 
+  /** By the first part of each long reader, the keys that have been freed since its snapshot. */
+  private final Map<CapturedTransaction, TouchSet> freedUnder = new HashMap<>();
+
   @Override
   public void opened(CapturedTransaction transaction) {
+    if (transaction.continues && transaction.head == null && transaction.oneSnapshot) {
+      freedUnder.put(transaction, new TouchSet());
+    }
     if (transaction.takesKeys) {
       List<Wanted> wanted =
           transaction.actions.stream()
@@ -41,12 +47,23 @@ public final class DoubledKeys implements Tracker {
               .map(key -> new Wanted(transaction, key))
               .toList();
       wanted.forEach(it -> notFreed.watch(it, allColumns(List.of(it.key))));
-      watched.put(transaction, new Keys(wanted, new HashSet<>(), new TouchSet()));
+      var freed = new HashSet<Touch>();
+      TouchSet earlier = freedUnder.get(transaction.firstPart());
+      if (earlier != null) {
+        wanted.stream().map(Wanted::key).filter(earlier::conflictsWith).forEach(freed::add);
+      }
+      watched.put(transaction, new Keys(wanted, freed, new TouchSet()));
     }
   }
 
   @Override
   public void closed(CapturedTransaction transaction) {
+    if (!freedUnder.isEmpty()) {
+      freedUnder.remove(transaction);
+      for (Action action : transaction.committed ? transaction.actions : List.<Action>of()) {
+        freedUnder.values().forEach(it -> it.addAll(UniqueKeys.freed(action.footprint)));
+      }
+    }
     Keys own = watched.remove(transaction);
     if (own != null) {
       own.wanted.forEach(notFreed::remove);

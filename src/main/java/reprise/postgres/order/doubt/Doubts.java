@@ -120,7 +120,9 @@ public final class Doubts implements Tracker {
   public void opened(CapturedTransaction transaction) {
     SessionDoubts session = sessions.of(transaction);
     session.settingsInDoubt |= transaction.followsDroppedSetting;
-    session.cursors.beginTransaction();
+    if (transaction.head == null) {
+      session.cursors.beginTransaction();
+    }
   }
 
   /** Why a session's next statement may not give production's result, leaving races aside. */

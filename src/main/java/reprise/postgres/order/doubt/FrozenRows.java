@@ -31,6 +31,7 @@ final class FrozenRows {
         && action.footprint.uses.stream()
             .anyMatch(
                 it ->
-                    action.transaction.stamping.number < loads.getOrDefault(it.rows().table(), 0L));
+                    action.transaction.firstPart().stamping.number
+                        < loads.getOrDefault(it.rows().table(), 0L));
   }
 }

@@ -181,7 +181,8 @@ public final class OldDefinitions implements Tracker {
   }
 
   private static Action firstToLock(CapturedTransaction transaction) {
-    return transaction.actions.stream()
+    return Stream.of(transaction.firstPart(), transaction)
+        .flatMap(it -> it.actions.stream())
         .filter(it -> it.verb.isProbed() || it.verb == Verb.LOCK)
         .findFirst()
         .orElseThrow();

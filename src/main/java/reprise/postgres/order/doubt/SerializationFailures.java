@@ -53,6 +53,10 @@ public final class SerializationFailures implements Tracker {
       }
       if (mayHaveFailedKeyCheck(action)) {
         failedKeyChecks.watch(action, Watchlist.allColumns(action.footprint.reads));
+        if (transaction.head != null && action.mayHaveMetConflict()) {
+          // Nothing has watched for it since the snapshot.
+          behindCauses.add(action);
+        }
       }
     }
   }

@@ -91,6 +91,10 @@ final class Scheduler {
       schedule(line, action, onlyRecovers(action, previous));
       previous = action;
     }
+    if (transaction.continues && transaction.head == null) {
+      // It stands for the snapshot and the locks of the whole, and ends with the last part.
+      return;
+    }
     var close = new Event.Close(transaction, transaction.doomed && !transaction.committed);
     TwoPhaseCommits.Pair resolved = transaction.resolves;
     if (transaction.prepares != null && transaction.prepares.isOrphan()) {

@@ -22,6 +22,18 @@ public final class CapturedTransaction {
   public final CapturedSession client;
   public final List<Action> actions;
 
+  /**
+   * A long reader may be ordered in parts, before its end is known. Each but the first has the
+   * first here. Only the last may lock or write.
+   */
+  public final @Nullable CapturedTransaction head;
+
+  /** Whether it is such a part, and not the last. */
+  public final boolean continues;
+
+  /** Whether the server ended it with its session, at a time that is not known. */
+  public final boolean endedUnheard;
+
   /** The client's own COMMIT or ROLLBACK, if it sent one. */
   public final @Nullable Exchange end;
 
@@ -114,6 +126,9 @@ public final class CapturedTransaction {
 
   CapturedTransaction(TransactionDraft draft) {
     client = draft.client;
+    head = draft.head;
+    endedUnheard = draft.endedUnheard;
+    continues = draft.continues;
     end = draft.end;
     prepares = draft.prepares;
     resolves = draft.resolves;
@@ -153,14 +168,19 @@ public final class CapturedTransaction {
     }
     var _ = hashCode();
     doomed = fails;
-    lastRequest = lastCounted;
+    lastRequest = continues ? null : lastCounted;
     endCounts = end != null || (committed && !bypassed && any(Action::isCommittedWrite));
     dependsOnUser = any(it -> it.footprint.dependsOnUser());
     mayDrop = any(Action::mayDrop);
     defersCode = any(it -> it.footprint.effects.defersCode());
     rollsBackTo = any(it -> it.verb == Verb.ROLLBACK_TO);
     takesKeys = oneSnapshot && any(it -> !UniqueKeys.taken(it.footprint).isEmpty());
-    footprint = oneSnapshot ? union(it -> it.footprint.actual.reads) : List.of();
+    footprint =
+        !oneSnapshot
+            ? List.of()
+            : continues
+                ? List.of(Touch.wholeTable(Touch.Mode.READ, Touch.EVERY_TABLE))
+                : union(it -> it.footprint.actual.reads);
     heldAtEnd = union(Action::locks);
     runsAtItsCommit =
         end == null
@@ -179,6 +199,11 @@ public final class CapturedTransaction {
             draft.block && !runsAtItsCommit,
             draft.doubtful,
             deferred.isEmpty() ? deferred : union(it -> it.footprint.actual.deferred));
+  }
+
+  /** Itself, unless it has a {@link #head}. */
+  public CapturedTransaction firstPart() {
+    return head == null ? this : head;
   }
 
   private boolean any(Predicate<Action> test) {

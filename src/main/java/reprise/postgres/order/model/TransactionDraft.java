@@ -30,6 +30,9 @@ public final class TransactionDraft {
 
   public final CapturedSession client;
   public final List<Call> calls = new ArrayList<>();
+  public @Nullable CapturedTransaction head;
+  public boolean continues;
+  public boolean endedUnheard;
   public @Nullable Call committingCall;
   public @Nullable Exchange end;
   public TwoPhaseCommits.@Nullable Pair prepares;

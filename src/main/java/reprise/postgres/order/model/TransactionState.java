@@ -73,6 +73,12 @@ public final class TransactionState {
     mayHoldAtEnd = transaction.heldAtEnd;
   }
 
+  /** Takes what another part of its transaction rests on. */
+  public void inherit(TransactionState part) {
+    doubtful |= part.doubtful;
+    causes |= part.causes;
+  }
+
   /** Those of its causes that are races. */
   public long races() {
     return causes & RACES;

@@ -17,6 +17,7 @@ import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.TouchSet;
+import reprise.postgres.order.model.TransactionState;
 import reprise.postgres.order.model.Watchlist;
 import reprise.postgres.raw.ClockJumps;
 import reprise.postgres.raw.Exchange;
@@ -85,19 +86,22 @@ public final class PendingStep {
     this.place = place;
     if (transaction != null) {
       if (transaction.stamping.block && !transaction.stamping.begun) {
-        directions.flags.add(
-            transaction.oneSnapshot
-                ? Directions.Flag.BEGIN_REPEATABLE_READ
-                : Directions.Flag.BEGIN_READ_COMMITTED);
-        directions.accessMode = transaction.accessMode;
+        if (transaction.head == null) {
+          directions.flags.add(
+              transaction.oneSnapshot
+                  ? Directions.Flag.BEGIN_REPEATABLE_READ
+                  : Directions.Flag.BEGIN_READ_COMMITTED);
+          directions.accessMode = transaction.accessMode;
+        }
         if (transaction.doomed) {
           directions.flags.add(Directions.Flag.GUARD);
         }
       }
       transaction.stamping.begun = true;
-      opens = kind != Request.Kind.AUXILIARY && !transaction.stamping.opened;
-      transaction.stamping.opened |= opens;
-      transaction.stamping.closed |= closes;
+      TransactionState whole = transaction.firstPart().stamping;
+      opens = kind != Request.Kind.AUXILIARY && !whole.opened;
+      whole.opened |= opens;
+      whole.closed |= closes;
     }
   }
 

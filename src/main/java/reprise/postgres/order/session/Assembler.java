@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
@@ -18,10 +19,12 @@ import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.generated.WritingTransaction;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.directions.UnnamedPortals;
+import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.Cursors;
 import reprise.postgres.order.model.TouchSet;
 import reprise.postgres.order.model.TransactionDraft;
+import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.result.NoticeDigest;
@@ -55,7 +58,7 @@ final class Assembler {
     this.transaction = transaction;
     this.writer = writer;
     this.session = session;
-    modes = new AccessModes(session, transaction);
+    modes = session.modes != null ? session.modes : new AccessModes(session, transaction);
   }
 
   /**
@@ -66,10 +69,62 @@ final class Assembler {
    */
   static @Nullable CapturedTransaction assemble(
       Schema schema, SurvivingRows survivors, OpenSession session, boolean ended) {
-    if (session.pending.isEmpty()) {
+    if (session.pending.isEmpty() && session.head == null) {
       return null;
     }
     var transaction = new TransactionDraft(session.client);
+    transaction.head = session.head;
+    transaction.endedUnheard = session.endedUnheard;
+    CapturedTransaction whole;
+    if (session.pending.isEmpty()) {
+      transaction.block = true;
+      transaction.closing = session.lastEnd;
+      whole = transaction.freeze();
+    } else {
+      whole = assemble(schema, survivors, session, transaction, ended);
+    }
+    session.head = null;
+    session.modes = null;
+    return whole;
+  }
+
+  /**
+   * Takes them as a part of a transaction that goes on. Null if they can wait for the rest, since
+   * none has begun to read.
+   */
+  static @Nullable CapturedTransaction assemblePart(
+      Schema schema, SurvivingRows survivors, OpenSession session) {
+    Predicate<Exchange> reads =
+        it ->
+            session.head != null
+                || it.before != null
+                || schema.effects(it.statement.text()).verb().isProbed();
+    if (session.pending.stream().noneMatch(reads)) {
+      return null;
+    }
+    var draft = new TransactionDraft(session.client);
+    draft.head = session.head;
+    draft.continues = true;
+    CapturedTransaction part = assemble(schema, survivors, session, draft, false);
+    if (part != null && !part.actions.stream().allMatch(Assembler::onlyRead)) {
+      throw new Withdrawal("a long transaction that seemed only to read ran code that does more");
+    }
+    session.head = part == null ? session.head : part.firstPart();
+    return part;
+  }
+
+  private static boolean onlyRead(Action action) {
+    return action.footprint.releases.isEmpty()
+        && action.footprint.changes.isEmpty()
+        && !(action.failed() || action.footprint.effects.notifies());
+  }
+
+  private static @Nullable CapturedTransaction assemble(
+      Schema schema,
+      SurvivingRows survivors,
+      OpenSession session,
+      TransactionDraft transaction,
+      boolean ended) {
     List<Exchange> records = session.pending;
     Exchange last = records.getLast();
     transaction.committed = last.is(Exchange.Flag.COMMITS);
@@ -99,7 +154,8 @@ final class Assembler {
       // A plain rollback would undo its SETs.
       transaction.prepares = TwoPhaseCommits.Pair.orphan(last);
     }
-    transaction.keepsSettings = transaction.committed || transaction.prepares != null;
+    transaction.keepsSettings =
+        transaction.continues || transaction.committed || transaction.prepares != null;
     // A command such as VACUUM may follow empty statements, and cannot run in a block.
     transaction.block =
         statements.getLast().verb().commitsUnseen()
@@ -111,6 +167,7 @@ final class Assembler {
     if (last.is(Exchange.Flag.COMMITS_INSIDE)) {
       transaction.xid = 0;
     }
+    transaction.block |= transaction.continues || transaction.head != null;
     session.routines.endTransaction(schema, transaction.committed);
     if (ended && ENDS_SESSION.matcher(last.outcome.sqlState()).matches()) {
       backdateLoss(session, transaction, records, statements.getLast().verb());
@@ -130,8 +187,12 @@ final class Assembler {
         assembler.add(schemas.get(i), ofTexts.get(i), record, fetchedLater.contains(record));
       }
     }
-    path.endTransaction(transaction.keepsSettings);
-    session.origins.endTransaction();
+    if (transaction.continues) {
+      session.modes = assembler.modes;
+    } else {
+      path.endTransaction(transaction.keepsSettings);
+      session.origins.endTransaction();
+    }
     transaction.mayHoldAdvisoryLocks = session.client.totals.advisoryLocks;
     transaction.followsDroppedSetting = session.droppedSetting;
     session.lastEnd = Math.max(last.end, transaction.closing);
@@ -144,6 +205,7 @@ final class Assembler {
     transaction.leftIdle = last.isAmidTransaction() && !last.outcome.failed();
     transaction.sessionEnded = ended;
     return transaction.calls.isEmpty()
+            && (transaction.head == null || transaction.continues)
             && transaction.end == null
             && transaction.committingCall == null
         ? null

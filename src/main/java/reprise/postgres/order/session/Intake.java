@@ -128,7 +128,9 @@ public final class Intake {
     OpenSession session = clients.get(record.session);
     if (session == null) {
       // The session was lost before it had answered at all. What it committed is a bypass commit.
-      if (record.type == Exchange.Type.GOODBYE || record.outcome.failed()) {
+      if (record.type == Exchange.Type.GOODBYE
+          || record.type == Exchange.Type.STILL_OPEN
+          || record.outcome.failed()) {
         return null;
       }
       throw Failure.refused("the state of a session that was open at the start is not recorded");
@@ -138,9 +140,13 @@ public final class Intake {
       // It goes ahead of its transaction, since nothing of the session may come after that.
       return session.arrived ? new Arrival(client, record, null, false) : null;
     }
+    if (record.type == Exchange.Type.STILL_OPEN) {
+      CapturedTransaction part = Assembler.assemblePart(schema, survivors, session);
+      return part == null ? null : arrival(client, record, part, false);
+    }
     client.totals.meter.follow(record);
     if (record.type == Exchange.Type.PREPARED) {
-      boolean due = session.arrived && session.pending.isEmpty();
+      boolean due = session.arrived && session.pending.isEmpty() && session.head == null;
       return due ? new Arrival(client, record, null, false) : null;
     }
     if (record.type == Exchange.Type.GOODBYE) {
@@ -159,7 +165,15 @@ public final class Intake {
     boolean joins = !session.arrived;
     session.arrived = true;
     boolean ended = record.type == Exchange.Type.GOODBYE && !record.isCutOff();
-    CapturedTransaction transaction = Assembler.assemble(schema, survivors, session, ended);
+    session.endedUnheard = ended && record.isLateGoodbye();
+    return arrival(client, record, Assembler.assemble(schema, survivors, session, ended), joins);
+  }
+
+  private static Arrival arrival(
+      CapturedSession client,
+      Exchange record,
+      @Nullable CapturedTransaction transaction,
+      boolean joins) {
     if (transaction != null) {
       for (Action action : transaction.actions) {
         client.totals.meter.noteSettings(action.footprint.effects, action.call);

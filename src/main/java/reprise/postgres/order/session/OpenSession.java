@@ -2,10 +2,12 @@ package reprise.postgres.order.session;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.generated.ReturnedRows;
 import reprise.postgres.analysis.generated.SearchPath;
 import reprise.postgres.analysis.walk.SessionRoutines;
 import reprise.postgres.order.model.CapturedSession;
+import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.sql.text.AccessMode;
@@ -25,6 +27,14 @@ final class OpenSession {
 
   /** The records of the transaction that has not ended yet. */
   final List<Exchange> pending = new ArrayList<>();
+
+  /** The first part of that transaction and its mode, if earlier parts have been assembled. */
+  @Nullable CapturedTransaction head;
+
+  @Nullable AccessModes modes;
+
+  /** Whether the server has ended it, at a time that is not known. */
+  boolean endedUnheard;
 
   /** False while it has had only transactions that {@link EarlyTransactions} drops. */
   boolean arrived;

@@ -80,9 +80,10 @@ final class OpenTransactions {
     return locks;
   }
 
-  /** When the one that began first did so. */
+  /** When the one that began first did so. A reader's first part counts until it has run. */
   long oldest() {
     return all.stream()
+        .filter(it -> !it.continues || it.stamping.started < it.actions.size())
         .mapToLong(it -> it.actions.getFirst().call.start)
         .min()
         .orElse(Long.MAX_VALUE);

@@ -90,6 +90,11 @@ final class RunningStatements {
     mayWait.remove(action);
   }
 
+  /** When the one that began first did so. */
+  long oldest() {
+    return all.keySet().stream().mapToLong(it -> it.call.start).min().orElse(Long.MAX_VALUE);
+  }
+
   void forEach(BiConsumer<Action, StepOutput.Place> visitor) {
     all.forEach(visitor);
   }

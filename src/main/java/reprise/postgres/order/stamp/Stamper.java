@@ -1,6 +1,7 @@
 package reprise.postgres.order.stamp;
 
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.Tracker;
 import reprise.postgres.order.model.TransactionDraft;
 import reprise.postgres.order.model.Watchlist;
+import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.raw.Exchange;
@@ -120,7 +122,7 @@ public final class Stamper {
   }
 
   long oldestOpen() {
-    return open.oldest();
+    return Math.min(open.oldest(), running.oldest());
   }
 
   void connect(PendingStep step) {
@@ -289,6 +291,17 @@ public final class Stamper {
 
   void close(CapturedTransaction transaction) {
     deferrals.releaseOf(transaction.client);
+    CapturedTransaction head = transaction.head;
+    if (head != null && transaction.continues) {
+      head.stamping.inherit(transaction.stamping);
+      dropPart(transaction);
+      return;
+    }
+    if (head != null) {
+      requireLocksFreedInOrder(transaction, head);
+      transaction.stamping.inherit(head.stamping);
+      dropPart(head);
+    }
     CapturedTransaction prepared = phases.resolvedBy(transaction);
     if (transaction.prepares != null) {
       transaction.stamping.firstPlace =
@@ -302,6 +315,21 @@ public final class Stamper {
       close(prepared, second);
     } else {
       close(transaction, null);
+    }
+  }
+
+  /** Ends an earlier part of a long reader, which has no step for that. */
+  private void dropPart(CapturedTransaction part) {
+    trackers.forEach(it -> it.closed(part));
+    open.remove(part);
+    trackers.forEach(it -> it.released(part));
+  }
+
+  /** A failure or a lost link frees a reader's tables sooner than a replay of its parts does. */
+  private void requireLocksFreedInOrder(CapturedTransaction last, CapturedTransaction head) {
+    if ((last.doomed || last.endedUnheard)
+        && existenceChecks.schemaChangedSince(head.actions.getFirst())) {
+      throw new Withdrawal("a long reader failed or was cut off after a schema change");
     }
   }
 
@@ -335,6 +363,9 @@ public final class Stamper {
     } else if (transaction.stamping.block || transaction.endCounts) {
       PendingStep step = ending(transaction).touch(held).touch(transaction.stamping.checked);
       StepOutput.Place place = output.reserve(transaction.client);
+      if (transaction.head != null && transaction.lastRequest == null && !transaction.endCounts) {
+        closeIfOpened(step, transaction.head);
+      }
       if (transaction.failedDeferredCheck() && step.check == Request.Check.EXACT) {
         lateCauses.watch(
             new LateCauses.Early(step, Doubt.DEFERRED, transaction.latestEnd, place, step),
@@ -364,7 +395,10 @@ public final class Stamper {
           start.fill(fails ? forced(action) : opening(action, idle(action)));
         });
     open.forEach(recordedXids::accountForOpen);
-    open.forEach(transaction -> abandon(transaction, time));
+    // Of a reader's parts, the latest is rolled back for all.
+    var latest = new LinkedHashMap<CapturedTransaction, CapturedTransaction>();
+    open.forEach(part -> latest.put(part.firstPart(), part));
+    latest.values().forEach(transaction -> abandon(transaction, time));
   }
 
   private void abandon(CapturedTransaction transaction, long time) {
@@ -376,9 +410,14 @@ public final class Stamper {
         new PendingStep(
             transaction.client, transaction, time, new Directions(Directions.Action.ROLL_BACK));
     step.statement = Statement.ROLLBACK;
+    closeIfOpened(step, transaction.firstPart());
+    output.add(step.touch(transaction.stamping.held()));
+  }
+
+  /** For a rollback that no client sent. */
+  private static void closeIfOpened(PendingStep step, CapturedTransaction transaction) {
     step.closes = transaction.stamping.opened && !transaction.stamping.closed;
     step.kind = step.closes ? Request.Kind.ROLLBACK : Request.Kind.AUXILIARY;
-    output.add(step.touch(transaction.stamping.held()));
   }
 
   private void advance(Action action) {
@@ -387,6 +426,7 @@ public final class Stamper {
         : "a transaction's statements begin in their order";
     if (transaction.stamping.started == 0) {
       transaction.stamping.firstPlace = output.next();
+      transaction.stamping.inherit(transaction.firstPart().stamping);
       for (Tracker tracker : trackers) {
         tracker.opened(transaction);
       }

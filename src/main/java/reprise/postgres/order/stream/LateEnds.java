@@ -14,9 +14,6 @@ import reprise.postgres.raw.Exchange;
  * own finds those ends, and each is ordered as soon as its session has last answered.
  */
 final class LateEnds {
-  /** Up to this, a session's end is taken for the answer to its Terminate. */
-  private static final long PROMPT_MICROS = 100_000;
-
   /** A session's last records, which follow the record at {@code after} in the stream. */
   private static final class End {
     final long after;
@@ -55,7 +52,7 @@ final class LateEnds {
           }
           if (!goodbye) {
             open.put(record.session, end);
-          } else if (isLate(record) && !end.records.isEmpty()) {
+          } else if (record.isLateGoodbye() && !end.records.isEmpty()) {
             ends.add(end);
           }
         });
@@ -77,10 +74,5 @@ final class LateEnds {
 
   private static boolean isUnanswered(Exchange record) {
     return record.is(Exchange.Flag.ABANDONED) && record.outcome.failed();
-  }
-
-  private static boolean isLate(Exchange goodbye) {
-    return goodbye.closing != 0
-        && (goodbye.closing < goodbye.horizon || goodbye.start - goodbye.closing > PROMPT_MICROS);
   }
 }

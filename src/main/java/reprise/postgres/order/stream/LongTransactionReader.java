@@ -145,7 +145,7 @@ final class LongTransactionReader {
   private boolean readOn(StreamPart part, long passed) {
     int left = part.blocks().size() - ahead.blocks;
     while (fetched.size() < Math.min(BLOCKS_AHEAD, left)) {
-      fetched.addLast(part.blocks().block(ahead.blocks + fetched.size()));
+      fetched.addLast(part.block(ahead.blocks + fetched.size()));
     }
     long place = ahead.place;
     if (left == 0) {

@@ -112,8 +112,7 @@ public final class RawStream {
       latest =
           requested < size
               ? latest.thenCombineAsync(
-                  now.part.blocks().block(requested),
-                  (previous, block) -> assemble(previous, block, now))
+                  now.part.block(requested), (previous, block) -> assemble(previous, block, now))
               : latest.thenApplyAsync(previous -> endPart(previous, now));
       requested++;
       ahead.addLast(latest);

@@ -79,7 +79,7 @@ class LongTransactionReaderTest {
           }
         };
     return new StreamPart(
-        source, blocks.get(known - 1).getLast().horizon, known == blocks.size(), _ -> true);
+        source, blocks.get(known - 1).getLast().horizon, known == blocks.size(), false, _ -> true);
   }
 
   /** Sessions with higher numbers act more rarely, and some never end their last transaction. */
