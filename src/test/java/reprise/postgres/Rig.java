@@ -149,7 +149,11 @@ final class Rig implements AutoCloseable {
         "the order",
         () ->
             Duration.ofNanos(System.nanoTime() - began).toSeconds()
-                > cluster.json("capture", "show", capture).at("/lag/ordering_seconds").asLong());
+                > cluster
+                    .json("capture", "show", capture)
+                    .get("lag")
+                    .get("ordering_seconds")
+                    .asLong());
   }
 
   String newName() {

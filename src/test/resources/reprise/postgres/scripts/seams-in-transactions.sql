@@ -32,5 +32,6 @@ SELECT count(*) FROM accounts WHERE owner = 2
 \expect consistent
 \again
 \test
-UPDATE accounts SET balance = 7 WHERE id = 1
-\expect regressions|refused
+CREATE FUNCTION fee() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.balance := NEW.balance - 1; RETURN NEW; END';
+CREATE TRIGGER fee BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION fee()
+\expect regressions

@@ -41,5 +41,6 @@ SELECT id, balance FROM accounts ORDER BY id
 \counts undecidable<=2
 \again
 \test
-ALTER TABLE accounts ALTER balance TYPE numeric(9, 1)
+CREATE FUNCTION fee() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.balance := NEW.balance - 1; RETURN NEW; END';
+CREATE TRIGGER fee BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION fee()
 \expect regressions 40001

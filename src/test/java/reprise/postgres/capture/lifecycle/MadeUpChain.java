@@ -70,7 +70,9 @@ final class MadeUpChain {
     for (String key : stream.blocks()) {
       List<Request> stored = Block.decode(start.loop.require(start.vault, raw, key));
       for (List<Request> part :
-          stored.stream().gather(Gatherers.windowFixed(blockRecords)).toList()) {
+          stored.stream()
+              .gather(Gatherers.windowFixed(Math.min(blockRecords, stored.size())))
+              .toList()) {
         var block = new BlockBuilder();
         part.forEach(block::add);
         String name = key + "." + blocks.size();

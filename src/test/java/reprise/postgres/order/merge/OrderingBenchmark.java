@@ -47,6 +47,9 @@ public final class OrderingBenchmark {
   /** Set it to sample the live heap every so many batches, which makes the times useless. */
   private static final int HEAP_EVERY = Integer.getInteger("heaps", 0);
 
+  /** Set it to order in segments of that many milliseconds. */
+  private static final int SEGMENT_MILLIS = Integer.getInteger("segment", 0);
+
   private final LongAdder requests = new LongAdder();
   private final LongAdder hash = new LongAdder();
   private final WorkQueue backlog = new WorkQueue(WorkQueue.ofThisMachine());
@@ -63,9 +66,13 @@ public final class OrderingBenchmark {
       return;
     }
     Path file = Path.of(arguments[1]);
-    OrderingInput input = OrderingInput.read(file);
+    OrderingInput whole = OrderingInput.read(file);
     try (var hosts = new TestHosts()) {
       var loop = new OffLoop(hosts.loop(Files.createTempDirectory(file.getParent(), "host")));
+      OrderingInput input =
+          SEGMENT_MILLIS == 0
+              ? whole
+              : whole.inSegments(loop, Duration.ofMillis(SEGMENT_MILLIS), Integer.MAX_VALUE);
       for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
         System.out.println(file.getFileName() + ": " + new OrderingBenchmark().time(input, loop));
       }
@@ -98,7 +105,7 @@ public final class OrderingBenchmark {
     double seconds = (System.nanoTime() - began) / 1e9;
     double processor = processorNanos() - processorBefore;
     long count = requests.sum();
-    return "%d requests in %.2f s, %.0f a second, %.1f times production's pace. µs a request: %.1f in all, %s. Pauses %.2f s. Output %016x%s"
+    return "%d requests in %.2f s, %.0f a second, %.1f times production's pace. µs a request: %.1f in all, %s. Pauses %.2f s. Output %016x%s%s"
         .formatted(
             count,
             seconds,
@@ -110,7 +117,18 @@ public final class OrderingBenchmark {
                 .collect(joining(", ")),
             (collectingMillis() - collectingBefore) / 1e3,
             Hashes.of(hash.sum(), Hashes.of(String.join("\n", found.lines()))),
+            describeSegments(found.segments()),
             heaps.isEmpty() ? "" : ". Live MiB:" + heaps);
+  }
+
+  private static String describeSegments(List<OrderingInput.Published> segments) {
+    return segments.isEmpty()
+        ? ""
+        : segments.stream()
+            .map(it -> "%d/%d".formatted(it.took().toMillis(), it.lag().toMillis()))
+            .collect(
+                joining(
+                    " ", ". Milliseconds that each segment took, and is behind its seam: ", ""));
   }
 
   /** Encodes a batch on another thread, as a stop does. */
