@@ -109,13 +109,14 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
   /**
    * Polling cuts a round trip between loops from 37 to 78 µs to 16, for a core each while they are
    * busy. That serves a replay's commits and the store's clients. It is off on a crowded machine,
-   * and in front of production's PostgreSQL, whose cores it might take. Set {@code poll_micros}
-   * there if the node has cores of its own. See journal/waking-the-loop.md.
+   * and beside PostgreSQL, whose answers take so long that a loop mostly spins. Set {@code
+   * poll_micros} there if the node has cores of its own. See journal/waking-the-loop.md and
+   * journal/cost-of-a-replayed-request.md.
    */
   public int pollMicros(NodeSettings entry) {
     Node.Role role = entry.node().role();
     boolean pays =
-        ((role == Node.Role.GATEWAY && !proxies(entry.node())) || role == Node.Role.STORE)
+        ((role == Node.Role.GATEWAY && !postgres) || role == Node.Role.STORE)
             && hasSpareCores(entry.node().side());
     boolean replays = role == Node.Role.STORE && entry.node().side() == Node.Side.TEST;
     int micros = replays ? TEST_STORE_POLL_MICROS : POLL_MICROS;

@@ -134,7 +134,14 @@ public final class Directions {
     /** It seeks the place of a query that locks nothing. */
     PLACES_A_READ,
     /** No probe gives an order to the commits on both sides of this place. */
-    AMID_UNORDERED
+    AMID_UNORDERED,
+    /** It is one of the steps of a {@link reprise.postgres.replay.execute.SnapshotSearch}. */
+    KEEPS_SNAPSHOTS,
+    /**
+     * If it stays, so does its savepoint, and its transaction's later writes have the ID that its
+     * locks have. A row with two IDs has a multixact, which keeps scans from marking it dead.
+     */
+    KEEPS_SAVEPOINT
   }
 
   /** What a step has to do with writes that raced with commits in production. */

@@ -49,6 +49,9 @@ public final class Claim {
   /** Whether, besides, a row that it passes over can neither make it fail nor run code. */
   private final boolean onlyTestsRows;
 
+  /** Whether its lock is FOR UPDATE, and can keep no foreign key's check waiting. */
+  private final boolean locksKeys;
+
   /** A read of the keys among which it looked. */
   private final Touch scanned;
 
@@ -84,6 +87,7 @@ public final class Claim {
                         .map(key -> key.stream().map(RowObjects::literal).toList())
                         .toList()));
     Effects effects = footprint.effects;
+    locksKeys = whole && !source.isLinked() && !effects.command.has("no", "key");
     onlyTestsRows =
         effects.accesses.size() == 1
             && !(effects.code.opaque || effects.code.readsAnything || effects.badRows.mayFail())
@@ -108,7 +112,7 @@ public final class Claim {
   /** A query that locks the known rows, no more strongly than it did, and returns none. */
   public String lockQuery() {
     int width = columns.size();
-    return "SELECT FROM %s WHERE (%s) IN (%s) OFFSET %d FOR NO KEY UPDATE SKIP LOCKED"
+    return "SELECT FROM %s WHERE (%s) IN (%s) OFFSET %d FOR %s SKIP LOCKED"
         .formatted(
             relation.orElseThrow().qualified(),
             columns.stream().map(Database::quote).collect(joining(", ")),
@@ -119,7 +123,8 @@ public final class Claim {
                             .mapToObj(i -> "$" + (row * width + i))
                             .collect(joining(", ", "(", ")")))
                 .collect(joining(", ")),
-            MAX_ROWS);
+            MAX_ROWS,
+            locksKeys ? "UPDATE" : "NO KEY UPDATE");
   }
 
   /** That query's. */

@@ -118,11 +118,21 @@ public final class WritingTransaction {
       return applied;
     }
     long counted = effects.countsItsWrites() ? call.outcome.rowCount() : -1;
-    List<RowChange> own = attributed ? changes(call).orElseThrow() : null;
+    List<RowChange> own =
+        attributed ? changes(call).orElseThrow() : leftNoChange(call) ? List.of() : null;
     if (counted == 0 && (own == null || own.isEmpty())) {
       return List.of();
     }
     return own == null || own.size() < counted || (own.isEmpty() && rollsBack) ? null : own;
+  }
+
+  /** Whether it had no ID yet behind a statement, or has committed no row change at all. */
+  private boolean leftNoChange(Exchange call) {
+    RowIndex index = survivors.rowChanges;
+    return index != null
+        && call.after != null
+        && !call.is(Exchange.Flag.COMMITS_INSIDE)
+        && (call.xid == 0 || (committed && !index.has(xid)));
   }
 
   /**

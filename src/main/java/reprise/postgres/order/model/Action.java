@@ -1,5 +1,6 @@
 package reprise.postgres.order.model;
 
+import reprise.postgres.analysis.footprint.Miss;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.List;
@@ -45,6 +46,9 @@ public final class Action {
   private static final Pattern OUTSIDE =
       Pattern.compile("(08|53|57|58|72|XX|26|34|2D).*|40P01|55P03|25(?!P02|006).*|42P0[235]|428C9");
 
+  /** The tries of a quicker query hold commits up for less long than its snapshots would. */
+  private static final long SLOW_MICROS = 50_000;
+
   private static final Set<String> SETS = Tokens.words("set reset");
   private static final Pattern NO_SAVEPOINT =
       Pattern.compile("(?i)transaction_(isolation|read_only|deferrable)");
@@ -75,6 +79,15 @@ public final class Action {
   /** Whether such a statement can take its snapshot in one place, and its locks in a later one. */
   public final boolean bindsItsSnapshot;
 
+  /** Set if it is one, under READ COMMITTED. */
+  public final @Nullable Miss miss;
+
+  /** Whether it tested an advisory lock that another held. It then holds and frees nothing. */
+  public final boolean wasRefused;
+
+  /** Whether it is a slow query of volatile code, which only reads, and all of its transaction. */
+  public final boolean keepsSnapshots;
+
   public final List<Claim> claims;
 
   /** What it may have waited for. */
@@ -97,7 +110,7 @@ public final class Action {
   public final ActionState stamping = new ActionState(this);
 
   /** Of its transaction, it may use only {@code oneSnapshot} yet. */
-  Action(CapturedTransaction transaction, TransactionDraft.Call draft) {
+  Action(CapturedTransaction transaction, TransactionDraft.Call draft, boolean isAlone) {
     this.transaction = transaction;
     call = draft.call();
     footprint = draft.footprint();
@@ -128,14 +141,24 @@ public final class Action {
     seeksPlace = locksInPlaces || (isUnpinnedRead && !footprint.exposed.isEmpty());
     bindsItsSnapshot = locksInPlaces && LockedRows.areChosenAtBind(footprint);
     claims = seeksPlace && skips ? Claim.of(footprint) : List.of();
-    loose = claims.isEmpty() ? skips || footprint.isLoose() : effects.isLoose();
+    boolean isEmptyHanded = hadNoEffect && !seeksPlace && !spread && canRunInSeveralPlaces();
+    miss = isEmptyHanded && !insertedNothing ? Miss.of(footprint) : null;
+    keepsSnapshots =
+        isEmptyHanded
+            && isAlone
+            && call.outcome.micros() >= SLOW_MICROS
+            && effects.seesOwnWrites()
+            && footprint.releases.isEmpty()
+            && !(effects.generation.peeksAtSequences || effects.notifies() || exportsSnapshot());
+    wasRefused = !(failed || tooLate || transaction.oneSnapshot) && LockTest.wasRefused(footprint);
+    loose = !wasRefused && (claims.isEmpty() ? skips || footprint.isLoose() : effects.isLoose());
     ActualFootprint actual = footprint.actual;
     needs =
         narrowed(
             seeksPlace || actual.sought.isEmpty()
                 ? actual.needs
                 : TouchSet.union(List.of(actual.needs, actual.sought)));
-    locks = narrowed(actual.releases);
+    locks = wasRefused ? List.of() : narrowed(actual.releases);
   }
 
   private boolean canRunInSeveralPlaces() {
@@ -294,6 +317,13 @@ public final class Action {
         && !(failed || tooLate || sql.isAny(0, SETS) || exportsSnapshot())
         && footprint.releases.isEmpty()
         && !NO_SAVEPOINT.matcher(call.statement.text()).find();
+  }
+
+  /** A failure there would free fewer locks, and some commands are refused. */
+  public boolean isAlikeUnderASavepoint() {
+    return (verb == Verb.QUERY || verb == Verb.DATA)
+        && !(failed || exportsSnapshot())
+        && Mends.canUndo(footprint.effects);
   }
 
   boolean exportsSnapshot() {

@@ -14,7 +14,8 @@ import reprise.postgres.sql.text.Verb;
  * stamping thread writes it. Others may read it once the statement's last step has been given out.
  */
 public final class ActionState {
-  private static final int MAX_TRIES = 16;
+  public static final int MAX_TRIES = 16;
+  public static final int MAX_SNAPSHOTS = 128;
 
   /** What orders it against the statements that may skip the rows that it locks. */
   public List<Touch> queueLocks = List.of();
@@ -35,6 +36,12 @@ public final class ActionState {
    * Whether it is a command that found nothing to do, perhaps before a commit that it ran beside.
    */
   public boolean skippedItsWork;
+
+  /** Whether it had no effect, and has a place in which nothing that raced it matters. */
+  public boolean isSettled;
+
+  /** Whether it takes no lock in a replay, whatever production's took as it waited. */
+  public boolean locksNothing;
 
   /** Whether a lock that it needs was freed while it ran. */
   public boolean waited;
@@ -153,7 +160,7 @@ public final class ActionState {
    * which other waiters and a busy table's other writers cannot use up.
    */
   public boolean hasTry(boolean forItsRows) {
-    return (forItsRows ? triesForItsRows : tries) < MAX_TRIES;
+    return (forItsRows ? triesForItsRows : tries) < (action.keepsSnapshots ? MAX_SNAPSHOTS : MAX_TRIES);
   }
 
   public void useTry(boolean forItsRows) {

@@ -150,13 +150,13 @@ public final class CapturedTransaction {
     redefines = draft.redefines;
     nests = draft.nests;
     deferred = draft.deferred;
-    committingCall = draft.committingCall == null ? null : new Action(this, draft.committingCall);
+    committingCall = draft.committingCall == null ? null : new Action(this, draft.committingCall, false);
     actions = new ArrayList<>(draft.calls.size());
     changes = new ArrayList<>(0);
     boolean fails = false;
     Action lastCounted = null;
     for (TransactionDraft.Call call : draft.calls) {
-      var action = new Action(this, call);
+      var action = new Action(this, call, draft.calls.size() == 1 && prepares == null);
       // An object's first hash is slow, and would fall to the stamping thread.
       var _ = action.hashCode();
       actions.add(action);

@@ -44,6 +44,9 @@ public final class TransactionState {
   /** What it has overwritten of tainted cells, with values that are in no doubt. */
   public List<Cells> restores = List.of();
 
+  /** Whether one of its statements {@link ActionState#locksNothing}. */
+  public boolean hasLockless;
+
   /** Whether the order has come to its end. */
   public boolean ending;
 
@@ -58,6 +61,7 @@ public final class TransactionState {
 
   private final CapturedTransaction transaction;
   private List<Touch> mayHoldAtEnd;
+  private boolean mayHoldMore;
 
   /** The locks of its first {@link #counted} statements. */
   private @Nullable TouchSet held;
@@ -94,6 +98,7 @@ public final class TransactionState {
   }
 
   public void mayAlsoHold(List<Touch> more) {
+    mayHoldMore = true;
     mayHoldAtEnd = TouchSet.union(List.of(mayHoldAtEnd, more));
     if (held != null) {
       held.addAll(more);
@@ -103,6 +108,15 @@ public final class TransactionState {
   /** Whether it has locked any of these so far. */
   public boolean holds(List<Touch> needs) {
     return TouchSet.conflict(needs, mayHoldAtEnd) && TouchSet.conflict(needs, held());
+  }
+
+  /** As much of {@link #held} as a replay holds, once all its statements have ended. */
+  public List<Touch> heldInReplay() {
+    if (!hasLockless || mayHoldMore) {
+      return held();
+    }
+    return TouchSet.union(
+        transaction.actions.stream().filter(it -> !it.stamping.locksNothing).map(Action::locks).toList());
   }
 
   /** All that it may have locked so far. */

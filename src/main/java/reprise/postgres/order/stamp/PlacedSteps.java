@@ -78,6 +78,9 @@ record PlacedSteps(Placement placement) {
       touches.addAll(Deviations.taken(action.footprint));
     }
     last.touch(touches);
+    if (mayKeepSavepoint()) {
+      (lock == null ? last : lock).directions.flags.add(Directions.Flag.KEEPS_SAVEPOINT);
+    }
     if (hasEarlierSteps()) {
       action.transaction.stamping.block = true;
       last.directions.flags.add(Directions.Flag.SEEKS_PLACE);
@@ -103,6 +106,17 @@ record PlacedSteps(Placement placement) {
     if (placement.claimable != placement.start) {
       placement.claimable.fill(null);
     }
+  }
+
+  /** Only a transaction's first take, and only if the rest of that is the same under a savepoint. */
+  private boolean mayKeepSavepoint() {
+    Action take = placement.action;
+    List<Action> all = take.transaction.actions;
+    if (take.claims.isEmpty() || take == all.getLast()) {
+      return false;
+    }
+    return take == all.stream().filter(it -> !it.claims.isEmpty()).findFirst().orElseThrow()
+        && all.stream().allMatch(Action::isAlikeUnderASavepoint);
   }
 
   private boolean givesUpLocks() {

@@ -26,7 +26,9 @@ record RaceRules(Doubts doubts, @Nullable Mender mender) {
       return Race.NONE;
     }
     boolean open =
-        raced || action.stamping.metDoubledKey || (action.stamping.waited && action.loose);
+        raced
+            || action.stamping.metDoubledKey
+            || (action.stamping.waited && action.loose && !action.stamping.isSettled);
     boolean claims = placement != null && !action.claims.isEmpty();
     if (claims) {
       reasons.remove(Doubt.SKIPS_LOCKED);

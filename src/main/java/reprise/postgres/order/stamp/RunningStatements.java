@@ -224,7 +224,8 @@ final class RunningStatements {
       mayRecompute.watch(action, footprint.recomputed);
     }
     if (action.mayBeTried() && !action.seeksPlace) {
-      withTries.watch(action, needs);
+      // Only a change of its row can matter to a miss.
+      withTries.watch(action, action.miss == null ? needs : PendingStep.SCHEMA_CELLS);
       withTriesForItsRows.watch(
           action, allColumns(footprint.needs.stream().filter(it -> !it.isWholeTable()).toList()));
     }

@@ -1,5 +1,7 @@
 package reprise.postgres.order.stamp;
 
+import reprise.postgres.order.model.ActionState;
+import java.util.function.Supplier;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,6 +66,7 @@ public final class Stamper {
   private final RunningStatements running = new RunningStatements();
   private final OpenTransactions open;
   private final Places places;
+  private final Tries tries;
   private final RaceRules raceRules;
 
   /** How many reads have had several places. */
@@ -95,6 +98,7 @@ public final class Stamper {
     open = new OpenTransactions(doubts);
     raceRules = new RaceRules(doubts, mender);
     places = new Places(output, open, doubts.lockers, raceRules);
+    tries = new Tries(output);
     lateCauses = new LateCauses(doubts);
     trackers =
         List.of(
@@ -160,6 +164,7 @@ public final class Stamper {
     StepOutput.Place start = output.reserve(transaction.client);
     running.add(action, start);
     places.begin(action, start);
+    tries.begin(action);
     if (action.tooLate) {
       return;
     }
@@ -195,12 +200,16 @@ public final class Stamper {
     boolean early = action.stamping.endedUnderLock && isLockedByOthers(action);
     action.stamping.skippedItsWork = existenceChecks.skippedBesideACommit(action);
     action.transaction.stamping.block |= action.stamping.skippedItsWork;
+    Tries.Kept kept = tries.end(action);
+    StepOutput.Place only = kept == null ? null : kept.onlyPlace(action, start);
     if (action.isForced()) {
       start.fill(forced(action));
     } else if (placement != null) {
       place(placement);
+    } else if (only != null) {
+      only.fill(runOnce(action));
     } else if (early || (action.mayBeTried() && action.stamping.wasDisturbed())) {
-      endTries(action, start, early);
+      endTries(action, start, early, kept);
     } else if (waitedAfterBind) {
       PendingStep last = run(action, false, null);
       start.fill(PlacedSteps.bindAhead(action, last));
@@ -228,6 +237,18 @@ public final class Stamper {
     PendingStep last = run(action, placement.raced || steps.runsPastItsSnapshot(), placement);
     steps.fillEarlier(placement.fitsAtStart() ? opening(action, last) : last);
     placement.endWith(last, place, raceRules);
+  }
+
+  /** For a statement that came away empty-handed, in the place that {@link Tries} has found. */
+  private PendingStep runOnce(Action action) {
+    action.transaction.stamping.block |= action.wasRefused || action.stamping.wasDisturbed();
+    action.stamping.isSettled = true;
+    PendingStep step = run(action, false, null);
+    if (action.wasRefused) {
+      // It follows the holder's grant, and gives the lock back if it gets it after all.
+      step.touch(action.footprint.releases).directions.flags.add(Directions.Flag.CHOOSES_ROWS);
+    }
+    return step;
   }
 
   /** Fills a place of a statement once no later commit can put its last step in doubt. */
@@ -352,12 +373,13 @@ public final class Stamper {
   void closeNow(CapturedTransaction transaction, @Nullable PendingStep secondPhase) {
     open.remove(transaction);
     places.beforeEnd(transaction);
+    tries.beforeEnd(transaction);
     places.queues.closed(transaction);
     if (!transaction.deferred.isEmpty() || transaction.commitFailed) {
       horizons.await(transaction.client, output.next(), transaction.latestEnd);
       doubts.causeTaints.closing(transaction);
     }
-    List<Touch> held = transaction.stamping.held();
+    List<Touch> held = transaction.stamping.heldInReplay();
     if (secondPhase != null) {
       output.add(secondPhase.touch(held));
     } else if (transaction.stamping.block || transaction.endCounts) {
@@ -374,7 +396,7 @@ public final class Stamper {
         place.fill(step);
       }
     }
-    release(transaction, held, transaction.doomed ? List.of() : held, transaction.committed);
+    release(transaction, transaction.stamping.held(), transaction.doomed ? List.of() : held, transaction.committed);
     for (Tracker tracker : trackers) {
       tracker.released(transaction);
     }
@@ -389,6 +411,7 @@ public final class Stamper {
     running.forEach(
         (action, start) -> {
           places.abandon(action);
+          tries.abandon(action);
           action.transaction.stamping.block = true;
           boolean unanswered = action.verb.isProbed() && action.call.is(Exchange.Flag.ABANDONED);
           boolean fails = action.failed() && !action.tooLate && !unanswered;
@@ -461,20 +484,34 @@ public final class Stamper {
 
   private void release(
       CapturedTransaction source, List<Touch> locks, List<Touch> inReplay, boolean commits) {
+    tries.freed(locks);
     for (Action other : running.release(source, locks, inReplay, commits)) {
-      output.add(attempt(other, Directions.Action.TRY));
+      if (!tries.defer(other, source)) {
+        output.add(attempt(other, Directions.Action.TRY));
+      }
     }
     places.freed(source, locks, commits);
   }
 
-  private void endTries(Action action, StepOutput.Place start, boolean early) {
+  private void endTries(Action action, StepOutput.Place start, boolean early, Tries.@Nullable Kept kept) {
     action.transaction.stamping.block = true;
-    PendingStep first = action.lostOneRow() ? idle(action) : attempt(action, Directions.Action.TRY);
+    boolean bySnapshots = action.keepsSnapshots && kept != null && !kept.metSchemaChange;
+    Supplier<PendingStep> earlier =
+        () -> bySnapshots ? keepingSnapshot(action) : attempt(action, Directions.Action.TRY);
+    PendingStep first = action.lostOneRow() ? idle(action) : earlier.get();
     if (action.failed()) {
       first.directions.rollBackTo = action.savepoint;
     }
-    PendingStep last = counted(action, attempt(action, Directions.Action.LAST_TRY));
+    PendingStep last =
+        counted(
+            action,
+            bySnapshots ? underKeptSnapshots(action) : attempt(action, Directions.Action.LAST_TRY));
     Set<Doubt> reasons = doubtsAbout(action);
+    if (kept != null) {
+      // With another doubt, no snapshot need give production's result.
+      kept.fill(
+          bySnapshots && reasons.isEmpty() ? ActionState.MAX_SNAPSHOTS : ActionState.MAX_TRIES, earlier);
+    }
     if (early || action.stamping.metDoubledKey || !action.lostOneRow()) {
       reasons.add(Doubt.RACED);
     }
@@ -493,6 +530,23 @@ public final class Stamper {
   private PendingStep attempt(Action action, Directions.Action how) {
     return StepStamps.mayMeetAnything(PendingStep.of(action, how), action)
         .touch(action.footprint.releases);
+  }
+
+  private PendingStep keepingSnapshot(Action action) {
+    PendingStep step = StepStamps.mayMeetAnything(idle(action), action);
+    step.directions.flags.add(Directions.Flag.KEEPS_SNAPSHOTS);
+    return step;
+  }
+
+  /** It has no touches, since those snapshots decide what it reads. */
+  private static PendingStep underKeptSnapshots(Action action) {
+    PendingStep step = PendingStep.of(action, Directions.Action.LAST_TRY);
+    step.directions.flags.addAll(
+        Set.of(
+            Directions.Flag.KEEPS_SNAPSHOTS,
+            Directions.Flag.PLACES_A_READ,
+            Directions.Flag.CHOOSES_ROWS));
+    return step;
   }
 
   private PendingStep idle(Action action) {

@@ -38,6 +38,12 @@ final class StepStamps {
       step.touch(action.stamping.queueLocks);
     }
     Footprint footprint = action.footprint;
+    if (action.stamping.isSettled && !mayDeviate && action.transaction.stamping.races() == 0) {
+      action.stamping.locksNothing = true;
+      action.transaction.stamping.hasLockless = true;
+      step.touch(footprint.actual.reads);
+      return;
+    }
     boolean freesLocks = action.loose || footprint.effects.mayLockTables();
     if (!action.transaction.oneSnapshot || !footprint.needs.isEmpty()) {
       step.touch(footprint.actual.reads).touch(freesLocks ? action.locks() : List.of());

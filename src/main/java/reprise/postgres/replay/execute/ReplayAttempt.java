@@ -191,6 +191,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
   private final Set<String> provisional = new HashSet<>();
   private final Set<String> withdrawn = new HashSet<>();
   private final Watchdog watchdog;
+  final SnapshotKeeper snapshots;
   private @Nullable Failure loss;
   private @Nullable CompletableFuture<Done> bypassesNoted;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
@@ -228,6 +229,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
             new SharedNotes(runs, ticket.run),
             shared.refusedUsers,
             asyncCommit);
+    snapshots = new SnapshotKeeper(env, restored);
     watchdog =
         new Watchdog(
             env,
@@ -314,6 +316,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
     shared.close();
     outages.close();
     watchdog.close();
+    snapshots.close();
     List.copyOf(sessions).forEach(ReplaySession::close);
   }
 

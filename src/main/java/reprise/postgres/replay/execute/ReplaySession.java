@@ -53,6 +53,7 @@ final class ReplaySession implements ReplayBackend.Session {
   private @Nullable Outcome matched;
 
   private @Nullable PlaceSearch search;
+  private @Nullable SnapshotSearch snapshots;
 
   /** In a slice, the last step of the transactions that are open at its cut. Otherwise 0. */
   long crossedUntil;
@@ -117,6 +118,19 @@ final class ReplaySession implements ReplayBackend.Session {
         directions.followContainedRaces();
       }
     }
+    if (directions.is(Directions.Flag.KEEPS_SNAPSHOTS)) {
+      SnapshotSearch current =
+          snapshots == null ? new SnapshotSearch(link, attempt.snapshots, directions) : snapshots;
+      snapshots = directions.action == Directions.Action.NOTHING ? current : null;
+      link.owner = new RoundTrip.Owner(position, work);
+      return snapshots != null
+          ? current.keepSnapshot()
+          : admitted(
+              shape,
+              () ->
+                  current.run(
+                      directions, shape, its -> send(link, position, work, directions, shape, its)));
+    }
     if (directions.is(Directions.Flag.SEEKS_PLACE)) {
       PlaceSearch current = search == null ? new PlaceSearch(link) : search;
       search = directions.is(Directions.Flag.PROVISIONAL) ? current : null;
@@ -155,7 +169,7 @@ final class ReplaySession implements ReplayBackend.Session {
       return false;
     }
     Directions directions = Directions.decode(work.call().context());
-    if (directions.is(Directions.Flag.SEEKS_PLACE)) {
+    if (directions.is(Directions.Flag.SEEKS_PLACE) || directions.is(Directions.Flag.KEEPS_SNAPSHOTS)) {
       return false;
     }
     ReplayShape shape = attempt.shapeOf(work.call().statement());

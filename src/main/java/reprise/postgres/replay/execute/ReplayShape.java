@@ -55,6 +55,9 @@ public final class ReplayShape {
    */
   public int overflows;
 
+  /** How many of its latest {@link SnapshotSearch}es in a row have found nothing. */
+  int misfits;
+
   /** As its attempt has found. */
   boolean usesChangedTypes;
 

@@ -34,8 +34,10 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
   /** Frees all of a transaction's locks, and leaves the session in a block. */
   static final String FREE_ALL = "ROLLBACK AND CHAIN";
 
-  private static final String SAVEPOINT = "SAVEPOINT reprise_try";
-  private static final String RELEASE = "RELEASE reprise_try";
+  private static final String TRY = "reprise_try";
+
+  /** No later try in a failed transaction may roll back to a savepoint that was kept. */
+  private static final String KEPT_TRY = "reprise_take";
 
   /** SET LOCAL in a block of code, or set_config's last argument as a literal, text or a byte. */
   private static final Pattern LOCALLY = Pattern.compile("(?m)\\b(true|local)\\b|^[t\\x01]$");
@@ -176,13 +178,13 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
       }
       case NOTHING -> {
         if (shape.lockCheck != null) {
-          link.send(SAVEPOINT, List.of(), answer::noteError);
+          link.send("SAVEPOINT " + savepoint(answer), List.of(), answer::noteError);
           link.send(
               new Sql(shape.lockCheck, directions.is(Directions.Flag.FOREIGN_TEXT)),
               List.of(),
               answer);
           link.sync(UNHEARD);
-          undoTry();
+          undoTry(answer);
         }
       }
       case FAIL -> {
@@ -273,16 +275,16 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
               answer.provisional &= !(fits && sameRows);
               boolean givesUp =
                   directions.is(Directions.Flag.GIVES_UP_LOCKS) && !answer.portal.isEmpty();
-              return endTry(fits && sameRows && !givesUp, answer.provisional ? null : mending);
+              return endTry(answer, fits && sameRows && !givesUp, answer.provisional ? null : mending);
             })
         .thenApply(_ -> outcome);
   }
 
-  private CompletableFuture<Long> endTry(boolean keep, @Nullable Mending mending) {
+  private CompletableFuture<Long> endTry(Answer answer, boolean keep, @Nullable Mending mending) {
     if (keep) {
-      keepTry();
+      keepTry(answer);
     } else {
-      undoTry();
+      undoTry(answer);
     }
     if (mending != null) {
       mending.conclude(keep);
@@ -296,36 +298,46 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
     beginTry(answer);
     run(call, answer);
     link.sync(UNHEARD);
-    undoTry();
+    undoTry(answer);
   }
 
   /** An error skips to the Sync. Without one, the savepoint that is rolled back is an empty one. */
   public void runUnlessItFails(Call call, Answer answer) {
     beginTry(answer);
     run(call, answer);
-    keepTry();
-    link.send(SAVEPOINT, List.of(), UNHEARD);
+    keepTry(answer);
+    link.send("SAVEPOINT " + savepoint(answer), List.of(), UNHEARD);
     link.sync(UNHEARD);
-    undoTry();
+    undoTry(answer);
+  }
+
+  private String savepoint(Answer answer) {
+    return keepsSavepoint(answer) ? KEPT_TRY : TRY;
+  }
+
+  private boolean keepsSavepoint(Answer answer) {
+    return directions.is(Directions.Flag.KEEPS_SAVEPOINT) && !answer.onlyBinds;
   }
 
   private void beginTry(Answer answer) {
-    link.send(SAVEPOINT, List.of(), answer::noteError);
+    link.send("SAVEPOINT " + savepoint(answer), List.of(), answer::noteError);
     if (!directions.is(Directions.Flag.UNDONE)) {
       link.waitBriefly(answer::noteError);
     }
   }
 
-  private void keepTry() {
-    link.send(RELEASE, List.of(), UNHEARD);
+  private void keepTry(Answer answer) {
+    if (!keepsSavepoint(answer)) {
+      link.send("RELEASE " + TRY, List.of(), UNHEARD);
+    }
     if (!directions.is(Directions.Flag.UNDONE)) {
       link.send("SET LOCAL lock_timeout TO DEFAULT", List.of(), UNHEARD);
     }
   }
 
-  private void undoTry() {
-    link.send("ROLLBACK TO reprise_try", List.of(), UNHEARD);
-    link.send(RELEASE, List.of(), UNHEARD);
+  private void undoTry(Answer answer) {
+    link.send("ROLLBACK TO " + savepoint(answer), List.of(), UNHEARD);
+    link.send("RELEASE " + savepoint(answer), List.of(), UNHEARD);
   }
 
   public void run(Call call, Answer answer) {
