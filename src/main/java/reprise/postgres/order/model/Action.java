@@ -85,6 +85,8 @@ public final class Action {
   /** Whether it tested an advisory lock that another held. It then holds and frees nothing. */
   public final boolean wasRefused;
 
+  public final boolean wasGranted;
+
   /** Whether it is a slow query of volatile code, which only reads, and all of its transaction. */
   public final boolean keepsSnapshots;
 
@@ -150,7 +152,9 @@ public final class Action {
             && effects.seesOwnWrites()
             && footprint.releases.isEmpty()
             && !(effects.generation.peeksAtSequences || effects.notifies() || exportsSnapshot());
-    wasRefused = !(failed || tooLate || transaction.oneSnapshot) && LockTest.wasRefused(footprint);
+    boolean mayMove = !(failed || tooLate || transaction.oneSnapshot);
+    wasRefused = mayMove && LockTest.tried(footprint, false);
+    wasGranted = mayMove && LockTest.tried(footprint, true);
     loose = !wasRefused && (claims.isEmpty() ? skips || footprint.isLoose() : effects.isLoose());
     ActualFootprint actual = footprint.actual;
     needs =

@@ -40,12 +40,12 @@ public final class LockTest {
         && (value ? "t1\1" : "f0\0").indexOf(row[row.length - 1]) >= 0;
   }
 
-  /** Whether it asked for one known lock that would end with its transaction, and did not get it. */
-  static boolean wasRefused(Footprint footprint) {
+  /** Whether it tried for one known lock that ends with its transaction, with that result. */
+  static boolean tried(Footprint footprint, boolean granted) {
     return footprint.effects.takesAdvisoryLocks()
         && footprint.releases.size() == 1
         && footprint.releases.getFirst().isRow()
         && function(footprint).startsWith("pg_try_advisory_xact_")
-        && gave(footprint, false);
+        && gave(footprint, granted);
   }
 }

@@ -239,10 +239,11 @@ public final class Stamper {
     placement.endWith(last, place, raceRules);
   }
 
-  /** For a statement that came away empty-handed, in the place that {@link Tries} has found. */
+  /** For the one place that {@link Tries} has found. */
   private PendingStep runOnce(Action action) {
-    action.transaction.stamping.block |= action.wasRefused || action.stamping.wasDisturbed();
-    action.stamping.isSettled = true;
+    action.transaction.stamping.block |=
+        action.wasRefused || (action.miss != null && action.stamping.wasDisturbed());
+    action.stamping.isSettled = !action.wasGranted;
     PendingStep step = run(action, false, null);
     if (action.wasRefused) {
       // It follows the holder's grant, and gives the lock back if it gets it after all.
@@ -484,7 +485,7 @@ public final class Stamper {
 
   private void release(
       CapturedTransaction source, List<Touch> locks, List<Touch> inReplay, boolean commits) {
-    tries.freed(locks);
+    tries.freed(source, locks);
     for (Action other : running.release(source, locks, inReplay, commits)) {
       if (!tries.defer(other, source)) {
         output.add(attempt(other, Directions.Action.TRY));

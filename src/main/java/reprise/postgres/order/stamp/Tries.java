@@ -24,7 +24,8 @@ import reprise.postgres.order.output.StepOutput;
  *
  * <ul>
  *   <li>A {@link Miss} runs once, behind a commit that leaves its row failing its conditions.
- *   <li>A refused lock is asked for once, just before its holder ends.
+ *   <li>An advisory lock is tried for just before its holder ends if it was refused, and just
+ *       behind its last holder if it was granted.
  *   <li>A slow query of volatile code has a snapshot kept in each place, and runs under those.
  * </ul>
  */
@@ -43,7 +44,7 @@ final class Tries {
     StepOutput.@Nullable Place onlyPlace(Action action, StepOutput.Place start) {
       boolean stoodStill = action.miss != null && places.isEmpty() && !action.stamping.overtaken;
       StepOutput.Place only =
-          metSchemaChange && !action.wasRefused ? null : stoodStill ? start : sure;
+          metSchemaChange && action.miss != null ? null : stoodStill ? start : sure;
       if (only != null) {
         places.add(start);
         places.stream().filter(it -> it != only).forEach(it -> it.fill(null));
@@ -62,18 +63,19 @@ final class Tries {
   private final StepOutput output;
   private final Map<Action, Kept> running = new HashMap<>();
   private final Watchlist<Action> refused = new Watchlist<>();
+  private final Watchlist<Action> granted = new Watchlist<>();
 
   Tries(StepOutput output) {
     this.output = output;
   }
 
   void begin(Action action) {
-    if (action.miss != null || action.wasRefused || action.keepsSnapshots) {
-      running.put(action, new Kept());
+    if (action.wasRefused || action.wasGranted) {
+      (action.wasRefused ? refused : granted).watch(action, allColumns(action.footprint.needs));
+    } else if (action.miss == null && !action.keepsSnapshots) {
+      return;
     }
-    if (action.wasRefused) {
-      refused.watch(action, allColumns(action.footprint.needs));
-    }
+    running.put(action, new Kept());
   }
 
   /** Takes a transaction just before the step that ends it gets its place. */
@@ -90,9 +92,16 @@ final class Tries {
     }
   }
 
-  void freed(List<Touch> locks) {
+  void freed(CapturedTransaction source, List<Touch> locks) {
     if (!running.isEmpty() && TouchSet.conflict(PendingStep.SCHEMA, locks)) {
       running.values().forEach(it -> it.metSchemaChange = true);
+    }
+    if (!granted.isEmpty()) {
+      for (Action action : granted.find(allColumns(locks))) {
+        if (action.transaction.client != source.client) {
+          keep(action, true);
+        }
+      }
     }
   }
 
@@ -107,11 +116,16 @@ final class Tries {
 
   /** Null if it is none of these. */
   @Nullable Kept end(Action action) {
-    if (action.wasRefused && running.get(action) instanceof Kept kept && kept.sure == null) {
+    Kept kept = running.isEmpty() ? null : running.get(action);
+    if (kept != null) {
+      if (action.wasRefused && kept.sure == null) {
+        keep(action, true);
+      }
       refused.remove(action);
-      keep(action, true);
+      granted.remove(action);
+      running.remove(action);
     }
-    return running.isEmpty() ? null : running.remove(action);
+    return kept;
   }
 
   /** For a statement that the capture's end cuts off. */

@@ -1,0 +1,250 @@
+package reprise.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import reprise.harness.LocalCluster;
+import reprise.host.PostgresServer;
+import reprise.model.Request;
+import reprise.model.Touch;
+import tools.jackson.databind.JsonNode;
+
+/** Statements that came away empty-handed, or read slowly, while others committed. */
+class TriesIT {
+  /** A statement that reads a gate waits while another session has locked it. */
+  private static final String GATES =
+      """
+      CREATE TABLE first_gate (); CREATE TABLE second_gate ();
+      CREATE TABLE item (id int PRIMARY KEY, version int); INSERT INTO item VALUES (1, 0), (2, 0);
+      """;
+
+  @AutoClose
+  private static final Rig RIG =
+      new Rig(
+          Rig.olderBin(),
+          Rig.olderBin(),
+          PostgresServer::url,
+          "wal_level = logical",
+          "max_slot_wal_keep_size = 1GB");
+
+  @AutoClose
+  private static final ExecutorService THREADS = Executors.newVirtualThreadPerTaskExecutor();
+
+  @Test
+  void aLostUpdateRunsOnceAndHoldsNobodyUp() throws Exception {
+    RIG.reset(GATES);
+    String capture =
+        RIG.capture(
+            () -> {
+              try (Connection winner = RIG.connect();
+                  Connection loser = RIG.connect()) {
+                Rig.execute(winner, "BEGIN; UPDATE item SET version = 1 WHERE id = 1");
+                Rig.execute(loser, "BEGIN");
+                Future<?> lost =
+                    waiting(loser, "UPDATE item SET version = 7 WHERE id = 1 AND version = 0");
+                Rig.execute(winner, "COMMIT");
+                lost.get();
+                Rig.execute(loser, "ROLLBACK");
+              }
+            });
+
+    List<Request> requests = ObjectsIT.requests(capture);
+    long loser = ObjectsIT.having(requests, "version = 7").getFirst().session();
+    assertThat(ObjectsIT.having(requests, "version = 7")).hasSize(1);
+    assertThat(requests.stream().filter(it -> it.session() == loser).flatMap(it -> it.touches().stream()))
+        .filteredOn(it -> it.table().startsWith("item"))
+        .isNotEmpty()
+        .allMatch(it -> it.mode() == Touch.Mode.READ);
+    expectExact(capture);
+  }
+
+  /** The commits leave it meeting its conditions, and another row failing them. */
+  @Test
+  void anUpdateThatFoundNothingAtFirstKeepsThatPlace() throws Exception {
+    RIG.reset(GATES + pausing("STABLE", "RETURN true") );
+    String update =
+        "UPDATE item SET version = 7 WHERE id = 1 AND version = 1 AND (SELECT paused()) IS NOT NULL";
+    String capture =
+        RIG.capture(
+            () -> {
+              try (Connection other = RIG.connect();
+                  Connection late = RIG.connect();
+                  Connection brake = RIG.production.connect()) {
+                Rig.execute(brake, "BEGIN; LOCK first_gate");
+                Future<?> missed = waiting(late, update);
+                Rig.execute(
+                    other,
+                    "BEGIN; UPDATE item SET version = 5 WHERE id = 1;"
+                        + " UPDATE item SET version = 1 WHERE id = 1;"
+                        + " UPDATE item SET version = 5 WHERE id = 2; COMMIT");
+                Rig.execute(brake, "ROLLBACK");
+                missed.get();
+                assertThat(Rig.run(other, "SELECT version FROM item WHERE id = 1")).containsExactly(1);
+              }
+            });
+    RIG.expectConsistent(capture);
+  }
+
+  @Test
+  void aCallThatWroteNothingIsPlacedAheadOfTheRowThatItMissed() throws Exception {
+    RIG.reset(
+        GATES
+            + """
+            CREATE PROCEDURE bump(wanted int) LANGUAGE plpgsql AS $$ BEGIN
+              UPDATE item SET version = version + 1 WHERE id + 0 = wanted;
+              PERFORM FROM first_gate;
+            END $$;
+            """);
+    String capture =
+        RIG.capture(
+            () -> {
+              try (Connection caller = RIG.connect();
+                  Connection other = RIG.connect();
+                  Connection brake = RIG.production.connect()) {
+                Rig.execute(brake, "BEGIN; LOCK first_gate");
+                Rig.execute(caller, "BEGIN");
+                Future<?> call = waiting(caller, "CALL bump(3)");
+                Rig.execute(other, "INSERT INTO item VALUES (3, 0)");
+                Rig.execute(brake, "ROLLBACK");
+                call.get();
+                Rig.execute(caller, "COMMIT; CALL bump(3)");
+              }
+            });
+    expectExact(capture);
+    String change =
+        "CREATE OR REPLACE PROCEDURE bump(wanted int) LANGUAGE sql AS"
+            + " 'UPDATE item SET version = version + 2 WHERE id = wanted'";
+    assertThat(verdictAfter(capture, change)).isEqualTo("regressions");
+  }
+
+  @Test
+  void aSlowVolatileQueryFindsItsSnapshotAndNoCommitWaitsForIt() throws Exception {
+    RIG.reset(
+        GATES
+            + """
+            CREATE FUNCTION report() RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE total bigint; BEGIN
+              PERFORM pg_sleep(0.06);
+              PERFORM FROM first_gate;
+              SELECT sum(version) INTO total FROM item;
+              PERFORM FROM second_gate;
+              RETURN total;
+            END $$;
+            """);
+    String count = "UPDATE item SET version = version + 1 WHERE id = 1";
+    String capture =
+        RIG.capture(
+            () -> {
+              try (Connection reader = RIG.connect();
+                  Connection other = RIG.connect();
+                  Connection first = RIG.production.connect();
+                  Connection second = RIG.production.connect()) {
+                Rig.execute(first, "BEGIN; LOCK first_gate");
+                Rig.execute(second, "BEGIN; LOCK second_gate");
+                Future<List<Object>> total = waiting(reader, "SELECT report()");
+                for (int i = 0; i < 20; i++) {
+                  Rig.execute(other, count);
+                }
+                Rig.execute(first, "ROLLBACK");
+                String atSecond = "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'second_gate'::regclass";
+                await(atSecond);
+                Rig.execute(other, count);
+                Rig.execute(second, "ROLLBACK");
+                assertThat(total.get()).containsExactly(20L);
+              }
+            });
+
+    assertThat(ObjectsIT.having(ObjectsIT.requests(capture), "report()"))
+        .singleElement()
+        .matches(it -> it.touches().stream().noneMatch(touch -> touch.table().startsWith("item")));
+    RIG.expectConsistent(capture);
+    String change = "CREATE OR REPLACE FUNCTION report() RETURNS bigint LANGUAGE sql AS 'SELECT -1'";
+    assertThat(verdictAfter(capture, change)).isEqualTo("inconclusive");
+  }
+
+  @Test
+  void aRefusedLockFollowsItsHoldersGrantAndFreesNothing() throws Exception {
+    RIG.reset(GATES);
+    String test = "SELECT pg_try_advisory_xact_lock(1)::int";
+    String capture =
+        RIG.capture(
+            () -> {
+              try (Connection holder = RIG.connect();
+                  Connection other = RIG.connect()) {
+                Rig.execute(holder, "BEGIN");
+                assertThat(Rig.run(holder, test)).containsExactly(1);
+                Rig.execute(other, "BEGIN");
+                assertThat(Rig.run(other, test)).containsExactly(0);
+                Rig.execute(other, "ROLLBACK");
+                Rig.execute(holder, "COMMIT");
+                assertThat(Rig.run(other, test)).containsExactly(1);
+              }
+            });
+    assertThat(ObjectsIT.having(ObjectsIT.requests(capture), "ROLLBACK").getFirst().touches())
+        .noneMatch(it -> it.table().contains("advisory"));
+    expectExact(capture);
+  }
+
+  /** A row that one ID has locked and another has deleted gets a multixact. */
+  @Test
+  void aTakenRowIsDeletedUnderTheIdThatLockedIt() throws Exception {
+    RIG.reset(GATES);
+    String capture =
+        RIG.capture(
+            () -> {
+              try (Connection worker = RIG.connect()) {
+                Rig.execute(worker, "BEGIN");
+                Rig.run(worker, "SELECT id FROM item ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+                Rig.execute(worker, "DELETE FROM item WHERE id = 1; COMMIT");
+              }
+            });
+    try (Connection server = RIG.test.connect()) {
+      String made = "SELECT mxid_age('1')";
+      List<Object> before = Rig.run(server, made);
+      RIG.expectConsistent(capture);
+      assertThat(Rig.run(server, made)).isEqualTo(before);
+    }
+  }
+
+  private static String pausing(String volatility, String last) {
+    return "CREATE FUNCTION paused() RETURNS boolean %s LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM first_gate; %s; END $$;"
+        .formatted(volatility, last);
+  }
+
+  /** Sends a statement, and returns once it waits for a lock. */
+  private static Future<List<Object>> waiting(Connection session, String sql) throws Exception {
+    Future<List<Object>> answer = THREADS.submit(() -> Rig.run(session, sql));
+    await("SELECT 1 FROM pg_locks WHERE NOT granted");
+    return answer;
+  }
+
+  private static void await(String query) throws Exception {
+    try (Connection watcher = RIG.production.connect()) {
+      LocalCluster.awaitUntil(query, () -> hasRows(watcher, query));
+    }
+  }
+
+  private static boolean hasRows(Connection watcher, String query) {
+    try {
+      return !Rig.run(watcher, query).isEmpty();
+    } catch (java.sql.SQLException error) {
+      throw new AssertionError(error);
+    }
+  }
+
+  private static void expectExact(String capture) throws Exception {
+    String run = RIG.expectConsistent(capture).get("run").asString();
+    assertThat(HostileReplay.check(RIG, capture, run, new SplittableRandom(1)).undecided()).isEmpty();
+  }
+
+  private static String verdictAfter(String capture, String change) {
+    JsonNode result = RIG.replayAfter(capture, change).json();
+    return result.get("verdict").asString();
+  }
+}
