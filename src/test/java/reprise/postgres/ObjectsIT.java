@@ -218,18 +218,6 @@ class ObjectsIT {
   }
 
   private static List<Request> requests(String name) {
-    var credentials = new ClusterFolder(RIG.cluster.folder()).load().credentials(null);
-    try (var host = new Host(RIG.cluster.folder().resolve("reader"), credentials, Duration.ZERO)) {
-      var loop = new OffLoop(host.startLoop("reader"));
-      var captures = new Captures(loop.env(), Vaults.connect(loop.env(), RIG.cluster.cluster()));
-      Manifest capture = loop.call(() -> captures.get(name));
-      var requests = new ArrayList<Request>();
-      loop.call(
-          () ->
-              captures.read(
-                  capture,
-                  (_, batch) -> Futures.done().thenRun(() -> batch.forEach(requests::add))));
-      return requests;
-    }
+    return CapturedRequests.of(RIG, name);
   }
 }

@@ -3,6 +3,7 @@ package reprise.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
@@ -55,9 +56,9 @@ class TriesIT {
               }
             });
 
-    List<Request> requests = ObjectsIT.requests(capture);
-    long loser = ObjectsIT.having(requests, "version = 7").getFirst().session();
-    assertThat(ObjectsIT.having(requests, "version = 7")).hasSize(1);
+    List<Request> requests = CapturedRequests.of(RIG, capture);
+    long loser = having(requests, "version = 7").getFirst().session();
+    assertThat(having(requests, "version = 7")).hasSize(1);
     assertThat(requests.stream().filter(it -> it.session() == loser).flatMap(it -> it.touches().stream()))
         .filteredOn(it -> it.table().startsWith("item"))
         .isNotEmpty()
@@ -68,9 +69,14 @@ class TriesIT {
   /** The commits leave it meeting its conditions, and another row failing them. */
   @Test
   void anUpdateThatFoundNothingAtFirstKeepsThatPlace() throws Exception {
-    RIG.reset(GATES + pausing("STABLE", "RETURN true") );
+    RIG.reset(GATES + """
+        CREATE FUNCTION paused() RETURNS boolean STABLE LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM FROM first_gate;
+          RETURN true;
+        END $$;
+        """);
     String update =
-        "UPDATE item SET version = 7 WHERE id = 1 AND version = 1 AND (SELECT paused()) IS NOT NULL";
+        "UPDATE item SET version = 7 WHERE id = 1 AND version = 1 AND (SELECT paused())";
     String capture =
         RIG.capture(
             () -> {
@@ -160,7 +166,7 @@ class TriesIT {
               }
             });
 
-    assertThat(ObjectsIT.having(ObjectsIT.requests(capture), "report()"))
+    assertThat(having(CapturedRequests.of(RIG, capture), "report()"))
         .singleElement()
         .matches(it -> it.touches().stream().noneMatch(touch -> touch.table().startsWith("item")));
     RIG.expectConsistent(capture);
@@ -186,7 +192,7 @@ class TriesIT {
                 assertThat(Rig.run(other, test)).containsExactly(1);
               }
             });
-    assertThat(ObjectsIT.having(ObjectsIT.requests(capture), "ROLLBACK").getFirst().touches())
+    assertThat(having(CapturedRequests.of(RIG, capture), "ROLLBACK").getFirst().touches())
         .noneMatch(it -> it.table().contains("advisory"));
     expectExact(capture);
   }
@@ -212,9 +218,8 @@ class TriesIT {
     }
   }
 
-  private static String pausing(String volatility, String last) {
-    return "CREATE FUNCTION paused() RETURNS boolean %s LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM first_gate; %s; END $$;"
-        .formatted(volatility, last);
+  private static List<Request> having(List<Request> requests, String words) {
+    return requests.stream().filter(it -> it.call().statement().text().contains(words)).toList();
   }
 
   /** Sends a statement, and returns once it waits for a lock. */
@@ -233,7 +238,7 @@ class TriesIT {
   private static boolean hasRows(Connection watcher, String query) {
     try {
       return !Rig.run(watcher, query).isEmpty();
-    } catch (java.sql.SQLException error) {
+    } catch (SQLException error) {
       throw new AssertionError(error);
     }
   }

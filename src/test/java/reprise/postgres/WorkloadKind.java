@@ -18,6 +18,7 @@ enum WorkloadKind {
   DEFAULTS(220_000, "applications", "defaults"),
   UNIQUE_VALUES(230_000, "unique-values"),
   READS(240_000, "reads"),
+  TRIES(245_000, "tries"),
   AUDITS(250_000, "audits");
 
   private final long firstSeed;
