@@ -1,5 +1,8 @@
 package reprise.postgres;
 
+import reprise.harness.Running;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -24,6 +27,14 @@ class TriesIT {
       """
       CREATE TABLE first_gate (); CREATE TABLE second_gate ();
       CREATE TABLE item (id int PRIMARY KEY, version int); INSERT INTO item VALUES (1, 0), (2, 0);
+      """;
+
+  private static final String PAUSED =
+      """
+      CREATE FUNCTION paused() RETURNS boolean STABLE LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM FROM first_gate;
+        RETURN true;
+      END $$;
       """;
 
   @AutoClose
@@ -69,12 +80,7 @@ class TriesIT {
   /** The commits leave it meeting its conditions, and another row failing them. */
   @Test
   void anUpdateThatFoundNothingAtFirstKeepsThatPlace() throws Exception {
-    RIG.reset(GATES + """
-        CREATE FUNCTION paused() RETURNS boolean STABLE LANGUAGE plpgsql AS $$ BEGIN
-          PERFORM FROM first_gate;
-          RETURN true;
-        END $$;
-        """);
+    RIG.reset(GATES + PAUSED);
     String update =
         "UPDATE item SET version = 7 WHERE id = 1 AND version = 1 AND (SELECT paused())";
     String capture =
@@ -158,8 +164,7 @@ class TriesIT {
                   Rig.execute(other, count);
                 }
                 Rig.execute(first, "ROLLBACK");
-                String atSecond = "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'second_gate'::regclass";
-                await(atSecond);
+                awaitWaiterAt("second_gate");
                 Rig.execute(other, count);
                 Rig.execute(second, "ROLLBACK");
                 assertThat(total.get()).containsExactly(20L);
@@ -197,6 +202,46 @@ class TriesIT {
     expectExact(capture);
   }
 
+  /** One of two commits is sent first and shows last. No probe tells them apart. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM item WHERE id > 2 AND %s ORDER BY id LIMIT 5 FOR UPDATE SKIP LOCKED",
+        "DELETE FROM item WHERE id = (SELECT id FROM item WHERE id > 2 AND %s ORDER BY id LIMIT 1"
+            + " FOR UPDATE SKIP LOCKED) RETURNING id"
+      })
+  void aTakeThatSawOnlyTheLaterOfTwoNewJobsMatches(String take) throws Exception {
+    RIG.reset(GATES + PAUSED);
+    String gates = "NOT EXISTS (SELECT FROM second_gate) AND (SELECT paused())";
+    String capture =
+        RIG.capture(
+            () -> {
+              try (Connection slow = RIG.connect();
+                  Connection quick = RIG.connect();
+                  Connection worker = RIG.connect();
+                  Connection beforeSnapshot = RIG.production.connect();
+                  Connection afterSnapshot = RIG.production.connect()) {
+                Rig.execute(slow, "BEGIN; INSERT INTO item VALUES (3, 0)");
+                String writer = "SELECT pid FROM pg_locks WHERE relation = 'item'::regclass";
+                int process = (int) Rig.run(beforeSnapshot, writer).getFirst();
+                Rig.execute(quick, "BEGIN; INSERT INTO item VALUES (4, 0)");
+                Rig.execute(beforeSnapshot, "BEGIN; LOCK second_gate");
+                Rig.execute(afterSnapshot, "BEGIN; LOCK first_gate");
+                Future<List<Object>> taken = waiting(worker, take.formatted(gates));
+                Running.halt(process);
+                Future<?> sent = THREADS.submit(() -> Rig.run(slow, "COMMIT"));
+                Rig.execute(quick, "COMMIT");
+                Rig.execute(beforeSnapshot, "ROLLBACK");
+                awaitWaiterAt("first_gate");
+                Running.signal(process, "CONT");
+                sent.get();
+                Rig.execute(afterSnapshot, "ROLLBACK");
+                assertThat(taken.get()).containsExactly(4);
+              }
+            });
+    RIG.expectConsistent(capture);
+  }
+
   /** A row that one ID has locked and another has deleted gets a multixact. */
   @Test
   void aTakenRowIsDeletedUnderTheIdThatLockedIt() throws Exception {
@@ -227,6 +272,10 @@ class TriesIT {
     Future<List<Object>> answer = THREADS.submit(() -> Rig.run(session, sql));
     await("SELECT 1 FROM pg_locks WHERE NOT granted");
     return answer;
+  }
+
+  private static void awaitWaiterAt(String gate) throws Exception {
+    await("SELECT 1 FROM pg_locks WHERE NOT granted AND relation = '%s'::regclass".formatted(gate));
   }
 
   private static void await(String query) throws Exception {

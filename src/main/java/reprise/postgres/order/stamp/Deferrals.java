@@ -11,7 +11,8 @@ import reprise.postgres.raw.Snapshot;
 
 /**
  * Commits that run deferred checks, and so may wait for locks after they were sent. Each is held
- * back until something shows that it had ended, which puts it after all that it waited for.
+ * back until something shows that it had ended, which puts it after all that it waited for. So is
+ * one that a take {@link Queues#wasPassedOver}.
  */
 final class Deferrals {
   private final List<CapturedTransaction> held = new ArrayList<>();

@@ -152,6 +152,27 @@ final class Queues {
     return takers(claim -> obstructs(holder, claim));
   }
 
+  /**
+   * Whether a commit only adds rows to queues, and the takes that are running took none of those,
+   * but others. A commit that they did see may come later in the order, if no probe tells the two
+   * apart.
+   */
+  boolean wasPassedOver(CapturedTransaction adder) {
+    boolean passed = false;
+    for (Queue queue : byTable.values()) {
+      if (adder.stamping.holds(queue.any.obstacles)) {
+        for (Placement taker : queue.takers) {
+          List<Touch> taken = claimOf(taker, queue).rows;
+          if (adder.stamping.holds(taken) || obstructs(adder, queue.any)) {
+            return false;
+          }
+          passed |= !taken.isEmpty();
+        }
+      }
+    }
+    return passed;
+  }
+
   /** Those to which it is the same whether this transaction's rows are locked, or gone. */
   Set<Placement> indifferentTo(CapturedTransaction holder) {
     Set<Placement> found = takers(claim -> deletesAllItHolds(holder, claim));

@@ -285,7 +285,11 @@ public final class Stamper {
     advance(action);
     noteBegun(action);
     places.end(action);
-    places.beforeEnd(action.transaction);
+    if (places.queues.wasPassedOver(action.transaction)) {
+      action.transaction.stamping.block = true;
+    } else {
+      places.beforeEnd(action.transaction);
+    }
     output.add(
         run(action, false, null)
             .touch(action.footprint.actual.reads)
@@ -363,7 +367,10 @@ public final class Stamper {
     }
     if (transaction.committed
         && transaction.xid != 0
-        && !transaction.deferred.isEmpty()
+        && (!transaction.deferred.isEmpty()
+            || (!transaction.stamping.ending
+                && transaction.stamping.block
+                && places.queues.wasPassedOver(transaction)))
         && secondPhase == null) {
       deferrals.hold(transaction);
     } else {
