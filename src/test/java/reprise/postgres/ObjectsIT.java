@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,18 +14,11 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import reprise.capture.Captures;
-import reprise.capture.Manifest;
 import reprise.harness.LocalCluster;
-import reprise.host.Host;
 import reprise.host.PostgresServer;
-import reprise.host.deploy.ClusterFolder;
 import reprise.model.Request;
 import reprise.model.Touch;
 import reprise.postgres.connection.Database;
-import reprise.postgres.connection.OffLoop;
-import reprise.runtime.Futures;
-import reprise.vault.Vaults;
 
 /** Which sessions' requests a capture orders against each other. */
 class ObjectsIT {

@@ -1,8 +1,5 @@
 package reprise.postgres;
 
-import reprise.harness.Running;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -14,7 +11,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.LocalCluster;
+import reprise.harness.Running;
 import reprise.host.PostgresServer;
 import reprise.model.Request;
 import reprise.model.Touch;
@@ -70,7 +70,10 @@ class TriesIT {
     List<Request> requests = CapturedRequests.of(RIG, capture);
     long loser = having(requests, "version = 7").getFirst().session();
     assertThat(having(requests, "version = 7")).hasSize(1);
-    assertThat(requests.stream().filter(it -> it.session() == loser).flatMap(it -> it.touches().stream()))
+    assertThat(
+            requests.stream()
+                .filter(it -> it.session() == loser)
+                .flatMap(it -> it.touches().stream()))
         .filteredOn(it -> it.table().startsWith("item"))
         .isNotEmpty()
         .allMatch(it -> it.mode() == Touch.Mode.READ);
@@ -98,7 +101,8 @@ class TriesIT {
                         + " UPDATE item SET version = 5 WHERE id = 2; COMMIT");
                 Rig.execute(brake, "ROLLBACK");
                 missed.get();
-                assertThat(Rig.run(other, "SELECT version FROM item WHERE id = 1")).containsExactly(1);
+                assertThat(Rig.run(other, "SELECT version FROM item WHERE id = 1"))
+                    .containsExactly(1);
               }
             });
     RIG.expectConsistent(capture);
@@ -175,7 +179,8 @@ class TriesIT {
         .singleElement()
         .matches(it -> it.touches().stream().noneMatch(touch -> touch.table().startsWith("item")));
     RIG.expectConsistent(capture);
-    String change = "CREATE OR REPLACE FUNCTION report() RETURNS bigint LANGUAGE sql AS 'SELECT -1'";
+    String change =
+        "CREATE OR REPLACE FUNCTION report() RETURNS bigint LANGUAGE sql AS 'SELECT -1'";
     assertThat(verdictAfter(capture, change)).isEqualTo("inconclusive");
   }
 
@@ -294,7 +299,8 @@ class TriesIT {
 
   private static void expectExact(String capture) throws Exception {
     String run = RIG.expectConsistent(capture).get("run").asString();
-    assertThat(HostileReplay.check(RIG, capture, run, new SplittableRandom(1)).undecided()).isEmpty();
+    assertThat(HostileReplay.check(RIG, capture, run, new SplittableRandom(1)).undecided())
+        .isEmpty();
   }
 
   private static String verdictAfter(String capture, String change) {

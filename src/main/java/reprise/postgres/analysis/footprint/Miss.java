@@ -52,7 +52,8 @@ public record Miss(Table table, Selection selection, Exchange call) {
   /** Of the row as another statement has left it. */
   public Evidence after(Footprint writer) {
     if (!writer.effects.isObscure()
-        && writer.effects.accesses.stream().noneMatch(it -> it.table() == table && it.changes() != 0)) {
+        && writer.effects.accesses.stream()
+            .noneMatch(it -> it.table() == table && it.changes() != 0)) {
       return Evidence.UNTOUCHED;
     }
     List<RowChange> changes = writer.actual.written.in(table);

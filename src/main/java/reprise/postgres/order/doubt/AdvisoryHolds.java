@@ -1,11 +1,9 @@
 package reprise.postgres.order.doubt;
 
-import reprise.postgres.order.model.LockTest;
-import java.util.regex.Pattern;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.SessionResidue;
 import reprise.postgres.order.model.Action;
-import reprise.postgres.sql.text.Tokens;
+import reprise.postgres.order.model.LockTest;
 
 /**
  * Counts the advisory locks that a session holds beyond its transactions. An unlock that gives true
@@ -44,6 +42,9 @@ public final class AdvisoryHolds {
     if (!effects.takesAdvisoryLocks()) {
       return false;
     }
-    return action.failed() || (action.loose && (LockTest.function(action.footprint).isEmpty() || !LockTest.gave(action.footprint, true)));
+    return action.failed()
+        || (action.loose
+            && (LockTest.function(action.footprint).isEmpty()
+                || !LockTest.gave(action.footprint, true)));
   }
 }

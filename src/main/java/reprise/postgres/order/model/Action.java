@@ -1,6 +1,5 @@
 package reprise.postgres.order.model;
 
-import reprise.postgres.analysis.footprint.Miss;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.List;
@@ -18,6 +17,7 @@ import reprise.postgres.analysis.footprint.Claim;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.LockedRows;
 import reprise.postgres.analysis.footprint.Mends;
+import reprise.postgres.analysis.footprint.Miss;
 import reprise.postgres.analysis.footprint.NewestRowChecks;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.raw.Exchange;

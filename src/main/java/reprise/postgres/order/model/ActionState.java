@@ -160,7 +160,8 @@ public final class ActionState {
    * which other waiters and a busy table's other writers cannot use up.
    */
   public boolean hasTry(boolean forItsRows) {
-    return (forItsRows ? triesForItsRows : tries) < (action.keepsSnapshots ? MAX_SNAPSHOTS : MAX_TRIES);
+    return (forItsRows ? triesForItsRows : tries)
+        < (action.keepsSnapshots ? MAX_SNAPSHOTS : MAX_TRIES);
   }
 
   public void useTry(boolean forItsRows) {

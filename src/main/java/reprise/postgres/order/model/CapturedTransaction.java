@@ -150,7 +150,8 @@ public final class CapturedTransaction {
     redefines = draft.redefines;
     nests = draft.nests;
     deferred = draft.deferred;
-    committingCall = draft.committingCall == null ? null : new Action(this, draft.committingCall, false);
+    committingCall =
+        draft.committingCall == null ? null : new Action(this, draft.committingCall, false);
     actions = new ArrayList<>(draft.calls.size());
     changes = new ArrayList<>(0);
     boolean fails = false;

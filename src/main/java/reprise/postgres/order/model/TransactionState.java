@@ -116,7 +116,10 @@ public final class TransactionState {
       return held();
     }
     return TouchSet.union(
-        transaction.actions.stream().filter(it -> !it.stamping.locksNothing).map(Action::locks).toList());
+        transaction.actions.stream()
+            .filter(it -> !it.stamping.locksNothing)
+            .map(Action::locks)
+            .toList());
   }
 
   /** All that it may have locked so far. */

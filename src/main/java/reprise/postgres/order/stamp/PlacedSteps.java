@@ -108,7 +108,9 @@ record PlacedSteps(Placement placement) {
     }
   }
 
-  /** Only a transaction's first take, and only if the rest of that is the same under a savepoint. */
+  /**
+   * Only a transaction's first take, and only if the rest of that is the same under a savepoint.
+   */
   private boolean mayKeepSavepoint() {
     Action take = placement.action;
     List<Action> all = take.transaction.actions;

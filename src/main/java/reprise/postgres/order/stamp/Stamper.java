@@ -1,11 +1,10 @@
 package reprise.postgres.order.stamp;
 
-import reprise.postgres.order.model.ActionState;
-import java.util.function.Supplier;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.Request;
@@ -32,6 +31,7 @@ import reprise.postgres.order.doubt.SessionDoubts;
 import reprise.postgres.order.doubt.StalePlans;
 import reprise.postgres.order.doubt.UnreplayedCommands;
 import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.ActionState;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.Tracker;
@@ -404,7 +404,11 @@ public final class Stamper {
         place.fill(step);
       }
     }
-    release(transaction, transaction.stamping.held(), transaction.doomed ? List.of() : held, transaction.committed);
+    release(
+        transaction,
+        transaction.stamping.held(),
+        transaction.doomed ? List.of() : held,
+        transaction.committed);
     for (Tracker tracker : trackers) {
       tracker.released(transaction);
     }
@@ -501,7 +505,8 @@ public final class Stamper {
     places.freed(source, locks, commits);
   }
 
-  private void endTries(Action action, StepOutput.Place start, boolean early, Tries.@Nullable Kept kept) {
+  private void endTries(
+      Action action, StepOutput.Place start, boolean early, Tries.@Nullable Kept kept) {
     action.transaction.stamping.block = true;
     boolean bySnapshots = action.keepsSnapshots && kept != null && !kept.metSchemaChange;
     Supplier<PendingStep> earlier =
@@ -518,7 +523,8 @@ public final class Stamper {
     if (kept != null) {
       // With another doubt, no snapshot need give production's result.
       kept.fill(
-          bySnapshots && reasons.isEmpty() ? ActionState.MAX_SNAPSHOTS : ActionState.MAX_TRIES, earlier);
+          bySnapshots && reasons.isEmpty() ? ActionState.MAX_SNAPSHOTS : ActionState.MAX_TRIES,
+          earlier);
     }
     if (early || action.stamping.metDoubledKey || !action.lostOneRow()) {
       reasons.add(Doubt.RACED);

@@ -3,16 +3,15 @@ package reprise.postgres.order.stamp;
 import static reprise.postgres.order.model.Watchlist.allColumns;
 
 import java.util.ArrayList;
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.analysis.footprint.Miss;
 import reprise.postgres.order.model.Action;
-import reprise.postgres.order.model.ActionState;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.TouchSet;
 import reprise.postgres.order.model.Watchlist;
@@ -105,7 +104,9 @@ final class Tries {
     }
   }
 
-  /** Takes a statement that would be tried behind this transaction. False if it is none of these. */
+  /**
+   * Takes a statement that would be tried behind this transaction. False if it is none of these.
+   */
   boolean defer(Action action, CapturedTransaction source) {
     Kept kept = running.isEmpty() ? null : running.get(action);
     if (kept != null && (kept.sure == null || kept.metSchemaChange)) {

@@ -129,7 +129,9 @@ final class ReplaySession implements ReplayBackend.Session {
               shape,
               () ->
                   current.run(
-                      directions, shape, its -> send(link, position, work, directions, shape, its)));
+                      directions,
+                      shape,
+                      its -> send(link, position, work, directions, shape, its)));
     }
     if (directions.is(Directions.Flag.SEEKS_PLACE)) {
       PlaceSearch current = search == null ? new PlaceSearch(link) : search;
@@ -169,7 +171,8 @@ final class ReplaySession implements ReplayBackend.Session {
       return false;
     }
     Directions directions = Directions.decode(work.call().context());
-    if (directions.is(Directions.Flag.SEEKS_PLACE) || directions.is(Directions.Flag.KEEPS_SNAPSHOTS)) {
+    if (directions.is(Directions.Flag.SEEKS_PLACE)
+        || directions.is(Directions.Flag.KEEPS_SNAPSHOTS)) {
       return false;
     }
     ReplayShape shape = attempt.shapeOf(work.call().statement());

@@ -275,7 +275,8 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
               answer.provisional &= !(fits && sameRows);
               boolean givesUp =
                   directions.is(Directions.Flag.GIVES_UP_LOCKS) && !answer.portal.isEmpty();
-              return endTry(answer, fits && sameRows && !givesUp, answer.provisional ? null : mending);
+              return endTry(
+                  answer, fits && sameRows && !givesUp, answer.provisional ? null : mending);
             })
         .thenApply(_ -> outcome);
   }

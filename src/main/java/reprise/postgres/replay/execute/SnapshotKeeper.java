@@ -87,7 +87,8 @@ final class SnapshotKeeper implements AutoCloseable {
     }
 
     private void close() {
-      last = last.thenCompose(_ -> database == null ? Futures.done() : env.offload(this::disconnect));
+      last =
+          last.thenCompose(_ -> database == null ? Futures.done() : env.offload(this::disconnect));
     }
   }
 

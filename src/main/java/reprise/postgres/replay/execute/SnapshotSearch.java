@@ -50,7 +50,8 @@ final class SnapshotSearch {
                 });
   }
 
-  CompletableFuture<Outcome> run(Directions directions, ReplayShape shape, BoundQuery.Runner runner) {
+  CompletableFuture<Outcome> run(
+      Directions directions, ReplayShape shape, BoundQuery.Runner runner) {
     while (shape.misfits >= MOST_MISFITS && snapshots.size() > FEW) {
       snapshots.removeLast();
     }
@@ -92,8 +93,11 @@ final class SnapshotSearch {
     }
     link.send("BEGIN ISOLATION LEVEL REPEATABLE READ " + accessMode.sql, List.of(), Pipe.UNHEARD);
     if (snapshot != null) {
-      link.send("SET TRANSACTION SNAPSHOT " + Database.literal(snapshot), List.of(), answer::noteError);
+      link.send(
+          "SET TRANSACTION SNAPSHOT " + Database.literal(snapshot), List.of(), answer::noteError);
     }
-    return link.finishOwn(Pipe.UNHEARD, false).answered.thenApply(_ -> answer.errorFields().isEmpty());
+    return link.finishOwn(Pipe.UNHEARD, false)
+        .answered
+        .thenApply(_ -> answer.errorFields().isEmpty());
   }
 }
