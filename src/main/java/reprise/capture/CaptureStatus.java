@@ -13,12 +13,14 @@ public record CaptureStatus(Manifest capture, @Nullable String rowChangesLost, @
    * How far the work on a recording is behind it.
    *
    * @param segments how many are sealed
+   * @param generation how often their order has been withdrawn
    * @param delay what keeps sealing or ordering back, or null
    * @param heldBy the session whose open transaction does so, or null
    * @param withdrawn why the stop will order it all anew, or null
    */
   public record Lag(
       int segments,
+      int generation,
       long sealingSeconds,
       long orderingSeconds,
       @Nullable String delay,

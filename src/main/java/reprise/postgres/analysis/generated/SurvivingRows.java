@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -101,9 +102,15 @@ public final class SurvivingRows {
 
   /** By qualified name, each table whose rows may be asked for. */
   public static Map<String, Wanted> wanted(Schema schema) {
+    return wanted(schema, Set.of());
+  }
+
+  /** The same in a capture that has the row changes of these tables. */
+  public static Map<String, Wanted> wanted(Schema schema, Set<String> decoded) {
     var all = new HashMap<String, Wanted>();
     schema.tables.values().stream()
         .distinct()
+        .filter(table -> !isAmong(table, decoded))
         .forEach(table -> wanted(schema, table).ifPresent(it -> all.put(it.qualified, it)));
     return all;
   }
@@ -179,9 +186,11 @@ public final class SurvivingRows {
   }
 
   private boolean hasRowChanges(Table table) {
-    return rowChanges != null
-        && table.parts.stream()
-            .anyMatch(it -> rowChanges.keys.tables().containsKey(it.qualified()));
+    return rowChanges != null && isAmong(table, rowChanges.keys.tables().keySet());
+  }
+
+  private static boolean isAmong(Table table, Set<String> decoded) {
+    return table.parts.stream().anyMatch(it -> decoded.contains(it.qualified()));
   }
 
   private Stored read(Table table) {

@@ -6,11 +6,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import reprise.capture.CaptureStatus;
-import reprise.capture.Segments;
 import reprise.postgres.capture.roster.Gateways;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.GatewayControl;
-import reprise.postgres.state.stored.Generation;
 import reprise.postgres.state.stored.SegmentManifest;
 import reprise.runtime.Futures;
 import reprise.vault.Vault;
@@ -41,9 +39,11 @@ public record ChainLag(OffLoop loop, Vault vault, Gateways gateways, Orderers or
     Optional<SegmentManifest> newest = chain.newest();
     long sealed = newest.map(it -> it.seam().clock()).orElse(began);
     Orderers.State orderer = OffLoop.await(asked);
+    Generations.Origin standing = new Generations(chain).standing();
     boolean held = orderer.works() && orderer.seam() - orderer.until() > HELD.toNanos() / 1000;
     return new CaptureStatus.Lag(
         newest.map(it -> it.number() + 1).orElse(0),
+        standing.generation().number(),
         seconds(now - sealed),
         seconds(now - Math.max(began, orderer.until())),
         Stream.concat(OffLoop.await(delays).stream(), Stream.of(orderer.trouble()))
@@ -57,9 +57,7 @@ public record ChainLag(OffLoop loop, Vault vault, Gateways gateways, Orderers or
                 .map(GatewayControl.Open::session)
                 .orElse(null)
             : null,
-        loop.call(
-                () -> new Segments(loop.env(), vault, folder).withdrawal(Generation.FIRST.number()))
-            .orElse(null));
+        standing.isLive() ? null : standing.cause());
   }
 
   private static long seconds(long micros) {

@@ -15,7 +15,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Lease;
 import reprise.capture.SealedStream;
-import reprise.capture.Segments;
 import reprise.gateway.Incarnation;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -32,7 +31,6 @@ import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.stored.CaptureStart;
-import reprise.postgres.state.stored.Generation;
 import reprise.postgres.state.stored.SegmentManifest;
 import reprise.postgres.state.stored.SegmentManifest.Stretch;
 import reprise.runtime.Futures;
@@ -219,11 +217,10 @@ final class Sealer {
     if (stop.isGiven()) {
       throw Failure.failed("a stop has begun");
     }
-    loop.call(() -> new Segments(loop.env(), vault, folder).withdrawal(Generation.FIRST.number()))
-        .ifPresent(
-            why -> {
-              throw Failure.failed(why);
-            });
+    Generations.Origin standing = new Generations(chain).standing();
+    if (!standing.isLive()) {
+      throw Failure.failed(standing.cause());
+    }
   }
 
   /** It takes no lock and no transaction ID. */

@@ -3,12 +3,10 @@ package reprise.postgres.capture.lifecycle;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.Set;
 import reprise.capture.BlockInfo;
 import reprise.capture.PublishedSegment;
 import reprise.capture.Segments;
 import reprise.model.OrderKey;
-import reprise.postgres.capture.chain.SealedTexts;
 import reprise.postgres.capture.chain.TwoCopies;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.redact.KnownPasswords;
@@ -35,9 +33,7 @@ final class DraftOrder implements AutoCloseable {
   private final Segments segments;
   private final DraftStream stream;
   private final OrderingPass pass;
-  private final SealedTexts texts;
   private PublishedSegment published;
-  private long bytes;
   private OrderKey end = new OrderKey(Long.MIN_VALUE, Long.MIN_VALUE);
 
   /** {@code pulse} is called for each batch of requests, and may throw. */
@@ -48,7 +44,6 @@ final class DraftOrder implements AutoCloseable {
     segments = new Segments(loop.env(), start.vault, start.folder);
     published = PublishedSegment.before(generation.number());
     stream = new DraftStream(loop, start.vault, start.folder);
-    texts = new SealedTexts(start);
     pass =
         new OrderingPass(
             start,
@@ -60,13 +55,7 @@ final class DraftOrder implements AutoCloseable {
             });
   }
 
-  /** The one that follows the chain. The gateways have kept all its passwords out. */
-  static DraftOrder live(CaptureStart start, Runnable pulse) {
-    return new DraftOrder(start, Generation.FIRST, new KnownPasswords(Set.of()), pulse);
-  }
-
-  /** Returns the server's clock up to which the order is published. */
-  long publish(SegmentManifest manifest) {
+  PublishedSegment publish(SegmentManifest manifest) {
     OrderingPass.Final reached = pass.take(manifest);
     PublishedSegment next =
         published.next(
@@ -86,16 +75,9 @@ final class DraftOrder implements AutoCloseable {
     }
     // One that was found may be on one recorder only.
     loop.call(() -> Futures.retry(loop.env(), PATIENCE, () -> segments.publish(next)));
-    texts.add(manifest);
     published = next;
-    bytes += next.blocks().stream().mapToLong(BlockInfo::bytes).sum();
     end = reached.end();
-    return reached.until();
-  }
-
-  /** The size of one copy of all that is published. */
-  long bytes() {
-    return bytes;
+    return next;
   }
 
   SavedOrder.Order finish(SegmentManifest last, EndState ending, Progress progress) {

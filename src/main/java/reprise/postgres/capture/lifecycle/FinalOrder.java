@@ -5,15 +5,15 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.Segments;
 import reprise.model.Codec;
 import reprise.model.Failure;
+import reprise.postgres.capture.chain.Generations;
+import reprise.postgres.capture.chain.Generations.Origin;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.chain.NewSecrets;
 import reprise.postgres.capture.chain.Orderers;
 import reprise.postgres.capture.roster.Gateways;
 import reprise.postgres.gateway.redact.KnownPasswords;
-import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.Generation;
@@ -49,26 +49,39 @@ record FinalOrder(
     if (last.number() == 0) {
       return alone(Generation.FIRST, last);
     }
+    var generations = new Generations(chain);
     // Stops that race must complete the capture with the same generation.
-    String why =
+    long chosen =
         start.loop.once(
             start.vault,
             GatewayControl.rawFolder(start.folder),
             OUTCOME,
-            Codec.STRING,
-            () -> finishLive(chain, last));
-    if (why.isEmpty()) {
-      return live(chain, last);
+            Codec.LONG,
+            () -> (long) finishLive(generations, last).generation().number());
+    Origin origin = generations.of(Math.toIntExact(chosen));
+    if (origin.isLive()) {
+      if (!origin.cause().isEmpty()) {
+        LOG.warn("its first segments were withdrawn and ordered again, as {}", origin.cause());
+      }
+      return saved(origin.generation())
+          .or(
+              () ->
+                  here(chain, origin, last).equals(origin)
+                      ? saved(origin.generation())
+                      : Optional.empty())
+          .orElseThrow(
+              () ->
+                  Failure.failed(
+                      Failure.Code.OTHER_BYTES, "its segments cannot be ordered as they were"));
     }
-    LOG.warn("the whole capture is ordered anew, as {}", why);
-    start.loop.call(() -> segments().withdraw(Generation.FIRST.number(), why));
-    return alone(new Generation(Generation.FIRST.number() + 1), whole);
+    LOG.warn("the whole capture is ordered anew, as {}", origin.cause());
+    return alone(origin.generation(), whole);
   }
 
-  /** Returns why the live order must be withdrawn, or nothing once it is whole and saved. */
-  private String finishLive(ManifestChain chain, SegmentManifest last) {
+  /** Returns that of the last generation. If that is live, it has been saved. */
+  private Origin finishLive(Generations generations, SegmentManifest last) {
     if (last.obstacle() != null) {
-      return last.obstacle();
+      return generations.leaveToTheStop(last.obstacle());
     }
     start.loop.call(
         () ->
@@ -76,46 +89,43 @@ record FinalOrder(
                 start.loop.env(),
                 start.folder,
                 it -> progress.update(PHASE, it.manifests(), last.number() + 1L, "")));
-    Optional<String> withdrawn =
-        start.loop.call(() -> segments().withdrawal(Generation.FIRST.number()));
     try {
-      if (withdrawn.isEmpty()) {
-        live(chain, last);
-      }
-      return withdrawn.orElse("");
+      return here(generations.chain(), generations.standing(), last);
     } catch (RuntimeException error) {
       if (Failure.is(Failure.Kind.UNREACHABLE, error)
           || Refusals.isDiskFailure(error)
           || Stop.agreedClosing(start).isPresent()) {
         throw error;
       }
-      return Withdrawal.behind(error)
-          .map(Throwable::getMessage)
-          .orElse("ordering by segment failed: " + Failure.describe(error));
+      return generations.leaveToTheStop("ordering by segment failed: " + Failure.describe(error));
     }
-  }
-
-  private Segments segments() {
-    return new Segments(start.loop.env(), start.vault, start.folder);
-  }
-
-  private SavedOrder.Order live(ManifestChain chain, SegmentManifest last) {
-    return saved(Generation.FIRST).orElseGet(() -> here(chain, last));
   }
 
   private Optional<SavedOrder.Order> saved(Generation generation) {
     return new SavedOrder(start, generation, ending.moment().snapshot()).find();
   }
 
-  private SavedOrder.Order here(ManifestChain chain, SegmentManifest last) {
-    LOG.warn("no planner has ordered the capture's segments, so this command does");
-    try (var order = DraftOrder.live(start, () -> {})) {
-      for (int number = 0; number < last.number(); number++) {
-        progress.update(PHASE, number, last.number() + 1L, "");
-        order.publish(chain.require(number));
-      }
-      return order.finish(last, ending, progress);
+  /** Does what the planners have left. */
+  private Origin here(ManifestChain chain, Origin origin, SegmentManifest last) {
+    if (!origin.isLive() || saved(origin.generation()).isPresent()) {
+      return origin;
     }
+    LOG.warn("no planner has ordered the capture's segments, so this command does");
+    var host =
+        new ChainOrder.Host() {
+          @Override
+          public SegmentManifest manifest(int number, long stored) {
+            progress.update(PHASE, number, last.number() + 1L, "");
+            return chain.require(number);
+          }
+
+          @Override
+          public void reached(SegmentManifest manifest, long until) {}
+
+          @Override
+          public void beat() {}
+        };
+    return new ChainOrder(start, host).run(origin);
   }
 
   private SavedOrder.Order alone(Generation generation, SegmentManifest whole) {

@@ -16,6 +16,7 @@ import reprise.model.TableDigests;
 import reprise.postgres.analysis.footprint.RowBalance;
 import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.walk.Schema;
+import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.production.LastWrite;
 import reprise.postgres.capture.production.SnapshotAttempts;
 import reprise.postgres.capture.production.SnapshotReader;
@@ -27,6 +28,8 @@ import reprise.postgres.capture.production.TableScans.Inventory;
 import reprise.postgres.capture.production.WrittenRows;
 import reprise.postgres.capture.roster.ClockWitnesses;
 import reprise.postgres.changes.logical.AlteredRelation;
+import reprise.postgres.changes.logical.RowKeys;
+import reprise.postgres.changes.logical.RowPrefix;
 import reprise.postgres.changes.logical.RowRecording;
 import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.Database;
@@ -149,6 +152,7 @@ final class LastSnapshot {
     long unlisted = CaptureBoundary.unlisted(present, snapshot);
     long after = CaptureBoundary.clock(present);
     Long lsn = reader.isOnAStandby() ? null : present.currentLsn();
+    long logEnd = lsn == null ? Long.MAX_VALUE : present.endOfLastRecord();
     CompletableFuture<Optional<String>> misdated =
         CompletableFuture.supplyAsync(
             () -> Optional.ofNullable(witnesses.doubt(Math.min(snapshot.clock(), after), asked)),
@@ -175,7 +179,12 @@ final class LastSnapshot {
     }
     // After a failure, clients are likely to overtake the late scan too, which has no second try.
     late = isFollowed && tries.failures() == 0 ? LateScan.of(start, reader, snapshot, last) : null;
-    TableDigests digests = scans.all(reader, late == null ? last : late.rest(last), _ -> lenient);
+    TableDigests digests =
+        scans.all(
+            reader,
+            late == null ? last : late.rest(last),
+            _ -> lenient,
+            () -> decodedUpTo(logEnd, reader));
     SubclassFlags flags =
         startNotes.map(it -> reader.read(db -> SubclassFlags.since(it.parents(), db))).orElse(null);
     CatalogVersions versions = reader.read(CatalogVersions::of);
@@ -202,6 +211,28 @@ final class LastSnapshot {
         made,
         lastWrites,
         lsn);
+  }
+
+  /**
+   * The tables whose row changes are stored that far. Their written rows would serve only if those
+   * were lost, and reading them takes longer the longer the window was. A short one keeps them.
+   */
+  private Set<String> decodedUpTo(long position, SnapshotReader reader) {
+    return new ManifestChain(loop, vault, folder)
+        .newest()
+        .flatMap(_ -> storedRows())
+        .filter(stored -> stored.position() >= position)
+        .map(stored -> stored.asWhole(reader.read(RowKeys::read)).keys().tables().keySet())
+        .orElse(Set.of());
+  }
+
+  /** Empty too if the recorders have lost their place. */
+  private Optional<RowPrefix> storedRows() {
+    try {
+      return RowPrefix.of(loop, vault, folder);
+    } catch (Failure damaged) {
+      return Optional.empty();
+    }
   }
 
   /** What cannot be read is left out of the final state. A standby means a gap anyway. */

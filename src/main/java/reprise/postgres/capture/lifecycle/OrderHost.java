@@ -9,18 +9,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Lease;
-import reprise.capture.Segments;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.postgres.capture.chain.Generations;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.chain.Orderers;
 import reprise.postgres.capture.chain.Orderers.State;
 import reprise.postgres.capture.chain.StopNotice;
 import reprise.postgres.connection.OffLoop;
-import reprise.postgres.order.model.Withdrawal;
-import reprise.postgres.state.describe.End;
 import reprise.postgres.state.stored.CaptureStart;
-import reprise.postgres.state.stored.Generation;
 import reprise.postgres.state.stored.SegmentManifest;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -106,7 +103,7 @@ public final class OrderHost {
     return Done.DONE;
   }
 
-  private final class Job {
+  private final class Job implements ChainOrder.Host {
     private final String folder;
     private final ManifestChain chain;
     private final StopNotice stop;
@@ -131,7 +128,8 @@ public final class OrderHost {
       long began = System.nanoTime();
       LOG.info("ordering {}", folder);
       try {
-        orderOrWithdraw();
+        var start = new CaptureStart(loop, vault, folder, chain.terms().orElseThrow().opening());
+        new ChainOrder(start, this).run(new Generations(chain).standing());
       } catch (RuntimeException error) {
         if (!dropped) {
           trouble = Failure.describe(error);
@@ -148,34 +146,28 @@ public final class OrderHost {
       }
     }
 
-    private void orderOrWithdraw() {
-      var start = new CaptureStart(loop, vault, folder, chain.terms().orElseThrow().opening());
-      try (var order = DraftOrder.live(start, this::beat)) {
-        for (SegmentManifest next = next(); ; next = next()) {
-          if (next.last()) {
-            EndState ending = EndState.CODEC.decode(loop.require(vault, folder, End.KEY));
-            order.finish(next, ending, (_, _, _, _) -> beat());
-            return;
-          }
-          awaitRoom(order.bytes());
-          until = order.publish(next);
-          seam = next.seam().clock();
-          manifests = next.number() + 1;
-        }
-      } catch (RuntimeException error) {
-        String why = String.valueOf(Withdrawal.behind(error).orElseThrow(() -> error).getMessage());
-        LOG.info("the order of {} is withdrawn: {}", folder, why);
-        loop.call(
-            () -> new Segments(loop.env(), vault, folder).withdraw(Generation.FIRST.number(), why));
+    @Override
+    public SegmentManifest manifest(int number, long stored) {
+      SegmentManifest next = await(number);
+      if (!next.last()) {
+        awaitRoom(stored);
       }
+      return next;
+    }
+
+    @Override
+    public void reached(SegmentManifest manifest, long clock) {
+      until = clock;
+      seam = manifest.seam().clock();
+      manifests = manifest.number() + 1;
     }
 
     /** Recorders that are away cost it nothing of what it has ordered. */
-    private SegmentManifest next() {
+    private SegmentManifest await(int number) {
       for (int poll = 1; ; poll++) {
         beat();
         try {
-          Optional<SegmentManifest> found = chain.find(manifests);
+          Optional<SegmentManifest> found = chain.find(number);
           if (found.isPresent()) {
             return found.get();
           }
@@ -211,7 +203,8 @@ public final class OrderHost {
       }
     }
 
-    private void beat() {
+    @Override
+    public void beat() {
       if (dropped) {
         throw Failure.failed("it is no longer wanted");
       }

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.model.TableDigests.Digest;
@@ -124,18 +125,28 @@ public final class TableScans {
   /** A {@code dispensable} table that can no longer be read gets {@link ContentDigests#UNKNOWN}. */
   public TableDigests all(
       SnapshotReader reader, Inventory inventory, Predicate<ContentDigests.Source> dispensable) {
-    Map<String, SurvivingRows.Wanted> wanted = SurvivingRows.wanted(new Schema(inventory.catalog));
+    return all(reader, inventory, dispensable, Set::of);
+  }
+
+  /** {@code decoded} is asked after the digests, for the tables whose written rows nobody needs. */
+  public TableDigests all(
+      SnapshotReader reader,
+      Inventory inventory,
+      Predicate<ContentDigests.Source> dispensable,
+      Supplier<Set<String>> decoded) {
+    digest(
+        reader,
+        inventory.sources.stream().filter(it -> !digests.containsKey(it)).toList(),
+        dispensable,
+        Throttle.of(reader.present())::run);
+    Map<String, SurvivingRows.Wanted> wanted =
+        SurvivingRows.wanted(new Schema(inventory.catalog), decoded.get());
     if (inventory.unscanned.containsValue(ContentDigests.UNKNOWN)) {
       // Their rows may be in logged tables.
       wanted
           .values()
           .removeIf(it -> it.hasHeirs() || inventory.unscanned.containsKey(it.qualified()));
     }
-    digest(
-        reader,
-        inventory.sources.stream().filter(it -> !digests.containsKey(it)).toList(),
-        dispensable,
-        Throttle.of(reader.present())::run);
     reader
         .crew()
         .forEach(

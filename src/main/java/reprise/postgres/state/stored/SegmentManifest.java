@@ -1,6 +1,7 @@
 package reprise.postgres.state.stored;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.postgres.changes.logical.AlteredRelation;
@@ -45,6 +46,54 @@ public record SegmentManifest(
     @Nullable String obstacle,
     boolean last) {
   public static final Codec<SegmentManifest> CODEC = Codec.json(SegmentManifest.class);
+
+  public SegmentManifest numbered(int other) {
+    return new SegmentManifest(
+        other,
+        seam,
+        after,
+        bound,
+        nextXid,
+        streams,
+        rows,
+        walParts,
+        jumps,
+        definitions,
+        mends,
+        obstacle,
+        last);
+  }
+
+  /** This one and the next, as one with this one's number. */
+  public SegmentManifest and(SegmentManifest next) {
+    return new SegmentManifest(
+        number,
+        next.seam,
+        next.after,
+        next.bound,
+        next.nextXid,
+        next.streams.stream().map(this::followedBy).toList(),
+        next.rows,
+        Stream.concat(walParts.stream(), next.walParts.stream()).toList(),
+        next.jumps,
+        next.definitions == null ? definitions : next.definitions,
+        next.mends,
+        next.obstacle,
+        next.last);
+  }
+
+  private Stretch followedBy(Stretch next) {
+    Stream<String> earlier =
+        streams.stream()
+            .filter(it -> it.stream.equals(next.stream))
+            .flatMap(it -> it.blocks.stream());
+    return new Stretch(
+        next.stream,
+        Stream.concat(earlier, next.blocks.stream()).toList(),
+        next.total,
+        next.horizon,
+        next.ends);
+  }
 
   /**
    * A gateway's further raw blocks.
