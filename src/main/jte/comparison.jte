@@ -1,5 +1,4 @@
 @import java.util.List
-@import java.util.Objects
 @import reprise.report.*
 @param JudgedComparison judged
 !{Comparison comparison = judged.comparison();}
@@ -8,18 +7,7 @@
   <h1>${judged.heading()}</h1>
   <p>Run <b>${comparison.b().title()}</b> (B) against run <b>${comparison.a().title()}</b> (A): ${comparison.headline()} ${judged.allowance()}</p>
 </header>
-@if(!comparison.changes().isEmpty())
-  <table class="figures">
-    <tr><th class="text">What differed</th><th class="text">A</th><th class="text">B</th></tr>
-    @for(var it : comparison.changes())
-      <tr>
-        <td class="text">${it.what()}</td>
-        <td class="text">${Objects.toString(it.a(), "none")}</td>
-        <td class="text">${Objects.toString(it.b(), "none")}</td>
-      </tr>
-    @endfor
-  </table>
-@endif
+@template.differences(comparison.changes())
 <h2>The whole run</h2>
 <p>${comparison.overall()}</p>
 <p class="note">${comparison.caveats()}</p>
@@ -41,7 +29,7 @@
 @template.usage(comparison.server(), "By the server's own count")
 @template.changes(title = "Slower", changes = comparison.slower(), style = "bad")
 @for(Comparison.Change change : HtmlPage.first(comparison.slower()))
-  @template.diagnosis(change, comparison.slower().indexOf(change) < 3)
+  @template.diagnosis(change.statement(), change.ratio(), change.diagnosis(), comparison.slower().indexOf(change) < 3)
 @endfor
 @template.changes(title = "Faster", changes = comparison.faster(), style = "good")
 @template.changes(title = "Maybe slower, but within noise", changes = comparison.maybeSlower())

@@ -1,10 +1,11 @@
 @import reprise.report.*
-@param Comparison.Change change
+@param String statement
+@param double ratio
+@param Diagnosis why
 @param boolean open
-!{Diagnosis why = change.diagnosis();}
 @if(why.request() != null)
   <details open="${open}">
-    <summary><b>${Words.change(change.ratio())}</b><code>${Words.label(change.statement(), 200)}</code></summary>
+    <summary><b>${Words.change(ratio)}</b><code>${Words.label(statement, 200)}</code></summary>
     <article>
       <h3>${why.caption()}</h3>
       @if(why.sql() != null)

@@ -10,6 +10,7 @@
       <li>${Words.visible(reason.what())}@if(!reason.next().isEmpty())<br><b>Next:</b> ${Words.visible(reason.next())}@endif</li>
     @endfor
   </ul>
+  @if(report.speed().lateness().isPresent())<p>${report.speed().lateness().get()}</p>@endif
   @for(String it : report.notTested())<p>Not tested: ${it}</p>@endfor
   <p class="note">
     Run <b>${report.title()}</b> of capture <b>${report.capture()}</b>, ${report.pace()}, took ${Words.duration(report.seconds() * 1e6)} from ${report.started().truncatedTo(ChronoUnit.SECONDS).toString()}.

@@ -40,7 +40,7 @@ class LayersTest {
         "run",
         "replay report gateway",
         "store postgres",
-        "node workload",
+        "node workload trial",
         "cli");
   }
 

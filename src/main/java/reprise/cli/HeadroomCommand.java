@@ -13,19 +13,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import reprise.capture.Captures;
 import reprise.model.Failure;
-import reprise.plan.input.CaptureClock;
-import reprise.plan.input.CaptureClock.Period;
-import reprise.plan.input.RequestLookup;
-import reprise.replay.coordinator.Replays;
 import reprise.report.Headroom;
 import reprise.report.PaceSearch;
 import reprise.report.Reports;
 import reprise.run.RunResult.Verdict;
 import reprise.runtime.Futures;
-import reprise.vault.Vault;
-import reprise.vault.Vaults;
 
 @Command(
     name = "headroom",
@@ -47,36 +40,18 @@ final class HeadroomCommand extends ClusterCommand {
   private final List<Headroom.Trial> trials = new ArrayList<>();
   private boolean interrupted;
 
-  /** What the trials replay. {@code whole} if that needs no cut. */
-  private record Load(Context context, Reports reports, Period period, boolean whole) {}
+  /** What the trials replay. */
+  private record Load(Context context, Reports reports, BusiestStretch stretch) {
+    double seconds() {
+      return stretch.period().seconds();
+    }
+  }
 
   @Override
   CompletableFuture<Reply> run(Context context) {
-    if (seconds < 1) {
-      throw Failure.badInput("--seconds takes a number from 1 up");
-    }
-    Vault vault = Vaults.connect(context.env(), context.cluster());
-    var captures = new Captures(context.env(), vault);
-    var reports = new Reports(context.env(), context.cluster(), vault);
-    return captures
-        .requireComplete(name)
-        .thenCompose(
-            capture -> {
-              Replays.checkReplayable(capture, context.cluster());
-              if (capture.requests() == 0) {
-                throw Failure.refused(name + " has no request to replay");
-              }
-              return RequestLookup.of(context.env(), captures, capture);
-            })
-        .thenCompose(CaptureClock::of)
-        .thenCompose(
-            clock -> {
-              var all = new Load(context, reports, clock.whole(), true);
-              Period busiest = clock.busiest(seconds);
-              return measure(
-                  busiest.equals(all.period) ? all : new Load(context, reports, busiest, false),
-                  all);
-            })
+    Reports reports = ReportCommands.ReadsRuns.reports(context);
+    return BusiestStretch.of(context, name, seconds)
+        .thenCompose(stretch -> measure(new Load(context, reports, stretch)))
         .thenCompose(reports::headroom)
         .thenApply(
             written ->
@@ -85,17 +60,16 @@ final class HeadroomCommand extends ClusterCommand {
   }
 
   /** The first trial runs flat out. That warms the nodes up, and shows where to look. */
-  private CompletableFuture<Headroom> measure(Load load, Load all) {
+  private CompletableFuture<Headroom> measure(Load load) {
     return replay(load, 0)
         .thenCompose(
             first -> {
-              if (first.verdict() == Verdict.REFUSED && !load.whole) {
-                LOG.warn(
-                    "trying the whole capture, since its busiest stretch is refused: {}",
-                    first.reason());
-                return measure(all, all);
+              if (first.verdict() == Verdict.REFUSED && !load.stretch.isWhole()) {
+                return measure(
+                    new Load(
+                        load.context, load.reports, load.stretch.wholeInstead(first.reason())));
               }
-              var search = new PaceSearch(load.period.seconds(), first.seconds());
+              var search = new PaceSearch(load.seconds(), first.seconds());
               return keep(load, first)
                   .thenRun(() -> load.context.onInterrupt(() -> interrupted = true))
                   .thenCompose(_ -> Futures.repeat(() -> tryNext(load, search)))
@@ -130,10 +104,7 @@ final class HeadroomCommand extends ClusterCommand {
     replay.options.trust = trust;
     replay.options.speed = Headroom.inWords(speed);
     replay.options.label = "headroom at " + Headroom.inWords(speed);
-    if (!load.whole) {
-      replay.options.from = load.period.from();
-      replay.options.until = load.period.until();
-    }
+    load.stretch.narrow(replay.options);
     return replay.run(load.context).thenApply(reply -> (ReplaySummary) reply.json());
   }
 
@@ -142,7 +113,7 @@ final class HeadroomCommand extends ClusterCommand {
       throw Failure.refused(ran.reason());
     }
     return load.reports
-        .trial(requireNonNull(ran.run()), load.period.seconds())
+        .trial(requireNonNull(ran.run()), load.seconds())
         .thenApply(
             trial -> {
               if (ran.attempts() > 1) {

@@ -12,7 +12,16 @@ final class Interrupts {
 
   private Interrupts() {}
 
+  /** If the interrupt has come already, the task runs at once. */
   static void onInterrupt(Runnable windDown) {
+    try {
+      addHook(windDown);
+    } catch (IllegalStateException shuttingDown) {
+      windDown.run();
+    }
+  }
+
+  private static void addHook(Runnable windDown) {
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

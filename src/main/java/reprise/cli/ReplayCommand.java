@@ -72,6 +72,12 @@ final class ReplayCommand extends ClusterCommand {
    */
   boolean onlyTimed;
 
+  /** Whether this command has named the capture's caveats before. */
+  boolean repeated;
+
+  /** Takes the new run's name, before anything is restored. */
+  Function<String, CompletableFuture<?>> beforeRun = _ -> Futures.done();
+
   private CompletableFuture<?> planStored = Futures.done();
 
   /** Null until there is a run that could wind down. */
@@ -241,6 +247,10 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now) {
+    return beforeRun.apply(run).thenCompose(_ -> checkAndBegin(in, run, now));
+  }
+
+  private CompletableFuture<Reply> checkAndBegin(Session in, String run, Instant now) {
     in.replays.relyOnReservationOf(run);
     in.fleet.relyOnReservationOf(run);
     return requireNoUntestedChange(in, restores())
@@ -405,7 +415,10 @@ final class ReplayCommand extends ClusterCommand {
         .thenApply(cut -> whole.withSlice(new Slice(cut, last)));
   }
 
-  private static void nameCaveats(Manifest capture, OpenDoubts doubts) {
+  private void nameCaveats(Manifest capture, OpenDoubts doubts) {
+    if (repeated) {
+      return;
+    }
     CaptureSource.Closing closing = requireNonNull(capture.closing());
     for (Uncertainty doubt : doubts.ofCapture()) {
       LOG.warn(

@@ -45,6 +45,7 @@ final class ReplayCommands {
           AdoptCommand.class,
           ReplayCommand.class,
           HeadroomCommand.class,
+          TrialCommand.class,
           Pause.class,
           Unpause.class,
           Cancel.class,

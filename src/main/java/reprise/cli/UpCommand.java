@@ -236,7 +236,7 @@ final class UpCommand extends BaseCommand {
   }
 
   /** Keeps a mistyped URL or password out of the cluster's files. */
-  private static void requireLogin(String side, PostgresUrl url) {
+  static void requireLogin(String side, PostgresUrl url) {
     boolean pooled;
     try (var database = new Database(ServerUrl.parse(url.reveal()))) {
       pooled = database.isPooled();
@@ -280,7 +280,7 @@ final class UpCommand extends BaseCommand {
     return servers;
   }
 
-  private static PostgresUrl server(String side, String text) {
+  static PostgresUrl server(String side, String text) {
     PostgresUrl url = PostgresUrl.parse(text, flag(side));
     return url.password().isEmpty() ? url.withPassword(Main.environment(variable(side), "")) : url;
   }

@@ -97,18 +97,7 @@ final class Changes {
     this.ofA = ofA;
     this.ofB = ofB;
     this.decoder = decoder;
-    var requests =
-        pairs.stream()
-            .flatMap(it -> it.sampled().stream())
-            .mapToLong(StatementPair.Timed::request)
-            .summaryStatistics();
-    List<Shift> shifts =
-        pairs.stream()
-            .flatMap(
-                it ->
-                    Stream.of(Measure.TYPICAL, Measure.UPPER)
-                        .map(measure -> new Shift(it, measure, requests)))
-            .toList();
+    List<Shift> shifts = Shift.all(pairs);
     yardstick = Yardstick.of(shifts);
     mostDrift = Math.log1p(noisePercent / 100);
     mostPaused =

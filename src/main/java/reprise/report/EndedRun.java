@@ -148,7 +148,7 @@ record EndedRun(
   }
 
   /** Those whose statements were too many to be timed apart. */
-  private long unnamedRequests() {
+  long unnamedRequests() {
     return timings.shapes().stream()
         .filter(Timings.Shape::isOthers)
         .mapToLong(it -> it.replay().getTotalCount())
@@ -159,7 +159,7 @@ record EndedRun(
     return runs.stream().map(run -> run.timings.shapes()).toList();
   }
 
-  private Comparison.Side side(int runs) {
+  Comparison.Side side(int runs) {
     return new Comparison.Side(
         info.run(),
         info.label(),

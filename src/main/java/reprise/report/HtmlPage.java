@@ -9,11 +9,13 @@ import gg.jte.output.StringOutput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import reprise.host.PrivateFiles;
 import reprise.model.Json;
 
 /** Renders the templates in {@code src/main/jte}, and holds the little logic that they need. */
@@ -27,6 +29,14 @@ public final class HtmlPage {
     var page = new StringOutput();
     TemplateEngine.createPrecompiled(ContentType.Html).render(template, model, page);
     return page.toString();
+  }
+
+  /** Writes a page, and its model as JSON beside it. */
+  public static void write(Path html, String template, Object model) {
+    String name = html.getFileName().toString().replaceFirst("html$", "json");
+    String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(model);
+    PrivateFiles.write(html.resolveSibling(name), Words.escaped(json) + "\n");
+    PrivateFiles.write(html, render(template, model));
   }
 
   public static String styles() {

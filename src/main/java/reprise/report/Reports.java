@@ -21,7 +21,6 @@ import reprise.capture.Manifest;
 import reprise.host.PrivateFiles;
 import reprise.model.Done;
 import reprise.model.Failure;
-import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.model.Sensitive;
 import reprise.plan.read.PlanRepair;
@@ -268,6 +267,40 @@ public final class Reports {
             });
   }
 
+  /** Fails unless both ran to their ends without a fault, which would spoil their timings. */
+  public CompletableFuture<RunPair> pair(String runA, String runB) {
+    return ended(List.of(runA, runB))
+        .thenCompose(
+            both -> {
+              for (EndedRun it : both) {
+                requireFinished(it);
+                if (it.result().attempts() > 1) {
+                  throw Failure.failed("a fault of the test side spoiled the timings of a run");
+                }
+              }
+              return differences(both.getFirst().info(), both.getLast().info())
+                  .thenCompose(
+                      all -> env.offload(() -> RunPair.of(both.getFirst(), both.getLast(), all)));
+            });
+  }
+
+  private static void requireFinished(EndedRun run) {
+    if (!run.result().finished()) {
+      throw Failure.failed(
+          "in run " + run.info().run() + ", " + Sensitive.shownIf(false, run.result().reason()));
+    }
+  }
+
+  /** A run's report, which is not written. */
+  public CompletableFuture<Report> withoutValues(String run) {
+    return report(ended(run), runs.accepted(run), false, Progress.NONE);
+  }
+
+  /** Where a run's reports go. */
+  public Path folderOf(String run) {
+    return folder.resolve(run);
+  }
+
   /** Writes it beside B's report, and gives the page's path. */
   public CompletableFuture<Path> write(JudgedComparison judged) {
     return env.offload(() -> save(judged));
@@ -308,10 +341,7 @@ public final class Reports {
         .thenCompose(this::withPath)
         .thenApply(
             it -> {
-              if (!it.result().finished()) {
-                throw Failure.failed(
-                    "in run " + run + ", " + Sensitive.shownIf(false, it.result().reason()));
-              }
+              requireFinished(it);
               return Headroom.Trial.of(it, productionSeconds);
             });
   }
@@ -321,8 +351,7 @@ public final class Reports {
     return env.offload(
         () -> {
           Path html = folder.resolve(headroom.trials().getLast().run()).resolve("headroom.html");
-          PrivateFiles.write(html.resolveSibling("headroom.json"), json(headroom));
-          PrivateFiles.write(html, HtmlPage.render("headroom.jte", headroom));
+          HtmlPage.write(html, "headroom.jte", headroom);
           return new Written<>(headroom, html, headroom.text());
         });
   }
@@ -449,9 +478,8 @@ public final class Reports {
 
   private Written<Report> save(Report report) throws Exception {
     Path html = folder.resolve(report.run()).resolve("report.html");
-    PrivateFiles.write(html.resolveSibling("report.json"), json(report));
     PrivateFiles.write(html.resolveSibling("junit.xml"), JunitXml.of(report));
-    PrivateFiles.write(html, HtmlPage.render("report.jte", report));
+    HtmlPage.write(html, "report.jte", report);
     String list = report.undecidableList();
     // Someone may have reviewed it in place, and the lines that they deleted must not come back.
     if (list != null && !Files.exists(Path.of(list))) {
@@ -464,13 +492,7 @@ public final class Reports {
     Comparison comparison = judged.comparison();
     String name = "against-" + comparison.a().run();
     Path html = folder.resolve(comparison.b().run()).resolve(name + ".html");
-    PrivateFiles.write(html.resolveSibling(name + ".json"), json(judged));
-    PrivateFiles.write(html, HtmlPage.render("comparison.jte", judged));
+    HtmlPage.write(html, "comparison.jte", judged);
     return html;
-  }
-
-  private static String json(Object value) {
-    return Words.escaped(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value))
-        + "\n";
   }
 }

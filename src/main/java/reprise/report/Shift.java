@@ -11,6 +11,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reprise.report.Comparison.Measure;
 import reprise.report.StatementPair.Timed;
 import reprise.run.RequestSample;
@@ -70,6 +71,21 @@ final class Shift {
     level = median(levels.build());
     range = median(ranges.build());
     whole = overStretches(this::in).mean();
+  }
+
+  /** For each statement its typical shift, and then that of its slower half. */
+  static List<Shift> all(List<StatementPair> pairs) {
+    var requests =
+        pairs.stream()
+            .flatMap(it -> it.sampled().stream())
+            .mapToLong(Timed::request)
+            .summaryStatistics();
+    return pairs.stream()
+        .flatMap(
+            it ->
+                Stream.of(Measure.TYPICAL, Measure.UPPER)
+                    .map(measure -> new Shift(it, measure, requests)))
+        .toList();
   }
 
   /** Both sides choose the slower half, so that neither's pauses count for more. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,18 @@ public record Speed(
     public boolean isWarning() {
       return this == REPLAYER || this == SHARED;
     }
+  }
+
+  /** Says so if a paced run did not keep its pace. */
+  public Optional<String> lateness() {
+    return behindSchedule.p99Micros < ON_TIME_MICROS
+        ? Optional.empty()
+        : Optional.of(
+            ("The run fell behind its pace: the typical request was sent %s late, and the latest"
+                 + " %s. The verdict is only about answers.")
+                .formatted(
+                    Words.duration((double) behindSchedule.p50Micros),
+                    Words.duration((double) behindSchedule.maxMicros)));
   }
 
   static Speed of(

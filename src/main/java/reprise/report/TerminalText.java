@@ -64,6 +64,7 @@ public final class TerminalText {
     if (report.placedReads() > 0) {
       line(out, "The capture's reads that are placed by trying: %,d.", report.placedReads());
     }
+    report.speed().lateness().ifPresent(it -> line(out, "%s", it));
     if (report.speed().limit().isWarning()) {
       line(out, "%s", report.speed().limit().sentence);
     }
@@ -177,7 +178,9 @@ public final class TerminalText {
           Words.change(it.noiseRatio()),
           Words.label(it.statement(), WIDTH));
     }
-    comparison.slower().stream().limit(SHOWN_MISMATCHES).forEach(it -> diagnosis(out, it));
+    comparison.slower().stream()
+        .limit(SHOWN_MISMATCHES)
+        .forEach(it -> diagnosis(out, it.statement(), it.diagnosis()));
     return out.toString();
   }
 
@@ -185,14 +188,12 @@ public final class TerminalText {
     usage.rows().forEach(it -> line(out, "  %s: %s -> %s", it.what(), it.a(), it.b()));
   }
 
-  private static void diagnosis(StringBuilder out, Comparison.Change change) {
-    Diagnosis why = change.diagnosis();
+  public static void diagnosis(StringBuilder out, String statement, Diagnosis why) {
     if (why.request() == null) {
       return;
     }
     line(out, "%n%s:", why.caption());
-    line(
-        out, "  %s", Words.label(Objects.requireNonNullElse(why.sql(), change.statement()), WIDTH));
+    line(out, "  %s", Words.label(Objects.requireNonNullElse(why.sql(), statement), WIDTH));
     if (!why.parameters().isEmpty()) {
       line(out, "  with: %s", row(why.parameters(), WIDTH));
     }
@@ -213,7 +214,7 @@ public final class TerminalText {
     }
   }
 
-  private static void differences(StringBuilder out, List<Environment.Difference> all) {
+  public static void differences(StringBuilder out, List<Environment.Difference> all) {
     if (!all.isEmpty()) {
       line(out, "What differed, from A to B:");
     }

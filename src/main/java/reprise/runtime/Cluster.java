@@ -1,6 +1,7 @@
 package reprise.runtime;
 
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,13 @@ public record Cluster(
   public Cluster onTestDatabase(int number) {
     return new Cluster(
         id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, number, seat);
+  }
+
+  /** With that server as the test side, and with no control. */
+  public Cluster withOnlyTestServer(String url) {
+    var urls = new EnumMap<>(postgresUrls);
+    urls.put(Node.Side.TEST, url);
+    return new Cluster(id, folder, nodes, password, urls);
   }
 
   public Cluster onSeat(int number) {

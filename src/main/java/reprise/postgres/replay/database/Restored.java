@@ -66,7 +66,7 @@ public final class Restored {
   }
 
   /** Those of all the cluster's test databases and seats. */
-  List<String> ofCluster(Database server) {
+  public List<String> ofCluster(Database server) {
     return numbered(server, ANY_DATABASE + "(s[0-9]+_)?");
   }
 

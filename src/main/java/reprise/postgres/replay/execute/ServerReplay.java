@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.connection.Login;
 import reprise.postgres.connection.ServerUrl;
@@ -49,6 +50,8 @@ public final class ServerReplay implements ReplayBackend {
 
   /** The latest attempt at a whole run, until its examples have been explained. */
   private final AtomicReference<@Nullable Unexplained> unexplained = new AtomicReference<>();
+
+  private volatile @Nullable VisitedServer visited;
 
   private record Unexplained(
       String attempt, String run, ExampleRequests examples, Set<String> refusedUsers) {}
@@ -121,9 +124,15 @@ public final class ServerReplay implements ReplayBackend {
     return open(shared, loop, asyncCommit);
   }
 
-  /** Has a gateway's own loop answer for the plans of a run's examples. */
+  /** Has a gateway's own loop answer for the plans of a run's examples, and hear of visits. */
   public ServerReplay explaining(Env loop, RpcServer rpc) {
     rpc.on(Explainer.METHOD, question -> explain(question, loop));
+    rpc.answer(
+        VisitedServer.METHOD,
+        server -> {
+          visited = server;
+          return Done.DONE;
+        });
     return this;
   }
 
@@ -139,8 +148,14 @@ public final class ServerReplay implements ReplayBackend {
     return new Explainer(loop, open(shared, loop, false), question).explain(last.examples);
   }
 
+  private ServerUrl serverOf(String run) {
+    VisitedServer other = visited;
+    return other != null && other.run().equals(run) ? ServerUrl.parse(other.url()) : test;
+  }
+
   private ReplayAttempt open(Shared shared, Env loop, boolean asyncCommit) {
-    ServerUrl url = shared.ticket.onControl() ? control.orElseThrow() : test;
+    ServerUrl url =
+        shared.ticket.onControl() ? control.orElseThrow() : serverOf(shared.ticket.run());
     Clients own =
         clients.computeIfAbsent(
             loop,

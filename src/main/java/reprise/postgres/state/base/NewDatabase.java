@@ -90,6 +90,13 @@ public final class NewDatabase {
         UNFINISHED, UNFINISHED);
   }
 
+  /** Those of all restores that have not ended, whether or not they still run. */
+  public static List<String> unfinished(Database server) {
+    return server.column(
+        "SELECT datname FROM pg_database WHERE shobj_description(oid, 'pg_database') ^@ ?",
+        UNFINISHED);
+  }
+
   public void drop() {
     server.execute("DROP DATABASE " + Database.quote(url.database()) + " WITH (FORCE)");
   }
