@@ -31,7 +31,7 @@ import reprise.run.Slice;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.trial.Answers;
-import reprise.trial.Hardware;
+import reprise.postgres.replay.profile.Hardware;
 import reprise.trial.Measure;
 import reprise.trial.SpeedJudge;
 import reprise.trial.Trial;

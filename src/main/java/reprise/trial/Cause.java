@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.replay.profile.Hardware;
 import reprise.report.Words;
 import reprise.run.Profile.Usage;
 import reprise.trial.Measure.Standing;

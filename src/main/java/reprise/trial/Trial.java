@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.postgres.replay.profile.Hardware;
 import reprise.report.HtmlPage;
 import reprise.report.Reports;
 import reprise.report.ServerUsage;

@@ -1,4 +1,4 @@
-package reprise.trial;
+package reprise.postgres.replay.profile;
 
 import static java.util.stream.Collectors.toCollection;
 
