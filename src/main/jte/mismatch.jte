@@ -3,6 +3,7 @@
 !{PathDrawing drawing = PathDrawing.of(mismatch);}
 <article>
   <h3>Request ${mismatch.request()} <span>session ${mismatch.session()}@if(mismatch.cause() != mismatch.request()), follows from request ${mismatch.cause()}@endif</span></h3>
+  <p class="note">${mismatch.name()} ${mismatch.origin()}</p>
   @template.results(mismatch)
   <h4>Path <span>${mismatch.fromBase() ? "from the base: no captured commit changed what it read" : "from the commit that it should have seen"}</span></h4>
   <svg class="path" width="100%" height="${drawing.stops().size() * PathDrawing.ROW_HEIGHT}" role="img" aria-label="The path of predecessors">

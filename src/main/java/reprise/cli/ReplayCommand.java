@@ -495,7 +495,8 @@ final class ReplayCommand extends ClusterCommand {
 
   private CompletableFuture<Reply> report(Session in, String run, RunResult result) {
     Context context = in.context;
-    return new Reports(context.env(), context.cluster(), in.vault)
+    return ReportCommands.ReadsRuns.reports(context, in.vault)
+        .waiving(options.waive.waivers())
         .write(run, true, context.progress())
         .thenCompose(
             written ->
@@ -514,7 +515,7 @@ final class ReplayCommand extends ClusterCommand {
       text += "\nValues are printed only to a terminal. The report has them.";
     }
     return new Reply(
-        result.verdict().exitCode,
+        written.content().verdict().exitCode,
         ReplaySummary.of(run, result, written),
         text + advice + "\nReport: " + written.html());
   }

@@ -145,6 +145,8 @@ final class ReplayOptions {
           "Name the run in lists and reports. Commands that read a run also take its label.")
   @Nullable String label;
 
+  @Mixin Waive waive = new Waive();
+
   @Mixin ReplayCommands.Trust trust = new ReplayCommands.Trust();
 
   long stopAfter() {
@@ -192,6 +194,7 @@ final class ReplayOptions {
 
   void check(Cluster cluster) {
     checkLabel();
+    waive.waivers();
     speedFactor();
     checkSlices();
     if (!(allowUndecidable >= 0 && allowUndecidable <= 100)) {

@@ -9,10 +9,12 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reprise.model.Failure;
 import reprise.model.Json;
+import reprise.postgres.replay.verdict.SessionClients;
 import reprise.report.JudgedComparison;
 import reprise.report.Reports;
 import reprise.report.TerminalText;
@@ -22,6 +24,7 @@ import reprise.run.Runs;
 import reprise.run.StatementName;
 import reprise.runtime.Futures;
 import reprise.store.backend.request.Context;
+import reprise.vault.Vault;
 import reprise.vault.Vaults;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.ObjectWriter;
@@ -43,8 +46,12 @@ final class ReportCommands {
     boolean noValues;
 
     static Reports reports(Context context) {
-      return new Reports(
-          context.env(), context.cluster(), Vaults.connect(context.env(), context.cluster()));
+      return reports(context, Vaults.connect(context.env(), context.cluster()));
+    }
+
+    static Reports reports(Context context, Vault vault) {
+      return new Reports(context.env(), context.cluster(), vault)
+          .naming(new SessionClients(context.env(), vault));
     }
 
     /** The run with that name or label. */
@@ -145,23 +152,29 @@ final class ReportCommands {
         description = "Judge the run again as if it had accepted these undecidable statements.")
     @Nullable Path acceptFile;
 
+    @Mixin Waive waive = new Waive();
+
     @Override
     CompletableFuture<Reply> run(Context context) {
       return named(context, run)
           .thenCompose(
               name ->
-                  acceptFile == null
+                  acceptFile == null && waive.file == null
                       ? reports(context)
                           .write(name, !noValues, context.progress())
                           .thenApply(written -> reply(0, written))
-                      : judgeAgain(context, name, acceptFile));
+                      : judgeAgain(context, name));
     }
 
-    private CompletableFuture<Reply> judgeAgain(Context context, String name, Path file) {
-      Reports reports = reports(context);
-      Set<StatementName> accepted = Set.copyOf(DriverQueries.and(AcceptFile.read(file)));
+    private CompletableFuture<Reply> judgeAgain(Context context, String name) {
+      Reports reports = reports(context).waiving(waive.waivers());
+      Set<StatementName> accepted =
+          acceptFile == null ? null : Set.copyOf(DriverQueries.and(AcceptFile.read(acceptFile)));
       return gate(
-          values -> reports.accepting(name, accepted, values, context.progress()),
+          values ->
+              accepted == null
+                  ? reports.read(name, values, context.progress())
+                  : reports.accepting(name, accepted, values, context.progress()),
           report -> reports.write(report).thenApply(Reports.Written::html),
           report -> report.verdict().exitCode,
           report -> TerminalText.of(report, true).stripTrailing());

@@ -64,6 +64,8 @@ final class TrialCommand extends ClusterCommand {
   @Option(names = "--accept", paramLabel = "FILE", description = "As for `replay`.")
   @Nullable Path acceptFile;
 
+  @Mixin Waive waive = new Waive();
+
   @Mixin ReplayCommands.Trust trust = new ReplayCommands.Trust();
 
   @Override
@@ -119,6 +121,7 @@ final class TrialCommand extends ClusterCommand {
     replay.name = name;
     replay.options.speed = pace;
     replay.options.trust = trust;
+    replay.options.waive = waive;
     replay.options.acceptFile = acceptFile;
     return replay;
   }

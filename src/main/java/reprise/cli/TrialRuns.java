@@ -19,6 +19,7 @@ import reprise.host.PrivateFiles;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.replay.execute.VisitedServer;
+import reprise.postgres.replay.profile.Hardware;
 import reprise.replay.coordinator.TestGateways;
 import reprise.report.Comparison;
 import reprise.report.Reports;
@@ -31,7 +32,6 @@ import reprise.run.Slice;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.trial.Answers;
-import reprise.postgres.replay.profile.Hardware;
 import reprise.trial.Measure;
 import reprise.trial.SpeedJudge;
 import reprise.trial.Trial;
@@ -106,7 +106,7 @@ final class TrialRuns {
     env = context.env();
     Vault vault = Vaults.connect(env, context.cluster());
     runs = new Runs(env, vault);
-    reports = new Reports(env, context.cluster(), vault);
+    reports = new Reports(env, context.cluster(), vault).waiving(command.waive.waivers());
     baseline = new Side("baseline", visits.getFirst());
     candidate = new Side("candidate", visits.getLast());
     judge = new SpeedJudge(allowedPercent);
@@ -231,7 +231,7 @@ final class TrialRuns {
     }
     String run = requireNonNull(ran.run());
     return reports
-        .withoutValues(run)
+        .read(run, false, context.progress())
         .thenApply(
             report -> {
               Answers its = Answers.of(report);

@@ -2,6 +2,8 @@ package reprise.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import reprise.pgtypes.Display;
 import reprise.pgwire.Fields;
 import reprise.plan.read.Trace;
 import reprise.run.RunInfo;
+import reprise.run.StatementName;
 import reprise.sqltext.Template;
 
 /**
@@ -21,24 +24,45 @@ import reprise.sqltext.Template;
  *
  * @param values false to leave out parameters, literals, comments, rows and error messages
  * @param repeatable the run, if a stretch of it can be replayed by itself
+ * @param start the capture's
  */
-record Decoder(boolean values, boolean onStore, @Nullable RunInfo repeatable) {
+record Decoder(
+    boolean values,
+    boolean onStore,
+    @Nullable RunInfo repeatable,
+    @Nullable Instant start,
+    Clients clients) {
   Decoder(boolean values) {
-    this(values, false, null);
+    this(values, false, null, null, Clients.NONE);
   }
 
-  static Decoder of(boolean values, RunInfo run, Manifest capture, boolean hasCuts) {
+  static Decoder of(
+      boolean values,
+      RunInfo run,
+      Manifest capture,
+      boolean hasCuts,
+      Client.@Nullable Reader reader) {
     boolean onStore = capture.opening().backend().equals("store");
-    return new Decoder(values, onStore, onStore || hasCuts ? run : null);
+    return new Decoder(
+        values,
+        onStore,
+        onStore || hasCuts ? run : null,
+        Instant.EPOCH.plus(capture.opening().wallMicros(), ChronoUnit.MICROS),
+        new Clients(onStore ? null : reader));
   }
 
   Mismatch mismatch(Trace trace, @Nullable Outcome actual, @Nullable Long cause) {
     Call call = trace.request().call();
     Statement statement = call.statement();
+    Client client = clients.of(trace.request().session());
     return shown(
         new Mismatch(
             trace.id(),
             trace.request().session(),
+            client.user(),
+            client.application(),
+            start == null ? null : start.plus(trace.request().startMicros(), ChronoUnit.MICROS),
+            StatementName.of(statement.label()).toString(),
             Template.splice(statement, call.arguments()),
             statement.label(),
             statement.inline()
@@ -65,6 +89,10 @@ record Decoder(boolean values, boolean onStore, @Nullable RunInfo repeatable) {
     return new Mismatch(
         whole.request(),
         whole.session(),
+        whole.user(),
+        null, // A client may put any value into its name.
+        whole.time(),
+        whole.name(),
         shape,
         shape,
         List.of(),

@@ -32,6 +32,10 @@ record EndedRun(
     this(info, result, timings, criticalPath, List.of(), List.of(), Profile.NONE);
   }
 
+  EndedRun with(RunResult other) {
+    return new EndedRun(info, other, timings, criticalPath, hops, slices, profile);
+  }
+
   EndedRun with(Profile its) {
     return new EndedRun(info, result, timings, criticalPath, hops, slices, its);
   }
@@ -88,6 +92,7 @@ record EndedRun(
         tally.firstCauses(),
         tally.knockOns(),
         tally.errors(),
+        tally.waived(),
         undecidable.statements(),
         undecidable.untested,
         decoder.onStore() ? List.of() : List.of(Report.LOGINS),

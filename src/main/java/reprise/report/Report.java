@@ -25,6 +25,7 @@ import reprise.run.Slice;
  * @param fault what {@code --inject} planted, or empty
  * @param values false if parameters, literals, rows and error messages are left out
  * @param placedReads those of the whole capture that may match in any of several places
+ * @param waived the mismatches that {@code --waive} covers, which the three lists before leave out
  * @param undecidableStatements in the order of their first requests
  * @param untested what a change may reach, and the run could not test
  * @param notTested what no run on this back end can test, whatever has changed
@@ -66,6 +67,7 @@ public record Report(
     List<Group> firstCauses,
     List<Group> knockOns,
     List<ErrorChange> errors,
+    List<Waived> waived,
     List<UndecidableStatement> undecidableStatements,
     List<Untested> untested,
     List<String> notTested,
@@ -99,6 +101,27 @@ public record Report(
     }
   }
 
+  /** The mismatches of one statement that is known to differ. */
+  public record Waived(
+      String name, String statement, String reason, long count, long firstRequest) {
+    static long total(List<Waived> all) {
+      return all.stream().mapToLong(Waived::count).sum();
+    }
+
+    Waived andOne() {
+      return new Waived(name, statement, reason, count + 1, firstRequest);
+    }
+
+    String inWords(Decoder decoder) {
+      return "Waived: %s of %s, %s. The reason: %s"
+          .formatted(
+              Words.count(count, "mismatch", "mismatches"),
+              name,
+              Words.label(decoder.label(statement), 80),
+              reason);
+    }
+  }
+
   /** An {@link reprise.run.UntestedPart}. {@code name} is what {@code --accept} knows it by. */
   public record Untested(String name, String what, boolean accepted) {
     public String title() {
@@ -117,18 +140,28 @@ public record Report(
 
   /** Without {@code withValues}, it leaves out those that the report holds. */
   List<Reason> reasons(boolean withValues) {
-    return Reason.all(this, withValues ? reason : reasonWithoutValues);
+    return Stream.concat(
+            Reason.all(this, withValues ? reason : reasonWithoutValues).stream(),
+            waived.stream().map(it -> new Reason(it.inWords(new Decoder(withValues)), "")))
+        .toList();
   }
 
   /** What the verdict means, in one line. */
   public String headline() {
     String state = Words.lower(finalState) + ".";
+    String butWaived =
+        waived.isEmpty() ? "" : " but for " + Words.count(Waived.total(waived)) + " waived";
     String grounds =
         switch (verdict) {
           case CONSISTENT ->
               undecidable == 0
-                  ? "Every read returned what it did in production, and the final state is " + state
-                  : "Every request that could be judged matched, and the final state is "
+                  ? "Every read returned what it did in production"
+                      + butWaived
+                      + ", and the final state is "
+                      + state
+                  : "Every request that could be judged matched"
+                      + butWaived
+                      + ", and the final state is "
                       + state
                       + " "
                       + Words.count(undecidable)
@@ -174,9 +207,12 @@ public record Report(
     String requestsPart =
         mismatches == 0
             ? "Every compared request matched."
-            : Words.count(mismatches, "request", "requests")
+            : Words.count(mismatches - Waived.total(waived), "request", "requests")
                 + " did not return what production did, from "
-                + Words.count(Group.total(firstCauses), "first cause.", "first causes.");
+                + Words.count(Group.total(firstCauses), "first cause.", "first causes.")
+                + (waived.isEmpty()
+                    ? ""
+                    : " That leaves out " + Words.count(Waived.total(waived)) + " waived.");
     return differingTables.isEmpty()
         ? requestsPart
         : requestsPart

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Captures;
 import reprise.capture.Gap;
 import reprise.capture.Manifest;
@@ -35,6 +36,7 @@ import reprise.run.Runs;
 import reprise.run.SliceLedger;
 import reprise.run.StatementName;
 import reprise.run.Undecidable;
+import reprise.run.Waivers;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
@@ -62,6 +64,8 @@ public final class Reports {
   private final Runs runs;
   private final Captures captures;
   private final Plans plans;
+  private Client.@Nullable Reader clients;
+  private Waivers waivers = Waivers.NONE;
 
   public Reports(Env env, Cluster cluster, Vault vault) {
     this.env = env;
@@ -72,12 +76,24 @@ public final class Reports {
     this.plans = new PlanRepair(env, cluster, vault).plans();
   }
 
+  /** Has mismatches say whose they were. */
+  public Reports naming(Client.Reader reader) {
+    clients = reader;
+    return this;
+  }
+
+  /** Has reports judge runs with these. What is stored of a run stays as it is. */
+  public Reports waiving(Waivers known) {
+    waivers = known;
+    return this;
+  }
+
   /**
    * Writes the reports, and the list of undecidable statements, for a run whose result has been
    * saved.
    */
   public CompletableFuture<Written<Report>> write(String run, boolean values, Progress progress) {
-    return report(ended(run), runs.accepted(run), values, progress).thenCompose(this::write);
+    return read(run, values, progress).thenCompose(this::write);
   }
 
   public CompletableFuture<Written<Report>> write(Report report) {
@@ -123,7 +139,7 @@ public final class Reports {
 
   private CompletableFuture<Decoder> decoder(boolean values, RunInfo info, Manifest capture) {
     return runs.hasNote(info.run(), Runs.HAS_CUTS)
-        .thenApply(hasCuts -> Decoder.of(values, info, capture, hasCuts));
+        .thenApply(hasCuts -> Decoder.of(values, info, capture, hasCuts, clients));
   }
 
   private CompletableFuture<Report> report(
@@ -140,12 +156,26 @@ public final class Reports {
                     .thenCombine(
                         undecidable(run, accepted, capture, decoder),
                         (tally, undecidable) ->
-                            run.report(
-                                requireNonNull(capture.closing()),
-                                tally,
-                                undecidable,
-                                path,
-                                decoder)));
+                            afterWaivers(run, tally, accepted)
+                                .thenApply(
+                                    judged ->
+                                        judged.report(
+                                            requireNonNull(capture.closing()),
+                                            tally,
+                                            undecidable,
+                                            path,
+                                            decoder)))
+                    .thenCompose(Function.identity()));
+  }
+
+  private CompletableFuture<EndedRun> afterWaivers(
+      EndedRun run, Tally tally, Set<StatementName> accepted) {
+    long waived = Report.Waived.total(tally.waived());
+    return waived == 0
+        ? completedFuture(run)
+        : runs.acceptedBy(run.info().run(), accepted)
+            .thenApply(it -> Waivers.judge(run.result(), waived, run.info().allowUndecidable(), it))
+            .thenApply(run::with);
   }
 
   /**
@@ -166,6 +196,7 @@ public final class Reports {
                                       return trace(
                                           info,
                                           capture,
+                                          decoder,
                                           one ->
                                               format.apply(
                                                   decoder.mismatch(
@@ -182,10 +213,17 @@ public final class Reports {
                 plans
                     .finished(info.plan())
                     .thenApply(plan -> info.again(info.run(), info.started(), plan)))
-        .thenCompose(info -> explain(info, request, new Decoder(values)));
+        .thenCompose(
+            info ->
+                capture(info)
+                    .thenCompose(
+                        it ->
+                            explain(
+                                info, it, request, Decoder.of(values, info, it, false, clients))));
   }
 
-  private CompletableFuture<Explanation> explain(RunInfo info, long request, Decoder decoder) {
+  private CompletableFuture<Explanation> explain(
+      RunInfo info, Manifest capture, long request, Decoder decoder) {
     String run = info.run();
     long last = info.plan().requests();
     if (request < 1 || request > last) {
@@ -195,8 +233,9 @@ public final class Reports {
     long[] ids = {request};
     var traces = new ArrayList<Trace>();
     var actual = new ArrayList<Outcome>();
-    return capture(info)
-        .thenCompose(capture -> plans.trace(info.plan(), capture, ids, traces::add))
+    return plans
+        .trace(info.plan(), capture, ids, traces::add)
+        .thenCompose(_ -> decoder.clients().learn(plans, info.plan(), capture, traces))
         .thenCompose(
             _ ->
                 runs.findings(
@@ -292,8 +331,8 @@ public final class Reports {
   }
 
   /** A run's report, which is not written. */
-  public CompletableFuture<Report> withoutValues(String run) {
-    return report(ended(run), runs.accepted(run), false, Progress.NONE);
+  public CompletableFuture<Report> read(String run, boolean values, Progress progress) {
+    return report(ended(run), runs.accepted(run), values, progress);
   }
 
   /** Where a run's reports go. */
@@ -431,14 +470,14 @@ public final class Reports {
 
   private CompletableFuture<Tally> tally(
       EndedRun run, Manifest capture, Decoder decoder, Progress progress) {
-    var tally = new Tally(decoder);
+    var tally = new Tally(decoder, waivers);
     Consumer<Traced> count =
         one -> {
           tally.add(one.trace(), one.actual(), one.cause());
           progress.update(
               "tracing mismatches", tally.size(), run.result().counts().mismatches(), "");
         };
-    return trace(run.info(), capture, one -> one, count).thenApply(_ -> tally);
+    return trace(run.info(), capture, decoder, one -> one, count).thenApply(_ -> tally);
   }
 
   private CompletableFuture<UndecidableList> undecidable(
@@ -470,8 +509,13 @@ public final class Reports {
   }
 
   private <T> CompletableFuture<Done> trace(
-      RunInfo info, Manifest capture, Function<Traced, T> prepare, Consumer<T> consumer) {
-    var tracing = new Tracing<>(env, plans, info.plan(), capture, prepare, consumer);
+      RunInfo info,
+      Manifest capture,
+      Decoder decoder,
+      Function<Traced, T> prepare,
+      Consumer<T> consumer) {
+    var tracing =
+        new Tracing<>(env, plans, info.plan(), capture, decoder.clients(), prepare, consumer);
     return runs.findings(info.run(), Long.MAX_VALUE, tracing::add)
         .thenCompose(_ -> tracing.finish());
   }

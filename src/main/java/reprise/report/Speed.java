@@ -124,7 +124,7 @@ public record Speed(
         ? Optional.empty()
         : Optional.of(
             ("The run fell behind its pace: the typical request was sent %s late, and the latest"
-                 + " %s. The verdict is only about answers.")
+                    + " %s. The verdict is only about answers.")
                 .formatted(
                     Words.duration((double) behindSchedule.p50Micros),
                     Words.duration((double) behindSchedule.maxMicros)));

@@ -9,7 +9,9 @@ import reprise.model.Outcome;
 import reprise.plan.read.Trace;
 import reprise.report.Report.ErrorChange;
 import reprise.report.Report.Group;
+import reprise.run.StatementName;
 import reprise.run.Timings;
+import reprise.run.Waivers;
 
 /** Sums up any number of mismatches in bounded memory. They come in request order. */
 final class Tally {
@@ -26,10 +28,17 @@ final class Tally {
   private final Map<String, Count> knockOns = new LinkedHashMap<>();
   private final Map<ErrorKey, Count> errors = new LinkedHashMap<>();
   private final Decoder decoder;
+  private final Waivers waivers;
+  private final Map<StatementName, Report.Waived> waived = new LinkedHashMap<>();
   private long size;
 
   Tally(Decoder decoder) {
+    this(decoder, Waivers.NONE);
+  }
+
+  Tally(Decoder decoder, Waivers waivers) {
     this.decoder = decoder;
+    this.waivers = waivers;
   }
 
   long size() {
@@ -41,6 +50,9 @@ final class Tally {
     long request = trace.id();
     boolean firstCause = cause == request;
     String shape = decoder.label(trace.request().call().statement().label());
+    if (isWaived(trace, shape)) {
+      return;
+    }
     Outcome expected = trace.request().outcome();
     Map<String, Count> groups = firstCause ? firstCauses : knockOns;
     String name = groups.size() < MAX_SHAPES || groups.containsKey(shape) ? shape : OTHER_SHAPES;
@@ -56,6 +68,26 @@ final class Tally {
       }
       errors.computeIfAbsent(key, _ -> new Count(request, 0)).requests++;
     }
+  }
+
+  private boolean isWaived(Trace trace, String shape) {
+    if (waivers.reasons().isEmpty()) {
+      return false;
+    }
+    var name = StatementName.of(trace.request().call().statement().label());
+    String reason = waivers.reasons().get(name);
+    if (reason != null) {
+      waived.merge(
+          name,
+          new Report.Waived(name.toString(), shape, reason, 1, trace.id()),
+          (sum, _) -> sum.andOne());
+    }
+    return reason != null;
+  }
+
+  /** These are in no other list. */
+  List<Report.Waived> waived() {
+    return List.copyOf(waived.values());
   }
 
   /** In the order of their first requests. */

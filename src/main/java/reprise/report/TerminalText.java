@@ -134,6 +134,7 @@ public final class TerminalText {
         PathDrawing.of(mismatch).stops().stream()
             .map(stop -> stop.skipped() > 0 ? "…" : Long.toString(stop.id()))
             .collect(joining(" -> "));
+    origin(out, mismatch);
     line(out, "  path:     %s%s", mismatch.fromBase() ? "base -> " : "", path);
     if (mismatch.command() != null) {
       line(out, "  again:    %s", Words.visible(mismatch.command()));
@@ -141,11 +142,18 @@ public final class TerminalText {
     return out.toString();
   }
 
+  private static void origin(StringBuilder out, Mismatch mismatch) {
+    if (!mismatch.origin().isEmpty()) {
+      line(out, "  sent:     %s, as %s", mismatch.origin(), mismatch.name());
+    }
+  }
+
   /** All that is known of a request. */
   public static String of(Explanation explanation) {
     Mismatch mismatch = explanation.subject();
     StringBuilder out =
         describe(mismatch, judgement(explanation), Integer.MAX_VALUE, Integer.MAX_VALUE);
+    origin(out, mismatch);
     line(
         out,
         mismatch.fromBase()

@@ -29,6 +29,7 @@ final class Tracing<T> {
   private final Plans plans;
   private final Plan plan;
   private final Manifest capture;
+  private final Clients clients;
   private final Function<Traced, T> prepare;
   private final Consumer<T> consumer;
   private final Causes causes = new Causes();
@@ -42,12 +43,14 @@ final class Tracing<T> {
       Plans plans,
       Plan plan,
       Manifest capture,
+      Clients clients,
       Function<Traced, T> prepare,
       Consumer<T> consumer) {
     this.env = env;
     this.plans = plans;
     this.plan = plan;
     this.capture = capture;
+    this.clients = clients;
     this.prepare = prepare;
     this.consumer = consumer;
   }
@@ -61,6 +64,7 @@ final class Tracing<T> {
     CompletableFuture<List<Traced>> caused =
         lastCaused
             .thenCompose(_ -> found)
+            .thenCompose(_ -> clients.learn(plans, plan, capture, traces))
             .thenCompose(_ -> env.offload(() -> withCauses(batch, traces)));
     CompletableFuture<List<T>> prepared =
         caused.thenCompose(all -> env.offload(() -> all.stream().map(prepare).toList()));

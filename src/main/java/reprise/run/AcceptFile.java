@@ -21,7 +21,7 @@ public final class AcceptFile {
   /** With what editors and spreadsheets put before a line, a byte order mark among it. */
   private static final Pattern LINE =
       Pattern.compile(
-          "[\\h\\uFEFF\",;]*+(?:(?:#|--).*|(%1$s)\\b(?!\\W*+%1$s).*)?"
+          "[\\h\\uFEFF\",;]*+(?:(?:#|--).*|(%1$s)\\b(?!\\W*+%1$s)(.*))?"
               .formatted(StatementName.SYNTAX),
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
@@ -29,8 +29,14 @@ public final class AcceptFile {
 
   /** Bad input if the file cannot be read, or has any other line. */
   public static List<StatementName> read(Path file) {
+    return entries(file).stream().map(Entry::name).toList();
+  }
+
+  record Entry(int line, StatementName name, String remark) {}
+
+  static List<Entry> entries(Path file) {
     List<String> lines = text(file).lines().toList();
-    var names = new ArrayList<StatementName>();
+    var names = new ArrayList<Entry>();
     for (int i = 0; i < lines.size(); i++) {
       Matcher line = LINE.matcher(lines.get(i));
       if (!line.matches()) {
@@ -39,7 +45,7 @@ public final class AcceptFile {
                 .formatted(file, i + 1, StatementName.of("SELECT version()")));
       }
       if (line.group(1) != null) {
-        names.add(StatementName.parse(line.group(1)));
+        names.add(new Entry(i + 1, StatementName.parse(line.group(1)), line.group(2).strip()));
       }
     }
     return names;

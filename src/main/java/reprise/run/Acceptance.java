@@ -62,7 +62,11 @@ public final class Acceptance {
   public static RunResult judgeAgain(RunResult result, double allowedPercent, Accepted accepted) {
     String objection = objection(allowedPercent, result.counts(), accepted);
     String note =
-        result.verdict() == Verdict.CONSISTENT ? result.reason() : result.noteIfAccepted();
+        switch (result.verdict()) {
+          case CONSISTENT -> result.reason();
+          case INCONCLUSIVE, REFUSED -> result.noteIfAccepted();
+          case REGRESSIONS -> null;
+        };
     if (note == null) {
       String reason =
           OBJECTION

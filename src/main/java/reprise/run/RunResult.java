@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param attempts 1, plus the restarts after losing a gateway or the sequencer
  * @param resumable whether it stopped early and can go on
  * @param checked whether the control's step is over, with or without a control server
- * @param noteIfAccepted its reason as a consistent run, if only undecidable requests can keep it
- *     from being one. Otherwise null, as in a result from an earlier release.
+ * @param noteIfAccepted its reason as a consistent run, if only undecidable requests and mismatches
+ *     can keep it from being one. Otherwise null, as in a result from an earlier release.
  */
 public record RunResult(
     Verdict verdict,

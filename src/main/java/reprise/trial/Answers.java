@@ -33,7 +33,8 @@ public record Answers(
         report.mismatches(),
         report.undecidable(),
         Stream.concat(
-                report.firstCauses().stream().map(Report.Group::statement),
+                (report.firstCauses().isEmpty() ? report.knockOns() : report.firstCauses())
+                    .stream().map(Report.Group::statement),
                 report.differingTables().stream().map(it -> "the last rows of " + it))
             .toList(),
         Stream.concat(

@@ -3,6 +3,8 @@ package reprise.plan.read;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +12,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
+import reprise.capture.block.BlockReader;
 import reprise.model.Done;
+import reprise.model.Request;
 import reprise.plan.build.DraftPages;
 import reprise.plan.build.GrowingPlan;
 import reprise.plan.format.Page;
@@ -146,6 +150,20 @@ public final class Plans {
             whole ->
                 Tracer.trace(
                     env, new Captures(env, vault), capture, blobsOf(whole), sortedIds, consumer));
+  }
+
+  /** The steps with which these sessions connected. It takes a request's ID for each session. */
+  public CompletableFuture<List<Request>> connects(
+      Plan plan, Manifest capture, Map<Long, Long> requestBySession) {
+    return finished(plan)
+        .thenCompose(whole -> ConnectSearch.run(env, blobsOf(whole), requestBySession))
+        .thenApply(found -> found.values().stream().sorted().toList())
+        .thenCompose(
+            ids ->
+                RequestLookup.of(env, new Captures(env, vault), capture)
+                    .thenCompose(
+                        it -> it.read(ids, BlockReader.Need.EVERYTHING, BlockReader::requests)))
+        .thenApply(all -> all.stream().filter(it -> it.kind() == Request.Kind.AUXILIARY).toList());
   }
 
   /** Hands over every edge, by target and then source, off the loop and one at a time. */

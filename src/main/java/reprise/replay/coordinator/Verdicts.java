@@ -70,6 +70,9 @@ public final class Verdicts {
     if (!spoiled.isEmpty()) {
       return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing, false);
     }
+    boolean acceptable =
+        state.untested().isEmpty()
+            && unsure(info, counts, Accepted.everything(counts), differing).isEmpty();
     List<String> untainted = untainted(capture, state, differing, info.slice() != null);
     if (counts.mismatches() > 0 || !untainted.isEmpty()) {
       OpenDoubts doubts = job.doubts().withRun(state.doubts());
@@ -81,21 +84,19 @@ public final class Verdicts {
       String note =
           doubt.map("Some of the differences may have another cause: %s. "::formatted).orElse("");
       return result(
-          Verdict.REGRESSIONS,
-          (note + state.note()).strip(),
-          capture,
-          standing,
-          finalState,
-          differing,
-          false);
+              Verdict.REGRESSIONS,
+              (note + state.note()).strip(),
+              capture,
+              standing,
+              finalState,
+              differing,
+              false)
+          .withNoteIfAccepted(acceptable ? state.note() : null);
     }
     String unsure =
         Stream.of(unsure(info, counts, accepted, differing), state.untested())
             .filter(why -> !why.isEmpty())
             .collect(Collectors.joining("; "));
-    boolean acceptable =
-        state.untested().isEmpty()
-            && unsure(info, counts, Accepted.everything(counts), differing).isEmpty();
     return result(
             unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
             unsure.isEmpty() || state.note().isEmpty()
