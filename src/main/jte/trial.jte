@@ -48,15 +48,16 @@
     @for(var it : speed.wholeRun().entrySet())
       <tr><td class="text" colspan="5">${it.getKey()}</td>@template.finding(finding = it.getValue())</tr>
     @endfor
-    <tr><th class="text">Statement <span>with the last pair's latencies, A → B</span></th><th>Count</th><th>p50</th><th>p99</th><th>Total</th><th>Change</th><th>Range</th><th></th></tr>
+    <tr><th class="text">Statement</th><th>Count</th><th>p50</th><th>p99</th><th>Total</th><th>Change</th><th>Range</th><th></th></tr>
     @for(SpeedJudge.Statement it : HtmlPage.first(speed.statements()))
       <tr>
-        <td class="text"><code>${Words.label(it.statement(), 200)}</code></td>
+        <td class="text"><code>${Words.label(it.statement(), 120)}</code></td>
         @template.latencies(it.baseline(), it.candidate())
-        @template.finding(finding = it.worst(), measure = it.worstMeasure())
+        @template.finding(finding = it.worst(), measure = it.worst() == it.total() ? "total" : "")
       </tr>
     @endfor
   </table>
+  <p class="note">The latencies are the last pair's, A → B. The change is that of the typical latency over all pairs, or of the total time where it says so. Its range is a 98% confidence interval.</p>
   @template.more(speed.statements().size())
   !{List<SpeedJudge.Statement> slower = HtmlPage.first(speed.that(Measure.Standing.SLOWER));}
   @if(!slower.isEmpty())<h2>The slower statements <span>in the last pair</span></h2>@endif

@@ -53,7 +53,7 @@ final class TrialCommand extends ClusterCommand {
       names = "--seconds",
       paramLabel = "N",
       description = "Time the capture's busiest N seconds. Default: ${DEFAULT-VALUE}.")
-  int seconds = 30;
+  int seconds = 15;
 
   @Option(
       names = "--speed",

@@ -25,14 +25,13 @@ public record RunPair(
   /** A total that has grown this much more than the typical latency is due to a few requests. */
   private static final double DUE_TO_FEW = Math.log(1.5);
 
-  /** {@code net} is {@code typical}, less what the other statements did at the same moments. */
+  /** One that ran in both. */
   public record Statement(
       String name,
       String text,
       Speed.Latency a,
       Speed.Latency b,
       double typical,
-      double net,
       double total,
       Diagnosis diagnosis) {}
 
@@ -40,24 +39,23 @@ public record RunPair(
     List<StatementPair> pairs =
         StatementPair.all(List.of(a.timings().shapes()), List.of(b.timings().shapes()), true);
     List<Shift> shifts = Shift.all(pairs);
-    Yardstick yardstick = Yardstick.of(shifts);
     return new RunPair(
         a.side(1),
         b.side(1),
         differences,
         new ServerUsage(a.profile().whole(), b.profile().whole()),
-        yardstick.drift(Measure.TYPICAL),
+        Yardstick.of(shifts).drift(Measure.TYPICAL),
         Math.log(
             (1.0 + pairs.stream().mapToLong(it -> it.b().summary().totalMicros()).sum())
                 / (1.0 + pairs.stream().mapToLong(it -> it.a().summary().totalMicros()).sum())),
         a.unnamedRequests() + b.unnamedRequests(),
         shifts.stream()
             .filter(it -> it.measure == Measure.TYPICAL)
-            .map(it -> statement(it, yardstick.apartFrom(it.pair), a.profile(), b.profile()))
+            .map(it -> statement(it, a.profile(), b.profile()))
             .toList());
   }
 
-  private static Statement statement(Shift shift, Yardstick others, Profile ofA, Profile ofB) {
+  private static Statement statement(Shift shift, Profile ofA, Profile ofB) {
     var decoder = new Decoder(false);
     StatementPair pair = shift.pair;
     double total = pair.shift(Measure.TOTAL);
@@ -67,7 +65,6 @@ public record RunPair(
         pair.a().summary(),
         pair.b().summary(),
         shift.whole,
-        shift.overStretches(it -> shift.in(it) - others.drift(it, shift.level)).mean(),
         total,
         Diagnosis.of(
             pair,

@@ -45,7 +45,7 @@ public final class Words {
 
   /** A ratio as a change: 1.2 is {@code +20%}. */
   public static String change(double ratio) {
-    return String.format(Locale.ROOT, "%+.0f%%", (ratio - 1) * 100);
+    return String.format(Locale.ROOT, "%+d%%", Math.round((ratio - 1) * 100));
   }
 
   public static String lower(Enum<?> value) {

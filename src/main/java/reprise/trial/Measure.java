@@ -2,6 +2,7 @@ package reprise.trial;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.hipparchus.distribution.continuous.TDistribution;
 
 /**
  * One figure that may have grown, as a sequential paired t-test. The unit is a pair of runs, so all
@@ -15,8 +16,11 @@ public final class Measure {
   /** The chance, over all measures and looks, of failing what grew by half the limit or less. */
   private static final double FALSE_ALARM = 0.005;
 
-  /** The chance, over all looks, of passing a required one that grew by 1.5 times the limit. */
-  private static final double MISS = 0.1;
+  /**
+   * The chance, at one look, of passing what grew by 1.5 times the limit. Looks share most of their
+   * pairs, so over fifty of them it comes to about a tenth.
+   */
+  private static final double MISS = 0.01;
 
   /** One that need not be proved still keeps a trial going, if this share of pairs exceed. */
   private static final double SUSPECT = 0.75;
@@ -34,9 +38,8 @@ public final class Measure {
   /**
    * A measure, judged. The ratios are the candidate's over the baseline's.
    *
-   * @param low with {@code high}, bounds that each hold at all looks in nine trials of ten
+   * @param low with {@code high}, its 98% confidence interval
    * @param ratios one for each pair of runs
-   * @param netRatios the same, less what the other statements did at the same moments
    */
   public record Finding(
       Standing standing,
@@ -44,19 +47,16 @@ public final class Measure {
       double ratio,
       double low,
       double high,
-      List<Double> ratios,
-      List<Double> netRatios) {}
+      List<Double> ratios) {}
 
-  private final Shifts gross = new Shifts(new ArrayList<>());
-  private final Shifts net = new Shifts(new ArrayList<>());
+  /** Latencies are kept to one percent, so a smaller spread is an accident of rounding. */
+  private static final double LEAST_DEVIATION = 0.01;
 
+  private final List<Double> shifts = new ArrayList<>();
+
+  /** Takes the logarithm of one pair's ratio. */
   void add(double shift) {
-    add(shift, shift);
-  }
-
-  void add(double shift, double netShift) {
-    gross.all().add(shift);
-    net.all().add(netShift);
+    shifts.add(shift);
   }
 
   /**
@@ -64,36 +64,39 @@ public final class Measure {
    * @param measures how many the trial has
    */
   Finding judge(double limit, boolean required, int measures) {
-    int pairs = gross.all().size();
-    // The looks' shares of each chance add up to 1: a quarter, 3/20, a tenth, and so on.
+    int pairs = shifts.size();
+    double mean = shifts.stream().mapToDouble(it -> it).average().orElseThrow();
+    // The looks' shares of the false alarms add up to 1: a quarter, 3/20, a tenth, and so on.
     int look = Math.max(0, pairs - FIRST_LOOK) / 2;
-    double share = 3.0 / (look + 3) / (look + 4);
-    double low = pairs < 2 ? gross.mean() : gross.atLeast(MISS * share);
-    double high = pairs < 2 ? gross.mean() : gross.atMost(MISS * share);
+    double falseAlarm = FALSE_ALARM * 3 / (look + 3) / (look + 4) / measures;
+    double margin = margin(mean, MISS);
+    boolean suspect = shifts.stream().filter(it -> it > limit).count() >= SUSPECT * pairs;
     Standing standing;
-    if (pairs >= FIRST_LOOK && isSlower(limit, low, FALSE_ALARM * share / measures / 2)) {
+    if (pairs >= FIRST_LOOK && mean > limit && mean - margin(mean, falseAlarm) > limit / 2) {
       standing = Standing.SLOWER;
-    } else if (pairs >= FIRST_LOOK && gross.mean() <= limit && high < 1.5 * limit) {
+    } else if (pairs >= FIRST_LOOK && mean <= limit && mean + margin < 1.5 * limit) {
       standing = Standing.WITHIN;
     } else {
-      standing = required || gross.shareAbove(limit) >= SUSPECT ? Standing.OPEN : Standing.UNPROVED;
+      standing = required || suspect ? Standing.OPEN : Standing.UNPROVED;
     }
     return new Finding(
         standing,
         required,
-        Math.exp(gross.mean()),
-        Math.exp(low),
-        Math.exp(high),
-        gross.all().stream().map(Math::exp).toList(),
-        net.all().stream().map(Math::exp).toList());
+        Math.exp(mean),
+        Math.exp(mean - margin),
+        Math.exp(mean + margin),
+        shifts.stream().map(Math::exp).toList());
   }
 
-  /**
-   * The net shift is far steadier on a busy machine. But it also grows where only the others have
-   * gained, so the measure must have grown by itself too.
-   */
-  private boolean isSlower(double limit, double low, double chance) {
-    return gross.mean() > limit
-        && (gross.atLeast(chance) > limit / 2 || (net.atLeast(chance) > limit / 2 && low > 0));
+  /** The true mean lies further to one side than this only by that chance. One pair gives 0. */
+  private double margin(double mean, double chance) {
+    int freedom = shifts.size() - 1;
+    if (freedom == 0) {
+      return 0;
+    }
+    double variance = shifts.stream().mapToDouble(it -> Math.pow(it - mean, 2)).sum() / freedom;
+    return -new TDistribution(freedom).inverseCumulativeProbability(chance)
+        * Math.max(LEAST_DEVIATION, Math.sqrt(variance))
+        / Math.sqrt(shifts.size());
   }
 }

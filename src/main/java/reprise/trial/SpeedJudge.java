@@ -26,7 +26,7 @@ public final class SpeedJudge {
    * @param typical of the most frequent statements together
    * @param total all requests' time in the database
    * @param duration that of a run
-   * @param statements the worst first, and then by their time on the baseline
+   * @param statements the slower and open ones first, and then by their time on the baseline
    * @param unnamedRequests those that are left out, since a run had too many statements
    */
   public record Result(
@@ -107,7 +107,7 @@ public final class SpeedJudge {
     for (RunPair.Statement it : pair.statements()) {
       Timed timed = statements.computeIfAbsent(it.name(), _ -> new Timed(it));
       timed.last = it;
-      timed.typical.add(it.typical(), it.net());
+      timed.typical.add(it.typical());
       timed.total.add(it.total());
       timed.baselineMicros += (double) (it.a().p50Micros() * it.a().count());
     }
@@ -129,7 +129,9 @@ public final class SpeedJudge {
         statements.values().stream()
             .sorted(Comparator.comparingDouble(it -> -it.baselineMicros))
             .map(it -> judge(it, allMicros, measures))
-            .sorted(Comparator.comparing(it -> it.worst().standing()))
+            .sorted(
+                Comparator.comparing((Statement it) -> it.worst().standing() != Standing.SLOWER)
+                    .thenComparing(it -> it.worst().standing() != Standing.OPEN))
             .toList();
     List<Finding> whole =
         List.of(

@@ -19,9 +19,9 @@ final class Pairs {
   private Pairs() {}
 
   static RunPair.Statement statement(
-      String name, long count, long micros, double typical, double net, double total) {
+      String name, long count, long micros, double typical, double total) {
     var latency = new Speed.Latency(count, micros, micros, micros, micros, count * micros);
-    return new RunPair.Statement(name, name, latency, latency, typical, net, total, NO_DIAGNOSIS);
+    return new RunPair.Statement(name, name, latency, latency, typical, total, NO_DIAGNOSIS);
   }
 
   static RunPair of(double typical, double total, double duration, List<RunPair.Statement> all) {

@@ -28,7 +28,7 @@ class SpeedJudgeTest {
             Math.log(i == 0 ? first / all : 1) + (rare ? 0.5 : 0.04) * random.nextGaussian();
         double typical = Math.log(all) + machine + own;
         double total = typical + Math.log(i == 0 ? firstTotal : 1) + 0.2 * random.nextGaussian();
-        statements.add(Pairs.statement("s" + i, rare ? 2 : 1000, 100, typical, own, total));
+        statements.add(Pairs.statement("s" + i, rare ? 2 : 1000, 100, typical, total));
       }
       return Pairs.of(Math.log(all) + machine, Math.log(all) + machine, 0, statements);
     }
@@ -50,6 +50,12 @@ class SpeedJudgeTest {
   void aStatementThatIsAFifthSlowerFails() {
     assertThat(new Change(1, 1.2, 1, 0.15).count(Verdict.REGRESSIONS, 60))
         .isGreaterThanOrEqualTo(90);
+  }
+
+  @Test
+  void aStatementAtOneAndAHalfTimesTheLimitSeldomPasses() {
+    assertThat(new Change(1, 1.154, 1, 0.15).count(Verdict.CONSISTENT, 100))
+        .isLessThanOrEqualTo(10);
   }
 
   @Test

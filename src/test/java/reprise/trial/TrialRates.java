@@ -62,7 +62,6 @@ public final class TrialRates {
                         it.at("/baseline/count").asLong(),
                         it.at("/baseline/p50_micros").asLong(),
                         sign * shift(it, "/typical/ratios", i),
-                        sign * shift(it, "/typical/net_ratios", i),
                         sign * shift(it, "/total/ratios", i)))
             .toList());
   }
