@@ -57,7 +57,7 @@
       </tr>
     @endfor
   </table>
-  <p class="note">The latencies are the last pair's, A → B. The change is that of the typical latency over all pairs, or of the total time where it says so. Its range is a 98% confidence interval.</p>
+  <p class="note">The latencies are the last pair's, A → B. The change is that of the typical latency over all pairs, or of the total time where it says so. Its range is a 99% confidence interval.</p>
   @template.more(speed.statements().size())
   !{List<SpeedJudge.Statement> slower = HtmlPage.first(speed.that(Measure.Standing.SLOWER));}
   @if(!slower.isEmpty())<h2>The slower statements <span>in the last pair</span></h2>@endif

@@ -18,6 +18,7 @@ import reprise.cli.ClusterCommand.Context;
 import reprise.host.PrivateFiles;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.Sensitive;
 import reprise.postgres.replay.execute.VisitedServer;
 import reprise.postgres.replay.profile.Hardware;
 import reprise.replay.coordinator.TestGateways;
@@ -169,7 +170,10 @@ final class TrialRuns {
   }
 
   private Done giveUp(Throwable error) {
-    cutShort = interrupted ? "the trial was interrupted" : Failure.describe(Failure.expect(error));
+    cutShort =
+        interrupted
+            ? "the trial was interrupted"
+            : Sensitive.hidden(Failure.describe(Failure.expect(error)));
     return Done.DONE;
   }
 

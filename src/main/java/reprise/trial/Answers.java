@@ -28,7 +28,10 @@ public record Answers(
         report.run(),
         report.verdict(),
         report.headline(),
-        report.reasons(),
+        // The baseline is a trial's control.
+        report.reasons().stream()
+            .filter(it -> !it.what().startsWith("The control server"))
+            .toList(),
         report.requests(),
         report.mismatches(),
         report.undecidable(),

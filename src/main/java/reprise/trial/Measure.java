@@ -14,13 +14,13 @@ public final class Measure {
   public static final int FIRST_LOOK = 4;
 
   /** The chance, over all measures and looks, of failing what grew by half the limit or less. */
-  private static final double FALSE_ALARM = 0.005;
+  private static final double FALSE_ALARM = 0.01;
 
   /**
    * The chance, at one look, of passing what grew by 1.5 times the limit. Looks share most of their
-   * pairs, so over fifty of them it comes to about a tenth.
+   * pairs, so over fifty of them it comes to under a tenth.
    */
-  private static final double MISS = 0.01;
+  private static final double MISS = 0.005;
 
   /** One that need not be proved still keeps a trial going, if this share of pairs exceed. */
   private static final double SUSPECT = 0.75;
@@ -38,7 +38,7 @@ public final class Measure {
   /**
    * A measure, judged. The ratios are the candidate's over the baseline's.
    *
-   * @param low with {@code high}, its 98% confidence interval
+   * @param low with {@code high}, its 99% confidence interval
    * @param ratios one for each pair of runs
    */
   public record Finding(
@@ -61,14 +61,14 @@ public final class Measure {
 
   /**
    * @param limit the logarithm of the ratio that is allowed
-   * @param measures how many the trial has
+   * @param share its part of the trial's false alarms
    */
-  Finding judge(double limit, boolean required, int measures) {
+  Finding judge(double limit, boolean required, double share) {
     int pairs = shifts.size();
     double mean = shifts.stream().mapToDouble(it -> it).average().orElseThrow();
     // The looks' shares of the false alarms add up to 1: a quarter, 3/20, a tenth, and so on.
     int look = Math.max(0, pairs - FIRST_LOOK) / 2;
-    double falseAlarm = FALSE_ALARM * 3 / (look + 3) / (look + 4) / measures;
+    double falseAlarm = FALSE_ALARM * 3 / (look + 3) / (look + 4) * share;
     double margin = margin(mean, MISS);
     boolean suspect = shifts.stream().filter(it -> it > limit).count() >= SUSPECT * pairs;
     Standing standing;

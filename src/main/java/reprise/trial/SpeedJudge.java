@@ -22,6 +22,9 @@ public final class SpeedJudge {
 
   private static final double COSTLY = 0.05;
 
+  /** The required measures' part of the false alarms. The others can only show large changes. */
+  private static final double FOR_REQUIRED = 0.8;
+
   /**
    * @param typical of the most frequent statements together
    * @param total all requests' time in the database
@@ -74,6 +77,13 @@ public final class SpeedJudge {
     }
   }
 
+  /** The shares are each measure's part of the false alarms. */
+  private record Rule(double limit, double requiredShare, double otherShare) {
+    Finding judge(Measure measure, boolean required) {
+      return measure.judge(limit, required, required ? requiredShare : otherShare);
+    }
+  }
+
   private static final class Timed {
     final Measure typical = new Measure();
     final Measure total = new Measure();
@@ -82,6 +92,21 @@ public final class SpeedJudge {
 
     Timed(RunPair.Statement first) {
       last = first;
+    }
+
+    boolean isRequired(double allMicros) {
+      return last.a().count() >= FREQUENT || baselineMicros >= COSTLY * allMicros;
+    }
+
+    Statement judge(Rule rule, double allMicros) {
+      return new Statement(
+          last.name(),
+          last.text(),
+          last.a(),
+          last.b(),
+          rule.judge(typical, isRequired(allMicros)),
+          rule.judge(total, false),
+          last.diagnosis());
     }
   }
 
@@ -123,21 +148,23 @@ public final class SpeedJudge {
 
   /** It takes a pair or more. Its chances hold only if it is asked after even numbers of them. */
   public Result result() {
-    int measures = 3 + 2 * statements.size();
     double allMicros = statements.values().stream().mapToDouble(it -> it.baselineMicros).sum();
+    long required = 1 + statements.values().stream().filter(it -> it.isRequired(allMicros)).count();
+    var rule =
+        new Rule(
+            limit,
+            FOR_REQUIRED / (double) required,
+            (1 - FOR_REQUIRED) / (double) (3 + 2L * statements.size() - required));
     List<Statement> judged =
         statements.values().stream()
             .sorted(Comparator.comparingDouble(it -> -it.baselineMicros))
-            .map(it -> judge(it, allMicros, measures))
+            .map(it -> it.judge(rule, allMicros))
             .sorted(
                 Comparator.comparing((Statement it) -> it.worst().standing() != Standing.SLOWER)
                     .thenComparing(it -> it.worst().standing() != Standing.OPEN))
             .toList();
     List<Finding> whole =
-        List.of(
-            typical.judge(limit, true, measures),
-            total.judge(limit, false, measures),
-            duration.judge(limit, false, measures));
+        List.of(rule.judge(typical, true), rule.judge(total, false), rule.judge(duration, false));
     List<Standing> all =
         Stream.concat(whole.stream(), judged.stream().map(Statement::worst))
             .map(Finding::standing)
@@ -150,17 +177,5 @@ public final class SpeedJudge {
                 ? Verdict.INCONCLUSIVE
                 : Verdict.CONSISTENT;
     return new Result(verdict, pairs, whole.get(0), whole.get(1), whole.get(2), judged, unnamed);
-  }
-
-  private Statement judge(Timed it, double allMicros, int measures) {
-    boolean required = it.last.a().count() >= FREQUENT || it.baselineMicros >= COSTLY * allMicros;
-    return new Statement(
-        it.last.name(),
-        it.last.text(),
-        it.last.a(),
-        it.last.b(),
-        it.typical.judge(limit, required, measures),
-        it.total.judge(limit, false, measures),
-        it.last.diagnosis());
   }
 }
