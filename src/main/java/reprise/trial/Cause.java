@@ -1,5 +1,6 @@
 package reprise.trial;
 
+import reprise.run.RunResult.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -42,7 +43,7 @@ public record Cause(Kind kind, String what) {
     if (a != null && b != null) {
       addHardware(causes, a, b);
     }
-    if (causes.isEmpty()) {
+    if (causes.isEmpty() && speed.verdict() == Verdict.REGRESSIONS) {
       causes.add(
           new Cause(
               Kind.UNKNOWN,

@@ -131,10 +131,10 @@ public record Trial(
     return String.join(", and ", parts);
   }
 
-  /** What the evidence blames for a slowdown. */
+  /** What the evidence blames for a slowdown, or for one that is not ruled out. */
   @JsonProperty
   public List<Cause> causes() {
-    return speed == null || speed.verdict() != Verdict.REGRESSIONS
+    return speed == null || speed.verdict() == Verdict.CONSISTENT
         ? List.of()
         : Cause.all(speed, baseline.hardware, candidate.hardware);
   }
