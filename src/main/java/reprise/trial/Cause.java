@@ -1,6 +1,5 @@
 package reprise.trial;
 
-import reprise.run.RunResult.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.postgres.replay.profile.Hardware;
 import reprise.report.Words;
 import reprise.run.Profile.Usage;
+import reprise.run.RunResult.Verdict;
 import reprise.trial.Measure.Standing;
 
 /** A measured difference that can explain a slowdown. */
