@@ -1,11 +1,16 @@
 package reprise.postgres.replay.verdict;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Json;
@@ -38,23 +43,50 @@ final class Overwrites {
   /** The first difference in each table or partition. */
   static SortedMap<String, String> differences(Database database, RowLog.Window window) {
     var differences = new TreeMap<String, String>();
-    for (long after = 0; ; ) {
-      List<Found> batch =
-          database
-              .column(
-                  "SELECT to_json(o) FROM reprise.overwritten o WHERE position > ?"
-                      + " ORDER BY position LIMIT "
-                      + AT_ONCE,
-                  after)
-              .stream()
-              .map(json -> Json.MAPPER.readValue(json, Found.class))
-              .toList();
-      if (batch.isEmpty()) {
-        return differences;
+    var batch = new ArrayList<Found>();
+    List<Found> page = page(database, 0);
+    // Each batch takes a pass over the row changes, and most of a purge's rows need none.
+    Predicate<Versions.Row> mayHaveValues = page.size() < AT_ONCE ? _ -> true : written(window);
+    while (!page.isEmpty()) {
+      page.stream().filter(it -> it.fresh || mayHaveValues.test(it.row())).forEach(batch::add);
+      page = page.size() < AT_ONCE ? List.of() : page(database, page.getLast().position);
+      if (batch.size() >= AT_ONCE || (page.isEmpty() && !batch.isEmpty())) {
+        compare(batch, window, differences);
+        batch.clear();
       }
-      compare(batch, window, differences);
-      after = batch.getLast().position;
     }
+    return differences;
+  }
+
+  private static List<Found> page(Database database, long after) {
+    return database
+        .column(
+            "SELECT to_json(o) FROM (SELECT * FROM reprise.overwritten WHERE position > ?"
+                + " ORDER BY position LIMIT %d) AS o ORDER BY position".formatted(AT_ONCE),
+            after)
+        .stream()
+        .map(json -> Json.MAPPER.readValue(json, Found.class))
+        .toList();
+  }
+
+  /** True of each row that production inserted or updated, and of a few others. */
+  private static Predicate<Versions.Row> written(RowLog.Window window) {
+    var hashes = new BitSet();
+    ToIntFunction<Versions.Row> bit = row -> HashCommon.mix(row.hashCode()) >>> 4;
+    var versions =
+        new Versions(
+            window.keys(),
+            row -> {
+              hashes.set(bit.applyAsInt(row));
+              return false;
+            });
+    window.forEach(
+        (xid, change) -> {
+          if (change.kind() != RowChange.Kind.DELETE) {
+            versions.take(xid, change);
+          }
+        });
+    return row -> hashes.get(bit.applyAsInt(row));
   }
 
   private static void compare(

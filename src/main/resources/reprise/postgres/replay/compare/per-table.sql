@@ -38,6 +38,7 @@ LANGUAGE sql AS $$
   SELECT format($body$
     DECLARE
       reprise_row reprise.found_row;
+      reprise_places tid[];
     BEGIN
       IF $1 = 'find'::text THEN
         SELECT t.ctid, pg_catalog.age(t.xmin), %2$s INTO reprise_row FROM ONLY %1$s AS t WHERE %3$s ORDER BY 2 LIMIT 1;
@@ -47,6 +48,16 @@ LANGUAGE sql AS $$
         UPDATE ONLY %1$s AS t SET %6$s WHERE t.ctid = $4;
       ELSIF $1 = 'delete'::text THEN
         DELETE FROM ONLY %1$s AS t WHERE t.ctid = $4;
+      ELSIF $1 = 'purge'::text THEN
+        SELECT pg_catalog.array_agg(DISTINCT r.place), pg_catalog.jsonb_agg(pg_catalog.jsonb_build_array(e.n, r.age, r.cells))
+        INTO reprise_places, reprise_row.cells
+        FROM pg_catalog.jsonb_array_elements($2) WITH ORDINALITY AS e (sought, n), LATERAL (
+          SELECT t.ctid, pg_catalog.age(t.xmin), %2$s FROM ONLY %1$s AS t WHERE %9$s ORDER BY 2 LIMIT 1) AS r (place, age, cells);
+        IF pg_catalog.cardinality(reprise_places) = pg_catalog.jsonb_array_length($2) THEN
+          DELETE FROM ONLY %1$s AS t WHERE t.ctid = ANY (reprise_places);
+        ELSE
+          reprise_row.cells := NULL;
+        END IF;
       ELSIF $1 = 'listed'::text THEN
         SELECT pg_catalog.jsonb_agg(%2$s) INTO reprise_row.cells FROM ONLY %1$s AS t WHERE %8$s;
       ELSE
@@ -62,7 +73,8 @@ LANGUAGE sql AS $$
     string_agg(quote_ident(name), ',') FILTER (WHERE NOT is_computed),
     string_agg(input, ',') FILTER (WHERE NOT is_computed),
     string_agg(format('%I = CASE WHEN %1$L::text = ANY ($3) THEN %s ELSE t.%1$I END', name, input), ',') FILTER (WHERE is_settable),
-    reprise.new_row_test(false), reprise.new_row_test(true)),
+    reprise.new_row_test(false), reprise.new_row_test(true),
+    string_agg(regexp_replace(matches, '(pg_catalog\.jsonb_(object_field_text|to_record)\()\$2', '\1e.sought'), ' AND ') FILTER (WHERE is_key)),
     ROW(array_agg(name), ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation AND attgenerated <> ''),
       array_agg(name) FILTER (WHERE NOT is_computed),
       array_agg(name) FILTER (WHERE is_settable), array_agg(name) FILTER (WHERE is_key),

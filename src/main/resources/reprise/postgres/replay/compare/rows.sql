@@ -284,6 +284,31 @@ BEGIN
   END IF;
 END $$;
 
+-- Makes the edits in one statement, if all delete from one table by its key, and each finds a row of its own.
+-- Otherwise it makes none, and returns false.
+CREATE OR REPLACE FUNCTION reprise.purge(list jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  relation text := list->0->>'table';
+  prepared reprise.prepared_table;
+  old reprise.found_row;
+BEGIN
+  IF list->0->>'kind' <> 'delete' THEN
+    RETURN false;
+  END IF;
+  prepared := reprise.prepared(relation::regclass);
+  IF EXISTS (SELECT FROM jsonb_array_elements(list) AS edit
+    WHERE (edit->>'kind' = 'delete' AND edit->>'table' = relation AND (edit->'unique')::boolean
+      AND edit->'key' ?& prepared.key AND (edit->'key') - prepared.key = '{}') IS NOT TRUE)
+  THEN
+    RETURN false;
+  END IF;
+  old := reprise.on_table(relation::regclass, 'purge', jsonb_path_query_array(list, '$[*].key'), prepared.columns, NULL);
+  INSERT INTO reprise.overwritten
+  SELECT (edit->'position')::bigint, relation, edit->'key', it->2, (it->1)::int < age(began)
+  FROM jsonb_array_elements(old.cells) AS it, jsonb_array_element(list, (it->0)::int - 1) AS edit, reprise.rows_run;
+  RETURN old.cells IS NOT NULL;
+END $$;
+
 -- Repeats what Upkeep.java describes. A partition may come several times, and only its last failure counts.
 -- The timeout outlasts an autovacuum, which gives way.
 CREATE OR REPLACE FUNCTION reprise.keep_up(upkeep jsonb) RETURNS void LANGUAGE plpgsql
@@ -358,6 +383,10 @@ BEGIN
       PERFORM reprise.turn_triggers_off(list);
     END IF;
     PERFORM set_config('reprise.applying', 'on', true);
+    edit := list->0;
+    IF origin = 'BYPASS' AND last >= 100 THEN
+      last := CASE WHEN reprise.purge(list) THEN -1 ELSE last END;
+    END IF;
     FOR n IN 0..last LOOP
       edit := list->n;
       IF edit->>'kind' = 'truncate' THEN
