@@ -13,6 +13,7 @@ q "$GW" -c 'SELECT count(*) FROM parcel' >/dev/null
 stop
 expect consistent
 caught -c "$(fee 6)"
-grep -q 'deleted it.*n = 300' "$W/run.json" || fail "the row is not named: $(jq .reason "$W/run.json")"
-change -c 'DELETE FROM parcel WHERE n = 400'
+grep -q 'deleted it.* had sought = ' "$W/run.json" || fail "the row is not named: $(jq .reason "$W/run.json")"
+change -c "CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'DELETE FROM parcel WHERE n = 400; SELECT 5'"
 expect 'inconclusive|regressions'
+grep -q 'could not be applied\|is missing' "$W/run.json" || fail "the missing row is not named: $(jq .reason "$W/run.json")"
