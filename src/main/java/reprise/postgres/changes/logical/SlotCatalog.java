@@ -30,13 +30,6 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
         WHERE NOT slot_name ^@ '%s' AND slot_name !~ '^pg_basebackup_')
       """;
 
-  private static final String HOLDING =
-      """
-      SELECT pg_current_wal_lsn() - '0/0', pg_current_wal_lsn() - restart_lsn, %s, %s,
-        (restart_lsn, catalog_xmin)
-      FROM pg_replication_slots WHERE slot_name = ? AND restart_lsn IS NOT NULL
-      """;
-
   /** A smart shutdown waits this long for a gateway that stands still. */
   private static final String BETWEEN_LOOKS = "10s";
 
@@ -134,7 +127,14 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
 
   /** Empty once the slot is gone. */
   Optional<Holding> holding() {
-    return database.rows(HOLDING.formatted(LIMIT, ROOM.formatted(name())), name()).stream()
+    String query =
+        """
+        SELECT pg_current_wal_lsn() - '0/0', pg_current_wal_lsn() - restart_lsn, %s, %s,
+          (restart_lsn, catalog_xmin)
+        FROM pg_replication_slots WHERE slot_name = ? AND restart_lsn IS NOT NULL
+        """
+            .formatted(LIMIT, ROOM.formatted(name()));
+    return database.rows(query, name()).stream()
         .findFirst()
         .map(
             row ->
