@@ -77,7 +77,7 @@ class NetDifferenceTest {
       var edited = new ArrayList<>(steps);
       int at = random.nextInt(steps.size());
       switch (seed % 4) {
-        case 0 -> edited.remove(at);
+        case 0 -> edited.remove(/* index */ at);
         case 1 -> edited.add(at, random.nextInt(250));
         case 2 -> Collections.swap(edited, at, random.nextInt(steps.size()));
         default -> edited.set(at, random.nextInt(250));
