@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.replay.NextAttempt;
 import reprise.replay.RowChanges;
+import reprise.replay.TestDatabase;
 import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.GateControl.Holding;
 import reprise.replay.protocol.GateControl.Join;
@@ -286,12 +288,57 @@ final class Coordinator {
     return ledger
         .save()
         .thenCompose(_ -> job.gateways().askAll(GateControl.LEAVE, job.claim()))
+        .thenCompose(_ -> announceEarlyVerdict(standing))
         .thenCompose(
             _ ->
                 Futures.retry(
                     env,
                     Job.PATIENCE,
                     () -> resumption.outlast(() -> job.finish(standing.attempt()))))
+        .thenCompose(state -> judge(standing, state))
+        .exceptionally(
+            error -> {
+              stopCause = Failure.codeOf(error);
+              return Verdicts.ofStopped(
+                  job.capture(),
+                  standing,
+                  "its final state could not be read: " + Failure.describe(error),
+                  true);
+            })
+        .thenCompose(this::save)
+        .thenCompose(result -> firstReplay.ended(result).thenApply(_ -> result));
+  }
+
+  /** It is not saved, and a failure only leaves it out. */
+  private CompletableFuture<Done> announceEarlyVerdict(Checkpoint.Standing standing) {
+    if (!job.info().plan().growing()) {
+      return Futures.done();
+    }
+    return job.database()
+        .finishWrittenRows(job.capture(), standing.attempt())
+        .thenCompose(
+            state ->
+                state.isEmpty()
+                    ? Futures.done()
+                    : judge(standing, state.get()).thenApply(Coordinator::announce))
+        .exceptionally(
+            error -> {
+              LOG.warn("there is no verdict until the scans end: {}", Failure.describe(error));
+              return Done.DONE;
+            });
+  }
+
+  private static Done announce(RunResult early) {
+    LOG.warn(
+        "The verdict before the full scans: {}. Every answer and every written row has been"
+            + " compared. Both servers now scan all rows, and the last verdict counts.",
+        early.verdict().name().toLowerCase(Locale.ROOT));
+    return Done.DONE;
+  }
+
+  private CompletableFuture<RunResult> judge(
+      Checkpoint.Standing standing, TestDatabase.FinalState found) {
+    return completedFuture(found)
         .thenCombine(resumption.doubts(), (state, more) -> state.doubting(List.of(), more))
         .thenCompose(
             state ->
@@ -306,18 +353,7 @@ final class Coordinator {
                                 standing,
                                 Accepted.by(job.accepted(), ledger.saved().undecidable(), untested),
                                 state,
-                                first)))
-        .exceptionally(
-            error -> {
-              stopCause = Failure.codeOf(error);
-              return Verdicts.ofStopped(
-                  job.capture(),
-                  standing,
-                  "its final state could not be read: " + Failure.describe(error),
-                  true);
-            })
-        .thenCompose(this::save)
-        .thenCompose(result -> firstReplay.ended(result).thenApply(_ -> result));
+                                first)));
   }
 
   private CompletableFuture<RunResult> stop(Ending.Stopped stopped) {
