@@ -82,14 +82,12 @@ class FollowIT {
       }
       asClerk("SELECT sum(cents), current_user FROM account");
       ScriptRig.execute(rig.production, "UPDATE account SET note = 'direct' WHERE id = 9");
-      client("UPDATE account SET cents = (random() * 1e6)::int WHERE id = 7");
       client("SELECT note FROM account WHERE id = 9");
       awaitReplayOfAll(follower);
       client("DELETE FROM account WHERE id = 3");
       Ran ran = stopAndAwait(follower);
-      rig.expectOnlyUndecidable(ran);
-      assertThat(ran.json().get("final_state").asString()).isEqualTo("equal");
-      assertThat(ran.err()).contains(EARLY).doesNotContain("starting over");
+      rig.expectConsistent(ran);
+      assertThat(ran.err()).contains(EARLY + ": consistent").doesNotContain("starting over");
       assertThat(ran.json().get("reason").asString()).doesNotContain("Not compared", "not sent");
     }
   }
@@ -119,8 +117,7 @@ class FollowIT {
       awaitReplayOfAll(follower);
       Ran ran = stopAndAwait(follower).expect(1);
       assertThat(ran.json().get("mismatches").asLong()).isZero();
-      assertThat(ran.json().get("differing_tables").toString())
-          .isEqualTo("[\"public.account\",\"public.archive\"]");
+      assertThat(differingTables(ran)).isEqualTo("[\"public.account\",\"public.archive\"]");
       assertThat(ran.err())
           .contains("do not prove these equal: public.account, public.archive")
           .doesNotContain(EARLY);
@@ -131,11 +128,12 @@ class FollowIT {
   void theFullScansFindWhatNoWriteHasChanged() {
     try (Running follower = follow()) {
       work();
+      client("UPDATE account SET cents = (random() * 1e6)::int WHERE id = 7");
       awaitReplayOfAll(follower);
       onFollowed("UPDATE pg_enum SET enumlabel = 'tense' WHERE enumlabel = 'calm'");
       Ran ran = stopAndAwait(follower);
-      assertThat(ran.exitCode()).isNotZero();
-      assertThat(ran.json().get("differing_tables").toString()).isEqualTo("[\"public.archive\"]");
+      assertThat(ran.expect(1).err()).contains(EARLY);
+      assertThat(differingTables(ran)).isEqualTo("[\"public.archive\"]");
     }
   }
 
@@ -187,6 +185,11 @@ class FollowIT {
   private Ran stopAndAwait(Running follower) {
     rig.cluster.run("capture", "stop", name).expect(0);
     return follower.await();
+  }
+
+  private static String differingTables(Ran ran) {
+    String run = ran.json().get("run").asString();
+    return rig.cluster.json("report", run).get("differing_tables").toString();
   }
 
   private static void work() {
