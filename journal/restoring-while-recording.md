@@ -91,6 +91,8 @@ The last rows follow from all row changes, so a second `adopt` must come after t
 
 ## A plan for segments
 
+Steps 4 to 6 came out otherwise: see [following](following-on-postgres.md) and [the written rows](comparing-written-rows.md).
+
 Each step can land alone, and the first three change no user's command.
 
 1. **Give ordering its input as a type.** `OrderingPass` now takes a `CaptureStart`, an `EndState` and the streams. Split `EndState` into a `Seam` and the rest. A seam has what ordering reads: the snapshot,

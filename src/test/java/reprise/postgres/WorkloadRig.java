@@ -72,6 +72,7 @@ final class WorkloadRig implements AutoCloseable {
           PostgresServer::url,
           "wal_level = logical",
           "max_slot_wal_keep_size = 1GB");
+  private final WorkloadFollower follower = new WorkloadFollower(rig);
   private final Host host =
       new Host(
           rig.cluster.folder().resolve("stops"),
@@ -117,10 +118,12 @@ final class WorkloadRig implements AutoCloseable {
     rig.startCapture(name, Rig.SEGMENT, "--no-row-changes=" + !workload.rowChanges()).expect(0);
     Manifest capture;
     try {
+      follower.begin(name, workload);
       workload.run(rig);
     } finally {
       capture = loop.call(() -> new Captures(loop.env(), vault).stop(name, source, Progress.NONE));
     }
+    follower.await();
     assertThat(RowLog.open(loop, vault, capture.folder()).isPresent())
         .as("has row changes")
         .isEqualTo(workload.rowChanges());
@@ -153,6 +156,7 @@ final class WorkloadRig implements AutoCloseable {
             .filter(it -> !it.tables().isEmpty())
             .map(it -> it.example() + ", which " + it.reason())
             .toList();
+    follower.compare(replay, planted, workload.exact() && taints.isEmpty());
     if (workload.exact() && taints.isEmpty()) {
       assertThat(replay.exitCode()).as(() -> account("in turns", replay)).isZero();
       assertThat(hostile.undecided()).as("undecidable in a hostile order").isEmpty();
@@ -190,6 +194,7 @@ final class WorkloadRig implements AutoCloseable {
 
   @Override
   public void close() {
+    follower.close();
     host.close();
     rig.close();
   }

@@ -117,8 +117,8 @@ public final class WrittenRowsCheck implements AutoCloseable {
     if (proved == null) {
       try {
         proved = prove(database, stopped);
-      } catch (Failure failure) {
-        LOG.warn("the written rows could not be compared: {}", Failure.describe(failure));
+      } catch (RuntimeException error) {
+        LOG.warn("the written rows could not be compared: {}", Failure.describe(error));
         proved = Set.of();
       } finally {
         close();

@@ -6,7 +6,7 @@ import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.state.describe.Needs;
 
-/** A stretch of a capture that has been put in order, and what ordering has learnt of it. */
+/** What ordering has learnt of a whole capture. Until the stop there are {@link SegmentFacts}. */
 public final class Segment {
   private final CaptureStart start;
   private final Lazy<Needs> needs;
