@@ -19,7 +19,8 @@ enum WorkloadKind {
   UNIQUE_VALUES(230_000, "unique-values"),
   READS(240_000, "reads"),
   TRIES(245_000, "tries"),
-  AUDITS(250_000, "audits");
+  AUDITS(250_000, "audits"),
+  ROUTINES(260_000, "applications", "routines");
 
   private final long firstSeed;
   private final String rules;

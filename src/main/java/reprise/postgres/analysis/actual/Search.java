@@ -1,5 +1,7 @@
 package reprise.postgres.analysis.actual;
 
+import java.util.stream.LongStream;
+import reprise.postgres.analysis.tables.Selection.Bounds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +31,9 @@ import reprise.postgres.raw.Exchange;
  */
 public final class Search {
   private static final int MAX_READS = 1000;
+  /** The most combinations that are worth having of values of which few may be the true ones. */
+  private static final int MAX_GUESSES = 100;
+
   private static final long[] UNKNOWN = {ValueNumbers.UNKNOWN};
 
   /** For a column that cannot be placed, whose values all count as equal. */
@@ -53,28 +58,55 @@ public final class Search {
         };
   }
 
-  /** Of the rows whose primary keys begin with such values. */
-  public @Nullable List<Touch> byKey(Table table, Map<Column, Choice> columns) {
-    List<long[]> keys = combine(table.key(), columns);
-    List<Touch> rows = reads(table.name, table.layout(), keys);
-    return !rows.isEmpty() && rows.getFirst().isWholeTable() ? null : rows;
-  }
-
-  /** Of the rows whose whole keys the arguments give. For no key, any one row will do. */
-  public @Nullable List<Touch> byArguments(Table table, Selection selection) {
-    for (Column column : table.placedKey()) {
-      Choice choice = selection.columns().get(column);
-      if (!(choice instanceof Selection.Listed || choice instanceof Selection.Elements)) {
-        return null;
-      }
-    }
-    List<Touch> rows = byKey(table, selection.columns());
-    if (rows == null || !Touch.areRows(rows)) {
-      return null;
-    }
+  /**
+   * Of the rows whose primary keys it allows, if those are fewer than {@code bound}. For no key,
+   * any one row will do.
+   */
+  public List<Touch> byArguments(Table table, Selection selection, List<Touch> bound) {
+    List<Touch> rows = byKey(table, selection.columns(), selection.ranges(), true);
     return rows.isEmpty()
         ? List.of(Touch.row(Touch.Mode.READ, table.name, Hashes.of(call.session, 0)))
-        : rows;
+        : narrower(rows, bound);
+  }
+
+  /** The same, with all that production's rows tell. */
+  public List<Touch> byKey(Table table, Selection selection, List<Touch> bound) {
+    return narrower(byKey(table, selection.columns(), selection.ranges(), false), bound);
+  }
+
+  private List<Touch> byKey(
+      Table table, Map<Column, Choice> columns, Map<Column, Bounds> ranges, boolean onlyGiven) {
+    List<long[]> keys = combine(table.key(), columns, onlyGiven);
+    int next = keys.isEmpty() ? Integer.MAX_VALUE : keys.getFirst().length;
+    Bounds bounds = next < table.key().size() ? ranges.get(table.key().get(next)) : null;
+    if (bounds == null) {
+      return reads(table.name, table.layout(), keys);
+    }
+    Family family = Family.of(table.key().get(next)).orElseThrow();
+    long low = end(bounds.low(), family, false);
+    long high = end(bounds.high(), family, true);
+    return keys.stream().map(it -> table.layout().range(table.name, it, low, high)).toList();
+  }
+
+  private long end(@Nullable Choice bound, Family family, boolean high) {
+    long[] values = bound == null ? UNKNOWN : values(bound, family);
+    if (values.length == 0 || isUnknown(values)) {
+      return high ? Long.MAX_VALUE : Long.MIN_VALUE;
+    }
+    return values[high ? values.length - 1 : 0];
+  }
+
+  private static List<Touch> narrower(List<Touch> rows, List<Touch> bound) {
+    return width(rows) < width(bound) ? rows : bound;
+  }
+
+  private static double width(List<Touch> rows) {
+    double width = 0;
+    for (Touch each : rows) {
+      long span = each.high() - each.low();
+      width += 1 + (span < 0 ? span + 0x1p64 : span);
+    }
+    return width;
   }
 
   /** Of the value objects that each change to those columns of such rows amends. */
@@ -85,7 +117,7 @@ public final class Search {
       }
       List<Column> own = line.layout().columns();
       if ((decisive & ~line.mask()) == 0 && columns.keySet().containsAll(own)) {
-        List<long[]> values = combine(own, columns);
+        List<long[]> values = combine(own, columns, false);
         if (values.isEmpty() || values.getFirst().length == own.size()) {
           return reads(line.name(), line.layout(), values);
         }
@@ -98,8 +130,7 @@ public final class Search {
   public @Nullable List<Touch> candidates(Table table, Selection selection) {
     var all = new ArrayList<Touch>();
     for (Map<Column, Choice> key : selection.candidates()) {
-      List<Touch> rows = byKey(table, key);
-      if (rows == null || !Touch.areRows(rows)) {
+      List<Touch> rows = byKey(table, key, Map.of(), false); if (!Touch.areRows(rows)) {
         return null;
       }
       all.addAll(rows);
@@ -114,11 +145,11 @@ public final class Search {
   }
 
   /** All combinations of the values of as many leading columns as are known. */
-  private List<long[]> combine(List<Column> columns, Map<Column, Choice> choices) {
+  private List<long[]> combine(List<Column> columns, Map<Column, Choice> choices, boolean onlyGiven) {
     var leading = new ArrayList<Choice>(columns.size());
     for (Column column : columns) {
       Choice choice = KeyValues.canPlace(column) ? choices.get(column) : ANY;
-      if (choice == null) {
+      if (choice == null || (onlyGiven && !choice.isGiven())) {
         break;
       }
       leading.add(choice);
@@ -129,8 +160,10 @@ public final class Search {
   private List<long[]> combine(List<Column> columns, List<Choice> choices) {
     List<long[]> keys = List.of(new long[0]);
     for (int i = 0; i < choices.size(); i++) {
-      long[] values = values(choices.get(i), columns.get(i));
-      if (Arrays.equals(values, UNKNOWN) || keys.size() * values.length > MAX_READS) {
+      Family family = Family.of(columns.get(i)).orElse(null);
+      long[] values = family == null ? new long[1] : values(choices.get(i), family);
+      boolean guesses = keys.size() > 1 && values.length > 1 && !choices.get(i).isGiven();
+      if (isUnknown(values) || keys.size() * values.length > (guesses ? MAX_GUESSES : MAX_READS)) {
         break;
       }
       var longer = new ArrayList<long[]>(keys.size() * values.length);
@@ -146,19 +179,20 @@ public final class Search {
   }
 
   /** Sorted, and without nulls, which equal nothing. */
-  private long[] values(Choice choice, Column column) {
-    if (!KeyValues.canPlace(column)) {
-      return new long[1];
-    }
+  private long[] values(Choice choice, Family family) {
     known = known == null ? new IdentityHashMap<>(2) : known;
     long[] values = known.get(choice);
     if (values == null) {
       var all = new LongArrayList(2);
-      list(choice, Family.of(column).orElseThrow(), all::add);
+      list(choice, family, all::add);
       values = all.contains(ValueNumbers.UNKNOWN) ? UNKNOWN : distinct(all.toLongArray());
       known.put(choice, values);
     }
     return values;
+  }
+
+  private static boolean isUnknown(long[] values) {
+    return Arrays.equals(values, UNKNOWN);
   }
 
   private static long[] distinct(long[] values) {
@@ -180,6 +214,33 @@ public final class Search {
       case Selection.Changed(var table, var column, boolean old) ->
           written.values(table, column, old, out);
       case Selection.LookedUp(var lookup, var keys) -> lookUp(lookup, keys, out);
+      case Selection.Either(var parts) -> parts.forEach(it -> Arrays.stream(values(it, family)).forEach(out));
+      case Selection.Computed(char operator, var parts) -> compute(operator, values(parts.getFirst(), family), values(parts.getLast(), family), out);
+      case Selection.Series(var parts) -> count(values(parts.getFirst(), family), out);
+    }
+  }
+
+  private static void compute(char operator, long[] lefts, long[] rights, LongConsumer out) {
+    if (isUnknown(lefts) || isUnknown(rights) || lefts.length * rights.length > MAX_READS) {
+      out.accept(ValueNumbers.UNKNOWN);
+      return;
+    }
+    for (long left : lefts) {
+      for (long right : rights) {
+        out.accept(ValueNumbers.compute(operator, left, right));
+      }
+    }
+  }
+
+  private static void count(long[] ends, LongConsumer out) {
+    if (ends.length == 0) {
+      return;
+    }
+    long last = ends[ends.length - 1];
+    if (isUnknown(ends) || Long.compareUnsigned(last - ends[0], MAX_READS) >= 0) {
+      out.accept(ValueNumbers.UNKNOWN);
+    } else {
+      LongStream.rangeClosed(ends[0], last).forEach(out);
     }
   }
 

@@ -137,8 +137,8 @@ public final class TableTracer {
   }
 
   private void prepare(Selection.Choice choice) {
-    if (choice instanceof Selection.LookedUp(var lookup, var keys)) {
-      keys.forEach(this::prepare);
+    choice.parts().forEach(this::prepare);
+ if (choice instanceof Selection.LookedUp(var lookup, _)) {
       TracedTable traced = lookup.table().traced;
       if (traced != null) {
         traced.indexes.computeIfAbsent(lookup, _ -> new LookupIndex(rows, lookup));

@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.actual;
 
+import java.util.Objects;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,7 +43,7 @@ final class ValueLines {
     Map<Column, Selection.Choice> columns = selection.columns();
     List<Column> all = List.copyOf(columns.keySet());
     List<Column> given =
-        all.stream().filter(it -> !(columns.get(it) instanceof Selection.LookedUp)).toList();
+        all.stream().filter(it -> !Objects.requireNonNull(columns.get(it)).has(Selection.LookedUp.class)).toList();
     // A look-up may find too many values.
     for (List<Column> some : List.of(given, all)) {
       if (!isServedByKey(some)) {

@@ -253,6 +253,9 @@ public record Catalog(
    * @param parameters their names. Captures before format 5 have none.
    * @param settings the names in its SET clauses, and {@code lock_timeout=VALUE}. Captures before
    *     format 6 have none.
+   * @param signature null unless it is in SQL or PL/pgSQL and a catalog of format 13 shows it
+   * @param comparesTextExactly whether its database has no nondeterministic collation, which its
+   *     variables might get from a call's arguments
    */
   public record Routine(
       String name,
@@ -261,12 +264,13 @@ public record Catalog(
       boolean firstRow,
       String body,
       List<String> parameters,
-      List<String> settings) {
+      List<String> settings, @Nullable List<Parameter> signature, Boolean comparesTextExactly) {
     private static final Pattern RETURNS_ROWS = Pattern.compile("(?i)return\\s+(query|next)");
 
     public Routine {
       body = isCutOff(language) ? PasswordMask.mask(body) : PasswordMask.maskIfOutgoing(body);
       parameters = Objects.requireNonNullElse(parameters, List.of());
+ comparesTextExactly = Objects.requireNonNullElse(comparesTextExactly, false);
       // Any other value may be a secret.
       settings =
           Objects.requireNonNullElse(settings, List.<String>of()).stream()
@@ -282,7 +286,7 @@ public record Catalog(
         boolean firstRow,
         String body,
         List<String> parameters) {
-      this(name, language, volatility, firstRow, body, parameters, List.of());
+      this(name, language, volatility, firstRow, body, parameters, List.of(), null, false);
     }
 
     /** Those that stay defined after a call, with an empty value. */
@@ -321,6 +325,16 @@ public record Catalog(
       return !Outside.SAFE_LANGUAGES.contains(language) && !language.equals("aggregate");
     }
   }
+
+  /**
+   * A routine's.
+   *
+   * @param name empty if it has none
+   * @param number as in {@code $1}, or 0 if the code has none for it
+   * @param place that of its argument in a call, from 1, or 0 if it takes none
+   * @param type 0 if it is variadic, or none of the server's own or a domain over one
+   */
+  public record Parameter(String name, int number, int place, long type, boolean isReturned) {}
 
   /** {@code cached} is true if sessions may take its values in batches, which no probe counts. */
   public record Sequence(long oid, String name, String qualified, long increment, boolean cached) {

@@ -84,6 +84,12 @@ public final class CodeEffects {
     return !Commutativity.holds(this, null);
   }
 
+  /** Whether it locks and writes no row, draws no value and raises no notice. */
+  public boolean onlyReads() {
+    return !(draws || overwrites || raisesNotices)
+        && accesses.stream().allMatch(it -> it.mode() == Effects.Mode.READ);
+  }
+
   /** Whether it matters how often it runs, even where nothing uses its result. */
   public boolean hasEffects() {
     return accesses.stream().anyMatch(it -> it.changes() != 0);

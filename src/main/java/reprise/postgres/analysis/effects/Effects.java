@@ -346,6 +346,11 @@ public final class Effects {
     return code.runsAtCommit;
   }
 
+  /** Whether code may leave a trace that is no access to a table. */
+  public boolean hasEffectsBeyondRows() {
+    return usesAdvisoryLocks() || notifies || session.changes || largeObjects.hasEffect();
+  }
+
   public boolean usesAdvisoryLocks() {
     return advisory.takes || advisory.releases;
   }

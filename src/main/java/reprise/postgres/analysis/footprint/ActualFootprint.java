@@ -106,7 +106,7 @@ public final class ActualFootprint {
   private void follow(Access access, List<Touch> bound, boolean isExposed, boolean isUnseen) {
     Selection selection = footprint.call.outcome.failed() ? null : effects.selections.get(access);
     boolean named = Touch.areRows(bound);
-    List<Touch> rows = selection == null || named ? bound : byKey(access, selection, bound);
+    List<Touch> rows = selection == null || named ? bound : search.byKey(access.table(), selection, bound);
     ActualWrites own = access.changes() == 0 ? null : writesTo(access.table());
     List<Touch> searched = rows;
     if (own != null && !named && own.takesTrueRows()) {
@@ -182,10 +182,7 @@ public final class ActualFootprint {
     return writes.getLast();
   }
 
-  private List<Touch> byKey(Access access, Selection selection, List<Touch> bound) {
-    List<Touch> rows = search.byKey(access.table(), selection.columns());
-    return rows != null && (bound.getFirst().isWholeTable() || Touch.areRows(rows)) ? rows : bound;
-  }
+  
 
   /** Reads those of the rows that meet its conditions, and gives the objects of their changes. */
   private List<Touch> search(Access access, @Nullable Selection selection, List<Touch> rows) {

@@ -689,9 +689,7 @@ public final class Footprint {
     List<Touch> rows = values.rows(access.table(), access.rows());
     Selection selection =
         Touch.areRows(rows) || access.movesRows() ? null : effects.selections.get(access);
-    List<Touch> named =
-        selection == null ? null : actual.search.byArguments(access.table(), selection);
-    return named == null ? rows : named;
+    return selection == null ? rows : actual.search.byArguments(access.table(), selection, rows);
   }
 
   private void useLargeObjects(Touch objects) {

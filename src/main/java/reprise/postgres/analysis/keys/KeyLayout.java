@@ -48,6 +48,18 @@ public final class KeyLayout {
         line, (_, i) -> i < values.length ? ValueNumbers.known(values[i]) : OptionalLong.empty());
   }
 
+  /** The same, where the column after those lies between two numbers. */
+  public Touch range(String line, long[] values, long low, long high) {
+    return range(line, followedBy(values, low), followedBy(values, high));
+  }
+
+  private static BiFunction<Family, Integer, OptionalLong> followedBy(long[] values, long next) {
+    return (_, i) ->
+        i > values.length
+            ? OptionalLong.empty()
+            : OptionalLong.of(i < values.length ? values[i] : next);
+  }
+
   /** The same for bounds, which hold up to the first column in which they differ. */
   public Touch range(
       String line,

@@ -30,6 +30,11 @@ public final class ValueNumbers {
 
   private ValueNumbers() {}
 
+  /** The type of an array's elements, or 0. */
+  public static int elementOf(long type) {
+    return ELEMENTS.getOrDefault((int) type, 0);
+  }
+
   public static long ofCell(Catalog.Column column, Map<String, @Nullable String> row) {
     String text = row.get(column.name());
     return text == null && !row.containsKey(column.name()) ? UNKNOWN : ofCell(column, text);
@@ -63,6 +68,23 @@ public final class ValueNumbers {
       ofArgument(parameter, family, call, out);
     } else {
       out.accept(UNKNOWN);
+    }
+  }
+
+  /** Of two integers, as the server's {@code + - * / %} give it. */
+  public static long compute(char operator, long left, long right) {
+    try {
+      return of(
+          OptionalLong.of(
+              switch (operator) {
+                case '+' -> Math.addExact(left, right);
+                case '-' -> Math.subtractExact(left, right);
+                case '*' -> Math.multiplyExact(left, right);
+                case '/' -> left / right;
+                default -> left % right;
+              }));
+    } catch (ArithmeticException failsThereToo) {
+      return UNKNOWN;
     }
   }
 
@@ -100,7 +122,7 @@ public final class ValueNumbers {
       out.accept(NULL);
     } else if (type == 0
         ? family == Family.TEXT && !parameter.uses().agreeOn(family)
-        : !family.has(ELEMENTS.getOrDefault(type, 0))) {
+        : !family.has(elementOf(type))) {
       out.accept(UNKNOWN);
     } else if (Statement.isBinary(call.statement.parameterFormats(), index)) {
       ofArray(ByteBuffer.wrap(array), family, out);

@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.tables;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import reprise.postgres.analysis.catalog.Catalog;
@@ -13,14 +14,14 @@ import reprise.postgres.raw.Exchange;
  * give values.
  *
  * @param columns those that its conditions confine to some values
+ * @param ranges those that they only confine to a range
  * @param candidates confine the primary key so that together they hold every row that it may lock,
  *     at any time. None if that is not known.
  */
 public record Selection(
     Reach reach,
-    Map<Catalog.Column, Choice> columns,
-    List<Map<Catalog.Column, Choice>> candidates) {
-  public static final Selection WRITTEN = new Selection(Reach.WRITTEN, Map.of(), List.of());
+    Map<Catalog.Column, Choice> columns, Map<Catalog.Column, Bounds> ranges, List<Map<Catalog.Column, Choice>> candidates) {
+  public static final Selection WRITTEN = new Selection(Reach.WRITTEN, Map.of(), Map.of(), List.of());
 
   /** Which rows it comes to, if it succeeds. */
   public enum Reach {
@@ -37,7 +38,38 @@ public record Selection(
   }
 
   /** Some values. */
-  public sealed interface Choice {}
+  public sealed interface Choice {
+    /** Those that it is made from. */
+    default List<Choice> parts() {
+      return List.of();
+    }
+
+    /** Whether the text and the arguments alone give them, so that they hold in any replay. */
+    default boolean isGiven() {
+      return !has(LookedUp.class) && !has(Changed.class);
+    }
+
+    default boolean has(Class<? extends Choice> kind) {
+      for (Choice part : parts()) {
+        if (part.has(kind)) {
+          return true;
+        }
+      }
+      return kind.isInstance(this);
+    }
+  }
+
+  /** A range from the least of some values to the greatest of others. Null leaves an end open. */
+  public record Bounds(@Nullable Choice low, @Nullable Choice high) {}
+
+  /** Those of any of its parts. */
+  public record Either(List<Choice> parts) implements Choice {}
+
+  /** What an operator on integers makes of each value of one part and each of the other. */
+  public record Computed(char operator, List<Choice> parts) implements Choice {}
+
+  /** The integers from the least value of its one part to the greatest. */
+  public record Series(List<Choice> parts) implements Choice {}
 
   public record Listed(List<RowReach.Value> values) implements Choice {}
 
@@ -46,8 +78,8 @@ public record Selection(
   /** A column's values in the old or the new rows that the statement wrote. */
   public record Changed(Table table, Catalog.Column column, boolean old) implements Choice {}
 
-  /** {@code keys} are the values of the look-up's columns. */
-  public record LookedUp(Lookup lookup, List<Choice> keys) implements Choice {}
+  /** Its parts are the values of the look-up's columns. */
+  public record LookedUp(Lookup lookup, List<Choice> parts) implements Choice {}
 
   /** Asks what values a column ever has in the rows with given values of others. */
   public record Lookup(Table table, List<Catalog.Column> by, Catalog.Column wanted) {}

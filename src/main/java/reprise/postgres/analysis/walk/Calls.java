@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +40,8 @@ record Calls(Analysis analysis) {
     }
     List<Term> order = analysis.terms.all(call.order(), scope);
     List<Term> filter = analysis.terms.all(call.filter(), scope);
-    CodeEffects code = run(name, arguments.stream().anyMatch(it -> it.is(Trait.VARIES)), scope);
+    boolean vary = arguments.stream().anyMatch(it -> it.is(Trait.VARIES));
+    CodeEffects code = run(name, vary, scope, () -> analysis.routines.call(call, arguments, scope));
     analysis.routines.call("::" + name);
     if (name.equals("nullif")) {
       operator("=", scope);
@@ -92,14 +94,15 @@ record Calls(Analysis analysis) {
       }
       scope.checks.add(() -> analysis.choices.aggregate(call, arguments, order, scope));
       String spelling = window == null ? "" : "window " + analysis.nextNumber();
-      return Term.of(call, spelling, List.of(term), type).over(scope.bits());
+      Term aggregate = Term.of(call, spelling, List.of(term), type).over(scope.bits());
+      return analysis.results.noteAggregate(aggregate, arguments);
     }
     return term;
   }
 
   /** A field of a row, which may be a call of a function that takes the row. */
   Term field(Expr expr, String name, Term row, Scope scope) {
-    run(name, true, scope);
+    run(name, true, scope, () -> analysis.routines.call(name));
     ValueType type = fieldType(Term.typeFrom(List.of(row)), name).with(Trait.UNTYPED);
     Term term = Term.of(expr, "." + name, List.of(row), type);
     if (!analysis.schema.routines(name).isEmpty()) {
@@ -155,7 +158,7 @@ record Calls(Analysis analysis) {
                 : Stream.of(symbol.split(" ", 2)[0]).filter(it -> !it.matches("[a-z]+")))
             .filter(it -> !analysis.schema.routines(it).isEmpty())
             .toList();
-    own.forEach(it -> run(it, true, scope));
+    own.forEach(it -> run(it, true, scope, () -> analysis.routines.call(it)));
     return !own.isEmpty();
   }
 
@@ -200,12 +203,10 @@ record Calls(Analysis analysis) {
   }
 
   /** Follows a routine that may run for each row of this level and of the outer ones. */
-  private CodeEffects run(String name, boolean argumentsVary, Scope scope) {
+  private CodeEffects run(String name, boolean argumentsVary, Scope scope, Supplier<CodeEffects> follow) {
     List<Catalog.Routine> routines = analysis.schema.routines(name);
     CodeEffects trace =
-        argumentsVary
-            ? analysis.routines.call(name)
-            : analysis.withSameArguments(() -> analysis.routines.call(name));
+        argumentsVary ? follow.get() : analysis.withSameArguments(follow);
     if (routines.stream().anyMatch(Catalog.Routine::mayReturnRows)
         || analysis.schema.returnsSet(name)) {
       scope.returnsSet(trace.rows.order());

@@ -1,160 +1,171 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog.Column;
+import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.KeyValues.Family;
 import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Selection.Bounds;
 import reprise.postgres.analysis.tables.Selection.Choice;
 import reprise.postgres.analysis.tables.Table;
-import reprise.postgres.sql.parse.Command;
-import reprise.postgres.sql.parse.Expr;
+import reprise.postgres.analysis.tables.ValueType;
 
-/** Finds the values to which a source's conditions confine its columns, also through joins. */
+/**
+ * Finds the values to which conditions confine a source's columns: its own conditions, and those
+ * of the queries that read its level as a view, a WITH query or a subquery. Null stands for any.
+ */
 final class ChoiceFinder {
   private static final int MAX_JOINS = 3;
 
-  /** A query's columns, and the level of their sources. */
-  private record Shown(Scope scope, List<Term> terms) {}
+  private enum Test {
+    EQUAL("=|= any"),
+    AT_LEAST(">=?"),
+    AT_MOST("<=?");
 
+    final String operators;
+
+    Test(String operators) {
+      this.operators = operators;
+    }
+  }
+
+  final ValueFinder values;
   private final Analysis analysis;
-  private final IdentityHashMap<Command, Shown> results = new IdentityHashMap<>();
 
   ChoiceFinder(Analysis analysis) {
     this.analysis = analysis;
+    values = new ValueFinder(analysis, this);
   }
 
-  void noteResult(Command query, Scope scope, List<Term> terms) {
-    // The same code may be read again, for another table's trigger.
-    results.put(query, new Shown(scope, results.containsKey(query) ? List.of() : terms));
-  }
-
-  /** {@code askers} are the sources whose own values depend on the answer. */
-  Map<Column, Choice> columns(KeyFinder keys, Set<Source> askers) {
+  /** {@code askers} are the tables' sources whose own values depend on the answer. */
+  Map<Column, Choice> columns(Source source, Scope level, Set<Source> askers) {
     var columns = new LinkedHashMap<Column, Choice>();
     if (analysis.schema.hasOwnComparisons() || askers.size() > MAX_JOINS) {
       return columns;
     }
     var path = new HashSet<>(askers);
-    path.add(keys.source());
-    keys.source().columns().stream()
-        .filter(it -> KeyValues.canPlace(it) && !it.derived())
-        .forEach(it -> put(columns, it, choice(keys, it, path)));
+    path.add(source);
+    for (Column column : source.columns()) {
+      if (KeyValues.canPlace(column) && !column.derived()) {
+        put(columns, column, confined(source, level, column.name(), column, Test.EQUAL, path));
+      }
+    }
     var given = new LinkedHashMap<>(columns);
-    given.values().removeIf(Selection.LookedUp.class::isInstance);
+    given.values().removeIf(it -> it.has(Selection.LookedUp.class));
     List<String> names = given.keySet().stream().map(Column::name).toList();
-    return keys.source().isFixedBy(names, List.of()) ? given : columns;
+    return source.isFixedBy(names, List.of()) ? given : columns;
   }
 
-  /** Prefers a condition that needs no look-up. */
-  private @Nullable Choice choice(KeyFinder keys, Column column, Set<Source> path) {
-    Choice best = null;
-    for (Source.Constraint it : keys.source().constraints) {
-      Choice next = it.column().equals(column.name()) ? choice(keys, column, it, path) : null;
-      if (next != null && !(next instanceof Selection.LookedUp)) {
-        return next;
+  /** The bounds that the arguments give columns whose numbers keep their order. */
+  Map<Column, Bounds> ranges(Source source, Scope level) {
+    var ranges = new LinkedHashMap<Column, Bounds>();
+    for (Column column : source.columns()) {
+      Family family = Family.of(column).orElse(null);
+      if ((family == Family.INTEGER || family == Family.DATE)
+          && !(column.derived() || analysis.schema.hasOwnComparisons())) {
+        Choice low = bound(source, level, column, Test.AT_LEAST);
+        Choice high = bound(source, level, column, Test.AT_MOST);
+        if (low != null || high != null) {
+          ranges.put(column, new Bounds(low, high));
+        }
       }
-      best = best == null ? next : best;
+    }
+    return ranges;
+  }
+
+  private @Nullable Choice bound(Source source, Scope level, Column column, Test test) {
+    Choice bound = confined(source, level, column.name(), column, test, Set.of(source));
+    return bound != null && bound.isGiven() ? bound : null;
+  }
+
+  /** For the source's column with that name, which is like {@code column}. Prefers no look-up. */
+  private @Nullable Choice confined(
+      Source source, Scope level, String name, Column column, Test test, Set<Source> path) {
+    Choice best = null;
+    for (Source.Constraint it : source.constraints) {
+      if (it.column().equals(name) && it.operator().matches(test.operators)) {
+        boolean among = it.operator().equals(Source.Constraint.AMONG);
+        var wanted = new ValueFinder.Wanted(column, among, path);
+        best = better(best, either(it.values(), term -> values.of(term, level, wanted)));
+      }
+    }
+    QueryResult result = level.result;
+    if (result != null && passesConditions(result)) {
+      for (int i = 0; i < result.terms.size(); i++) {
+        Term shown = result.terms.get(i);
+        if (new Term.Field(source, name).equals(shown.field()) && shown.sources() == source.bit) {
+          int place = i;
+          best = better(best, either(result.readers, it -> read(it, place, column, test, path)));
+        }
+      }
     }
     return best;
   }
 
-  private @Nullable Choice choice(
-      KeyFinder keys, Column column, Source.Constraint condition, Set<Source> path) {
-    Term first = condition.values().getFirst();
-    boolean among = condition.operator().equals(Source.Constraint.AMONG);
-    if (first.expr() instanceof Expr.Subquery(var kind, Command query)
-        && condition.values().size() == 1) {
-      boolean givesValues =
-          among
-              ? kind == Expr.Subquery.Kind.SET
-              : kind == Expr.Subquery.Kind.ONE_VALUE && condition.operator().equals("=");
-      return givesValues ? shownBy(query, 0, 1, column, path) : null;
-    } else if (among) {
-      return elements(first.expr(), keys, column);
-    } else if (!condition.operator().equals("=")) {
-      return null;
-    }
-    if (condition.values().size() > 1 || !(first.expr() instanceof Expr.Name name)) {
-      return listed(condition.values().stream().map(it -> keys.value(it.expr(), column)).toList());
-    }
-    return first.sources() == 0
-        ? ofTrigger(name.parts(), keys.scope().context, column)
-        : joined(first, keys.scope(), column, path);
-  }
-
-  private @Nullable Choice elements(Expr array, KeyFinder keys, Column column) {
-    Family family = Family.of(column).orElseThrow();
-    return switch (array) {
-      case Expr.Operator(String symbol, List<Expr> items) when symbol.equals("array") ->
-          listed(items.stream().map(it -> keys.value(it, column)).toList());
-      case Expr.Cast cast ->
-          cast.isArray() && !cast.spelling().contains("(") && family.casts().contains(cast.type())
-              ? elements(cast.operand(), keys, column)
-              : null;
-      default -> {
-        RowReach.Value value = keys.value(array, column);
-        yield value instanceof RowReach.Unknown ? null : new Selection.Elements(value);
-      }
-    };
-  }
-
-  /** A field of NEW or OLD, if each value that it has shows in a row change. */
-  private @Nullable Choice ofTrigger(List<String> name, Scope.Context context, Column column) {
-    Table table = context.triggeredBy();
-    if (table == null || name.size() != 2 || !name.getFirst().matches("new|old")) {
-      return null;
-    }
-    Column field = like(table.columns(), name.getLast(), column);
-    return field != null
-            && new Triggers(analysis.schema, table)
-                .seeOnlyStored(field, analysis.effects.handlesConflicts(table))
-        ? new Selection.Changed(table, field, name.getFirst().equals("old"))
+  private @Nullable Choice read(
+      QueryResult.Reader reader, int place, Column column, Test test, Set<Source> path) {
+    Source source = reader.source();
+    return source.showsItsOrigins() && isAlikeInAll(source, place, column) && values.takeStep()
+        ? confined(source, reader.level(), source.nameAt(place), column, test, path)
         : null;
   }
 
-  /** A column of another table, at this level or in an outer query. */
-  private @Nullable Choice joined(Term term, Scope scope, Column column, Set<Source> path) {
-    if (!(term.field() instanceof Term.Field(Source other, String name))
-        || term.sources() != other.bit
-        || path.contains(other)) {
-      return null;
-    }
-    if (other.query != null) {
-      List<String> names = List.copyOf(other.rows.columns().keySet());
-      return shownBy(other.query, names.indexOf(name), names.size(), column, path);
-    }
-    Column theirs = like(other.columns(), name, column);
-    // A subquery in a write's RETURNING sees new values, which need not meet its conditions.
-    Scope level =
-        scope.levels().stream()
-            .filter(it -> it.sources.contains(other) && (it == scope || it.parts != null))
-            .findFirst()
-            .orElse(null);
-    if (theirs == null || level == null) {
-      return null;
-    }
-    Map<Column, Choice> known = columns(new KeyFinder(other, level, analysis), path);
-    return known.isEmpty() || known.containsKey(theirs)
-        ? known.get(theirs)
-        : lookUp(Objects.requireNonNull(other.table), known, theirs);
+  /** The parts of a UNION may have to be converted to one type. */
+  private static boolean isAlikeInAll(Source source, int place, Column column) {
+    return source.origins.size() == 1
+        || source.origins.stream().allMatch(it -> isAlike(it.terms.get(place), column));
   }
 
-  /** One of a subquery's columns, of which it must have that many. */
-  private @Nullable Choice shownBy(
-      Command query, int place, int count, Column column, Set<Source> path) {
-    Shown shown = results.get(query);
-    return shown == null || shown.terms.size() != count
-        ? null
-        : joined(shown.terms.get(place), shown.scope, column, path);
+  private static boolean isAlike(Term term, Column column) {
+    return term.field() instanceof Term.Field(Source source, String name)
+        && Family.of(column).orElseThrow().has(term.type().oid())
+        && !term.is(ValueType.Trait.LOOSE)
+        && (source.table != null
+            || (source.showsItsOrigins()
+                && source.origins.stream()
+                    .allMatch(it -> isAlike(it.terms.get(source.placeOf(name)), column))));
+  }
+
+  private boolean passesConditions(QueryResult result) {
+    return result.passesConditions && !result.readers.isEmpty() && !(analysis.recurses || analysis.effects.hasEffectsBeyondRows());
+  }
+
+  private static @Nullable Choice better(@Nullable Choice best, @Nullable Choice next) {
+    return best == null
+            || (next != null
+                && best.has(Selection.LookedUp.class)
+                && !next.has(Selection.LookedUp.class))
+        ? next
+        : best;
+  }
+
+  /** The values of all of those, if each one's are known. */
+  static <T> @Nullable Choice either(List<T> items, Function<T, @Nullable Choice> find) {
+    var listed = new ArrayList<RowReach.Value>();
+    var parts = new ArrayList<Choice>();
+    for (T item : items) {
+      Choice choice = find.apply(item);
+      if (choice == null || items.size() == 1) {
+        return choice;
+      } else if (choice instanceof Selection.Listed(var more)) {
+        listed.addAll(more);
+      } else {
+        parts.add(choice);
+      }
+    }
+    if (parts.isEmpty() || !listed.isEmpty()) {
+      parts.add(new Selection.Listed(listed));
+    }
+    return parts.size() == 1 ? parts.getFirst() : new Selection.Either(parts);
   }
 
   /** The stored column with that name, if it compares as the other does. */

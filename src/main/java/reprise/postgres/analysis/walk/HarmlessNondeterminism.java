@@ -45,7 +45,7 @@ public record HarmlessNondeterminism(Schema schema) {
           new Expr.Call(
               call.name(),
               without(functions, call.arguments()),
-              call.distinct(),
+              call.names(), call.distinct(),
               call.order(),
               call.withinGroup(),
               call.filter(),

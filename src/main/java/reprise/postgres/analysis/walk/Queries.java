@@ -42,7 +42,7 @@ public record Queries(Analysis analysis) {
           case Select own -> own;
           case Command.Values values -> selectAll(values(values, scope), scope);
           case Command.Combination both ->
-              selectAll(scope.source(List.of(), () -> combine(both, scope, locking)), scope);
+              selectAll(scope.source(List.of(), analysis.results, () -> combine(both, scope, locking)), scope);
         };
     ResultFacts rows = select(query, select, scope, locking, parts);
     noteReads(scope, locking, analysis.isOwn(query));
@@ -50,6 +50,16 @@ public record Queries(Analysis analysis) {
       new DdlCommands(analysis).selectInto(select.into(), scope);
     }
     CodeEffects whole = parts.close();
+    QueryResult result = scope.result;
+    if (result != null) {
+      analysis.results.note(rows, result);
+      result.passesConditions =
+          query.limits().isEmpty()
+              && !query.cutsTies()
+              && select.distinctOn().isEmpty()
+              && !(select.groupingSets() || scope.hasWindows || locking.locks())
+              && whole.onlyReads();
+    }
     if (locking.locks()) {
       scope.sources.forEach(source -> analysis.noteComputed(source, whole));
     }
@@ -68,7 +78,7 @@ public record Queries(Analysis analysis) {
             // A recursive query may pass a value from one column to another.
             return with.recursive() ? rows.with(null) : rows;
           };
-      scope.queries.put(named.alias().name(), scope.source(named.alias().columns(), follow));
+      scope.queries.put(named.alias().name(), scope.source(named.alias().columns(), analysis.results, follow));
     }
   }
 
@@ -185,12 +195,9 @@ public record Queries(Analysis analysis) {
           Stream.of(left, right).allMatch(it -> it.isOneRow() || it.order() == Order.OPEN);
       ResultParts first = left.parts();
       ResultParts second = right.parts();
-      return rows.ordered(
-              listed ? left.order().then(right.order()) : open ? Order.OPEN : Order.UNKNOWN, null)
-          .with(aligned && first != null && second != null ? first.append(second) : null);
-    }
-    analysis.choices.picksAmongEqual(rows.anyType(), () -> false);
-    return rows;
+      rows = rows.ordered( listed ? left.order().then(right.order()) : open ? Order.OPEN : Order.UNKNOWN, null) .with(aligned && first != null && second != null ? first.append(second) : null); } else { analysis.choices.picksAmongEqual(rows.anyType(), () -> false); }
+ analysis.results.noteSame(rows, left, right);
+ return rows;
   }
 
   private ResultFacts select(
@@ -228,7 +235,7 @@ public record Queries(Analysis analysis) {
       analysis.cutsOpenOrder(query);
     }
     if (shown.complete) {
-      analysis.selections.joins.noteResult(query, scope, shown.terms);
+      scope.result = shown.result();
     }
     analysis.ordersRows |=
         !sorted.isEmpty() && distinctOn.isEmpty() && !analysis.isOwn(query) && !mayTakeOne(query);

@@ -47,12 +47,27 @@ public final class Routines {
     schema = analysis.schema;
   }
 
-  /** Follows every routine that has the name. */
+  /** Follows every routine that has the name, with any arguments. */
   CodeEffects call(String name) {
     return call(name, null);
   }
 
+  CodeEffects call(Expr.Call call, List<Term> arguments, Scope scope) {
+    CodeEffects code = followAll(call.name(), null);
+    if (call.arguments().stream().anyMatch(Expr::spreads)) {
+      analysis.callers.noteUnseen(call.name());
+    } else {
+      analysis.callers.note(call.name(), new Callers.Site(arguments, call.names(), scope, code));
+    }
+    return code;
+  }
+
   CodeEffects call(String name, @Nullable Table triggeredBy) {
+    analysis.callers.noteUnseen(name);
+    return followAll(name, triggeredBy);
+  }
+
+  private CodeEffects followAll(String name, @Nullable Table triggeredBy) {
     List<Catalog.Routine> routines = schema.routines(name);
     if (routines.isEmpty()) {
       return NOTHING;
@@ -75,7 +90,8 @@ public final class Routines {
   void block(Command.Block block) {
     effects.code.manySnapshots = true;
     if (block.language().equals("plpgsql")) {
-      follow(block.body(), schema.parser.plPgSql(block.body()), null, false, "", List.of());
+      Code code = schema.parser.plPgSql(block.body());
+      follow(block.body(), code, null, false, "", List.of(), new Variables(analysis, code, null));
     } else {
       analysis.unreadable(false);
     }
@@ -88,7 +104,7 @@ public final class Routines {
           List.of("sql", text, triggeredBy == null ? "" : triggeredBy),
           () ->
               ResultFacts.unlisted(
-                  follow(text, schema.sql(text), triggeredBy, false, "", List.of())));
+                  follow(text, schema.sql(text), triggeredBy, false, "", List.of(), null)));
     }
   }
 
@@ -153,9 +169,15 @@ public final class Routines {
     }
     BadRowFinder.conclude(effects.badRows, scope);
     usedByPolicies.put(table, rows.used & ~Table.EXISTENCE);
-    return queries.size() == 1 && table.isOneRelation()
-        ? viewRows(table, allSteps == 1 ? queries.getFirst() : queries.getFirst().with(null))
-        : ResultFacts.of(table).ordered(Order.UNKNOWN, null);
+    if (queries.size() != 1 || !table.isOneRelation()) {
+      return ResultFacts.of(table).ordered(Order.UNKNOWN, null);
+    }
+    ResultFacts query = queries.getFirst();
+    ResultFacts shown = viewRows(table, allSteps == 1 ? query : query.with(null));
+    if (table.isAsInCatalog()) {
+      analysis.results.noteSame(shown, query);
+    }
+    return shown;
   }
 
   private static ResultFacts viewRows(Table view, ResultFacts query) {
@@ -183,18 +205,11 @@ public final class Routines {
     boolean immutable = routine.volatility().equals("i");
     effects.code.routines.add(routine);
     if (routine.isReadable()) {
-      var order = new Order[1];
-      CodeEffects trace =
-          analysis.trace(
-              () ->
-                  order[0] =
-                      follow(
-                          routine.body(),
-                          schema.code(routine),
+      var order = new Order[1]; Code code = schema.code(routine); CodeEffects trace = analysis.trace( () -> order[0] = follow( routine.body(), code,
                           triggeredBy,
                           routine.firstRow(),
                           name,
-                          schema.floatParameters(name)));
+                          schema.floatParameters(name), new Variables(analysis, code, routine)));
       boolean accesses = !trace.accesses.isEmpty();
       effects.code.manySnapshots |= isVolatile && (accesses || effects.code.opaque);
       effects.writing.indirect |= isVolatile && accesses && triggeredBy == null;
@@ -240,8 +255,7 @@ public final class Routines {
       Code code,
       @Nullable Table triggeredBy,
       boolean firstRow,
-      String routine,
-      List<String> floats) {
+      String routine, List<String> floats, @Nullable Variables variables) {
     noteText(text);
     effects.handlers.maySubcommit |= code.catches();
     effects.locking.mayWaitWithoutKeeping |= code.catches();
@@ -253,7 +267,7 @@ public final class Routines {
       effects.doubts.add(Doubt.CAUGHT_CANCEL);
     }
     var order = new Order[1];
-    var context = Scope.Context.of(schema, code, routine, floats, triggeredBy);
+    var context = Scope.Context.of(schema, code, routine, floats, triggeredBy).with(variables);
     CodeEffects trace = analysis.trace(() -> order[0] = steps(code, context, firstRow, routine));
     if (!trace.writes.isEmpty()) {
       analysis.noteWatching(Tokens.of(text).hasAny(ROW_COUNTS), code.catches());
@@ -281,7 +295,8 @@ public final class Routines {
                   step.command() instanceof Command.Dynamic dynamic
                       ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
                       : analysis.run(step.command(), new Scope(context), Locking.NONE));
-      context.floats().assign(step.targets(), rows);
+      if (context.locals() != null) { context.locals().note(step.command() instanceof Command.Wrapped ? null : analysis.results.of(rows)); }
+ context.floats().assign(step.targets(), rows);
       context.decimals().assign(step.targets(), rows);
       analysis.terms.texts.assign(step, rows, code, context);
       if (RETURNING.contains(step.use()) && !rows.columns().isEmpty()) {
@@ -362,7 +377,7 @@ public final class Routines {
             List.of("command", command, floats),
             () ->
                 ResultFacts.unlisted(
-                    follow(command, schema.parser.statements(command), null, false, "", floats)))
+                    follow(command, schema.parser.statements(command), null, false, "", floats, null)))
         .rows;
   }
 }

@@ -25,14 +25,13 @@ public final class Scope {
    * @param nested true for code in the catalog or in a DO block
    * @param triggeredBy the table whose trigger it is in
    * @param variables as in {@link reprise.postgres.sql.parse.Code}
-   */
-  public record Context(
+      * @param locals null if the values of its variables are not followed
+ */ public record Context(
       boolean nested,
       @Nullable Table triggeredBy,
       Set<String> variables,
       FloatVariables floats,
-      DecimalVariables decimals,
-      DynamicSql dynamic) {
+      DecimalVariables decimals, DynamicSql dynamic, @Nullable Variables locals) {
     public static final Context CLIENT = new Context(false, null, Set.of());
 
     public Context(boolean nested, @Nullable Table triggeredBy, Set<String> variables) {
@@ -42,7 +41,7 @@ public final class Scope {
           variables,
           FloatVariables.NONE,
           DecimalVariables.NONE,
-          DynamicSql.OUTSIDE_CODE);
+          DynamicSql.OUTSIDE_CODE, null);
     }
 
     /**
@@ -61,12 +60,15 @@ public final class Scope {
           code.variables(),
           new FloatVariables(schema, code, floats, triggeredBy),
           new DecimalVariables(schema, code, routine, triggeredBy),
-          DynamicSql.in(code, routine, triggeredBy));
+          DynamicSql.in(code, routine, triggeredBy), null);
     }
 
     /** For one who makes sources of its variables. */
     public Context withoutVariables() {
-      return new Context(nested, triggeredBy, Set.of(), floats, decimals, dynamic);
+      return new Context(nested, triggeredBy, Set.of(), floats, decimals, dynamic, null); }
+
+    Context with(@Nullable Variables followed) {
+      return new Context(nested, triggeredBy, variables, floats, decimals, dynamic, followed);
     }
 
     /** The type of a variable or a parameter, given what is known of it otherwise. */
@@ -94,6 +96,9 @@ public final class Scope {
 
   /** Null unless it is a query's. */
   @Nullable PartFinder parts;
+
+  /** Null unless it is a query's, and all its columns are known. */
+ @Nullable QueryResult result;
 
   Map<String, Expr.Window> windows = Map.of();
   List<Term> groups = List.of();
@@ -179,8 +184,8 @@ public final class Scope {
   }
 
   /** Follows what gives rows to one of its sources, which gets the result under these names. */
-  ResultFacts source(List<String> aliases, Supplier<ResultFacts> follow) {
-    Supplier<ResultFacts> named = () -> follow.get().renamed(aliases);
+  ResultFacts source(List<String> aliases, QueryResults results, Supplier<ResultFacts> follow) {
+    Supplier<ResultFacts> named = () -> results.renamed(follow.get(), aliases);
     return parts == null ? named.get() : parts.source(named);
   }
 

@@ -46,6 +46,10 @@ final class SelectList {
     analysis.choices.openUnless(!scope.zipsOpenSets);
   }
 
+  QueryResult result() {
+    return new QueryResult(scope, terms, names);
+  }
+
   SequencedMap<String, ValueType> columns() {
     return ResultFacts.columns(names, terms.stream().map(Term::type).toList());
   }

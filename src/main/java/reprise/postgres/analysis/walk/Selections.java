@@ -25,7 +25,7 @@ import reprise.postgres.analysis.tables.Table;
 
 /** Works out the {@link Selection} of each access, once all of a statement has been read. */
 final class Selections {
-  final ChoiceFinder joins;
+  final ChoiceFinder choices;
 
   private final Analysis analysis;
   private final Map<Source, Map<Column, Integer>> shown = new HashMap<>();
@@ -33,7 +33,7 @@ final class Selections {
 
   Selections(Analysis analysis) {
     this.analysis = analysis;
-    joins = new ChoiceFinder(analysis);
+    choices = new ChoiceFinder(analysis);
   }
 
   /** For the access to a query's source, or to the target of an update or a delete. */
@@ -52,7 +52,9 @@ final class Selections {
               scope.callsInOrder
                   || scope.draws
                   || (access.mode() == Effects.Mode.LOCK && scope.correlated != 0);
-          return withCandidates(access, reach, runsCode ? Map.of() : joins.columns(keys, Set.of()));
+          return runsCode
+              ? withCandidates(access, reach, Map.of(), Map.of())
+              : withCandidates(access, reach, choices.columns(keys.source(), scope, Set.of()), choices.ranges(keys.source(), scope));
         });
   }
 
@@ -67,12 +69,33 @@ final class Selections {
         columns.put(column, new Selection.Changed(other, source, old));
       }
     }
-    later(access, () -> withCandidates(access, reach, columns));
+    later(access, () -> withCandidates(access, reach, columns, Map.of()));
   }
 
   /** For an insert with no conflict to pass over, and for the update of an upsert. */
   void ofWritten(Access access) {
     later(access, () -> Selection.WRITTEN);
+  }
+
+  /** The same for one row, whose key may begin with a routine's arguments. */
+  void ofInsertInCode(Access access, Insertion insertion, List<Term> row, Scope scope) {
+    later(
+        access,
+        () -> {
+          var columns = new LinkedHashMap<Column, Choice>();
+          for (Column column : access.table().placedKey()) {
+            int place = insertion.columns.indexOf(column.name());
+            Choice given =
+                place < 0 || place >= Insertion.placed(insertion.rows.getFirst())
+                    ? null
+                    : choices.values.of(row.get(place), scope, new ValueFinder.Wanted(column, false, Set.of()));
+            if (given == null || !given.isGiven()) {
+              break;
+            }
+            columns.put(column, given);
+          }
+          return new Selection(Reach.WRITTEN, columns, Map.of(), List.of());
+        });
   }
 
   /** For an insert that may leave a row which it conflicts with as it is. */
@@ -94,7 +117,7 @@ final class Selections {
       candidates.addAll(candidates(table, columns));
     }
     if (candidates.size() == named.size()) {
-      later(insert, () -> new Selection(Reach.CONFLICTING, Map.of(), candidates));
+      later(insert, () -> new Selection(Reach.CONFLICTING, Map.of(), Map.of(), candidates));
     }
   }
 
@@ -125,12 +148,12 @@ final class Selections {
   }
 
   private void later(Access access, Supplier<Selection> selection) {
-    pending.add(() -> analysis.effects.selections.put(access, selection.get()));
+    pending.add(() -> { choices.values.steps = 0; analysis.effects.selections.put(access, selection.get()); });
   }
 
-  private static Selection withCandidates(Access access, Reach reach, Map<Column, Choice> columns) {
+  private static Selection withCandidates(Access access, Reach reach, Map<Column, Choice> columns, Map<Column, Selection.Bounds> ranges) {
     boolean locks = access.mode() != Effects.Mode.READ && reach != Reach.NONE;
-    return new Selection(reach, columns, locks ? candidates(access.table(), columns) : List.of());
+    return new Selection(reach, columns, ranges, locks ? candidates(access.table(), columns) : List.of());
   }
 
   private static List<Map<Column, Choice>> candidates(Table table, Map<Column, Choice> columns) {

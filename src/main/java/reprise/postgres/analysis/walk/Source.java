@@ -56,6 +56,11 @@ public final class Source {
   /** The subquery that it is, as long as its columns keep their names. */
   @Nullable Command query;
 
+  /** The results that its rows come from, if it is a view, a WITH query or a subquery. */
+  List<QueryResult> origins = List.of();
+
+  private boolean keepsNames = true;
+
   /** The bits of the sources whose rows decide whether an outer join shows nulls in its place. */
   private long deciders;
 
@@ -85,6 +90,7 @@ public final class Source {
     plain &= join.columns().isEmpty();
     if (!join.columns().isEmpty()) {
       query = null;
+ keepsNames = false;
       useAnyPlace();
     }
   }
@@ -104,6 +110,19 @@ public final class Source {
         || constraints.size() > conditional
         || constraints.stream().anyMatch(it -> sorted.contains(it.column()))
         || (table != null && !table.hasKind("v") && sorted.stream().anyMatch(this::isKey));
+  }
+
+  /** Whether each of its columns surely is the one in that place of its {@link #origins}. */
+  boolean showsItsOrigins() {
+    return !origins.isEmpty() && keepsNames && rows.complete() && (table == null || plain);
+  }
+
+  int placeOf(String column) {
+    return List.copyOf(rows.columns().keySet()).indexOf(column);
+  }
+
+  String nameAt(int place) {
+    return List.copyOf(rows.columns().keySet()).get(place);
   }
 
   void useAnyPlace() {
@@ -129,7 +148,7 @@ public final class Source {
     if (!has(column)) {
       useAnyPlace();
     } else if (rows.parts() != null) {
-      usedPlaces.set(List.copyOf(rows.columns().keySet()).indexOf(column));
+      usedPlaces.set(placeOf(column));
     }
   }
 

@@ -275,7 +275,7 @@ public final class Terms {
       case EXISTS -> type = type.as(16);
       case SET -> {}
     }
-    return Term.fixed(subquery, "subquery " + analysis.nextNumber(), type.with(Trait.QUERY))
-        .over(rows.correlated());
+    Term term = Term.fixed(subquery, "subquery " + analysis.nextNumber(), type.with(Trait.QUERY));
+    return analysis.results.noteSubquery(term.over(rows.correlated()), rows);
   }
 }

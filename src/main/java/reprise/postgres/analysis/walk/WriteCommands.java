@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,12 @@ final class WriteCommands {
 
   /** The bits of the sources that its RETURNING depends on. */
   private long shownSources;
+
+  /** That of its RETURNING, if all its columns are known. */
+  private @Nullable QueryResult result;
+
+  /** Those of the last row that its VALUES lists. */
+  private List<Term> inserted = List.of();
 
   WriteCommands(Analysis analysis, Command command, Command.With with, Scope outer) {
     this.analysis = analysis;
@@ -93,14 +100,14 @@ final class WriteCommands {
     ResultFacts returned = returning(insert.returning(), target, order);
 
     var keys = new KeyFinder(target, scope, analysis);
-    RowReach rows = writes.insert(insertion, keys, target.used, own);
+    RowReach rows = writes.insert(insertion, keys, target.used, own, inserted);
     if (insert.onConflict() == OnConflict.UPDATE) {
       writes.updateOnConflict(table, keys, rows, changed(table), columns(WriteCommands::isDefault));
     }
     if (scope.readByCalls.stream().anyMatch(it -> it.table() == table)) {
-      analysis.repeats.orderedValue();
-    }
-    return returned;
+      analysis.repeats.orderedValue(); }
+ noteResult(returned, insert.returning(), target, false);
+ return returned;
   }
 
   ResultFacts change(Change change) {
@@ -135,7 +142,10 @@ final class WriteCommands {
     if (change.kind() != Change.Kind.MERGE) {
       analysis.choices.openUnless(takesNothingFrom(joined) || matchesOnce(change, joined));
     }
-    return returned.ordered(returned.order(), oneRow && joined.isEmpty() ? List.of() : null);
+    ResultFacts facts = returned.ordered(returned.order(), oneRow && joined.isEmpty() ? List.of() : null);
+    if (change.kind() != Change.Kind.MERGE) {
+      noteResult(facts, change.returning(), target, change.kind() == Change.Kind.DELETE);
+    } return facts;
   }
 
   private void describeRows(Change change, Effects.Access access, KeyFinder keys) {
@@ -202,10 +212,12 @@ final class WriteCommands {
       return rows.order();
     }
     for (List<Expr> row : insertion.rows) {
+ inserted = new ArrayList<>();
       for (int i = 0; i < row.size(); i++) {
         ValueType type = i < types.size() ? types.get(i) : ValueType.PLAIN;
         Term value = analysis.terms.of(row.get(i), type, scope);
         repeated.inserted(row.get(i));
+ inserted.add(value);
         analysis.terms.convert(value, type, scope);
       }
     }
@@ -232,7 +244,21 @@ final class WriteCommands {
     }
     var shown = new SelectList(analysis, returning.targets(), false, scope);
     shownSources = Term.sourcesOf(shown.terms);
+ result = shown.complete ? shown.result() : null;
     return new ResultFacts(shown.columns(), shown.complete, order, null, false, 0);
+  }
+
+  private void noteResult(ResultFacts rows, Command.Returning returning, Source target, boolean old) {
+    boolean namesVersions =
+        returning.targets().stream()
+            .anyMatch(
+                it ->
+                    it.value() instanceof Expr.Name name
+                        && name.parts().stream().anyMatch(returning.aliases()::contains));
+    if (result != null && !namesVersions) {
+      result.written = new QueryResult.Written(target, old);
+      analysis.results.note(rows, result);
+    }
   }
 
   /** Whether the write stores and returns nothing of the rows that it joins. */

@@ -41,9 +41,13 @@ public final class Writes {
     repeats = analysis.repeats;
   }
 
-  /** Gives the rows that it adds. {@code uses} are the columns that the statement reads back. */
-  RowReach insert(Insertion insertion, KeyFinder keys, long uses, boolean own) {
-    Table table = insertion.table;
+  /**
+   * Gives the rows that it adds.
+   *
+   * @param uses the columns that the statement reads back
+   * @param lastRow that of its VALUES
+   */
+  RowReach insert(Insertion insertion, KeyFinder keys, long uses, boolean own, List<Term> lastRow) { Table table = insertion.table;
     var triggers = new Triggers(schema, table);
     long assigned = triggers.assigned(Catalog.Trigger.INSERT);
     boolean skips = insertion.insert.onConflict() == OnConflict.SKIP;
@@ -68,6 +72,8 @@ public final class Writes {
     }
     if (skips || insertion.insert.filtersUpdates()) {
       analysis.selections.ofConflicts(effects.accesses.getLast());
+    } else if (keys.scope().context.locals() != null && rows instanceof RowReach.Keys && insertion.rows.size() == 1) {
+      analysis.selections.ofInsertInCode(effects.accesses.getLast(), insertion, lastRow, keys.scope());
     } else {
       analysis.selections.ofWritten(effects.accesses.getLast());
     }

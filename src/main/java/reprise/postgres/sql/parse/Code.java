@@ -23,14 +23,14 @@ public record Code(
     Set<String> variables,
     List<Expr> leaves,
     Set<Integer> guards,
-    List<Map.Entry<String, Tokens>> types) {
+    List<Map.Entry<String, Tokens>> types, Locals locals) {
   /** The words that name the floating-point types. */
   public static final Set<String> FLOAT_TYPES = Tokens.words("real double float float4 float8");
 
   public static final Set<String> DECIMAL_TYPES = Tokens.words("numeric decimal dec");
 
   Code(List<Step> steps, List<Expr> leaves) {
-    this(steps, false, Set.of(), leaves, Set.of(), List.of());
+    this(steps, false, Set.of(), leaves, Set.of(), List.of(), new Locals());
   }
 
   /**

@@ -57,19 +57,19 @@ public sealed interface Expr {
   /**
    * A call, also one with syntax of its own such as EXTRACT or CURRENT_DATE.
    *
+   * @param names those of its last arguments, which it gives by name
    * @param order an aggregate's ORDER BY, which may be that of WITHIN GROUP
    */
   record Call(
       String name,
-      List<Expr> arguments,
-      boolean distinct,
+      List<Expr> arguments, List<String> names, boolean distinct,
       List<Expr> order,
       boolean withinGroup,
       List<Expr> filter,
       @Nullable Window window)
       implements Expr {
     Call(String name, List<Expr> arguments) {
-      this(name, arguments, false, List.of(), false, List.of(), null);
+      this(name, arguments, List.of(), false, List.of(), false, List.of(), null);
     }
   }
 

@@ -219,12 +219,11 @@ final class ExprTrees {
     if (node.schema_qualified_name_nontype() == null) {
       return specialCall((ParserRuleContext) node.getChild(0));
     }
-    var arguments = new ArrayList<Expr>();
-    for (Vex_or_named_notationContext argument : node.vex_or_named_notation()) {
+    var arguments = new ArrayList<Expr>(); var names = new ArrayList<String>(0); for (Vex_or_named_notationContext argument : node.vex_or_named_notation()) {
       // The star of count(*) reads no column.
       if (!argument.getStart().getText().equals("*")) {
-        arguments.add(of(argument.vex()));
-      }
+        arguments.add(of(argument.vex())); }
+ if (argument.pointer() != null) { names.add(Nodes.name(argument.identifier())); }
     }
     Expr.Window window = null;
     if (node.OVER() != null) {
@@ -236,8 +235,7 @@ final class ExprTrees {
     }
     return new Expr.Call(
         Nodes.name(node.schema_qualified_name_nontype()),
-        arguments,
-        node.set_qualifier() != null && node.set_qualifier().DISTINCT() != null,
+        arguments, names, node.set_qualifier() != null && node.set_qualifier().DISTINCT() != null,
         order(node.orderby_clause(0)),
         node.WITHIN() != null,
         within(node.filter_clause()),
@@ -258,7 +256,7 @@ final class ExprTrees {
       parts.operands.add(new Expr.Constant(String.join(" ", parts.words)));
     }
     List<Expr> order = order(node.getRuleContext(Orderby_clauseContext.class, 0));
-    return new Expr.Call(name, parts.operands, false, order, false, List.of(), null);
+    return new Expr.Call(name, parts.operands, List.of(), false, order, false, List.of(), null);
   }
 
   /** Syntax that has no case of its own loses none of its operands this way. */

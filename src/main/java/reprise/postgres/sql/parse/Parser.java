@@ -51,7 +51,7 @@ public final class Parser {
         block.variables(routine, parameters),
         statements.leaves(),
         block.guards.ofErrors,
-        block.types);
+        block.types, block.locals);
   }
 
   private static List<Code.Step> pieces(String text, Statements statements) {

@@ -1,5 +1,6 @@
 package reprise.postgres.sql.parse;
 
+import reprise.postgres.sql.parse.Locals.Binding;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,11 +27,12 @@ final class PlPgSql {
 
   final List<Step> steps = new ArrayList<>();
   final Guards guards = new Guards();
+ final Locals locals = new Locals();
   final List<Map.Entry<String, Tokens>> types = new ArrayList<>();
   boolean catches;
 
   private final Set<String> declared = new HashSet<>(Tokens.words("found new old"));
-  private final List<String> labels = new ArrayList<>();
+  
   private boolean prefersColumns;
   private final Tokens code;
   private final Statements statements;
@@ -62,20 +64,21 @@ final class PlPgSql {
     var names = new HashSet<>(declared);
     names.addAll(parameters);
     var all = new HashSet<>(names);
-    Stream.concat(Stream.of(routine), labels.stream())
+    Stream.concat(Stream.of(routine), locals.labels.stream())
         .forEach(label -> names.forEach(name -> all.add(label + "." + name)));
     return all;
   }
 
   private void statement() {
     if (code.is(at, "<<")) {
-      labels.add(code.name(at + 1));
+      locals.labels.add(code.name(at + 1));
       at += 3;
     }
     if (isAssignment()) {
       Tokens target = upTo(Set.of("="));
       evaluate(subscripts(target));
       steps.add(new Step(statements.expressions(upTo(END)), Use.NONE, variables(target)));
+ if (!target.has("[")) { binds(Binding.VALUE); }
       return;
     }
     switch (code.is(at, Token.Kind.WORD) ? code.name(at) : "") {
@@ -131,9 +134,12 @@ final class PlPgSql {
     types.add(Map.entry(sql.name(0), sql.slice(1, sql.find(1, AFTER_TYPE))));
     if (sql.is(1, "alias", "for")) {
       steps.add(new Step(statements.expressions(sql.from(3)), Use.NONE, variables(sql.from(3))));
+ binds(Binding.NONE);
+ steps.getLast().targets().stream().flatMap(it -> it.parts().stream()).forEach(it -> locals.aliases.add(List.of(sql.name(0), it)));
+ if (sql.size() > 4) { locals.setUnseen.add(sql.name(0)); }
     } else if (sql.slice(1, Math.min(query, 4)).has("cursor") && query < sql.size()) {
       Tokens parameters = sql.slice(0, query).inside(sql.find(1, Set.of("(")));
-      parameters.split(",").forEach(it -> declared.add(it.name(0)));
+      for (Tokens parameter : parameters.split(",")) { declared.add(parameter.name(0)); locals.setUnseen.add(parameter.name(0)); }
       steps.add(new Step(statements.statement(sql.from(query)), Use.EACH_ROW));
     } else {
       Tokens type = sql.slice(1, sql.find(1, AFTER_TYPE));
@@ -146,6 +152,7 @@ final class PlPgSql {
       Tokens value = sql.from(sql.find(1, Set.of("=", "default")) + 1);
       if (value.size() > 0) {
         steps.add(new Step(statements.expressions(value), Use.NONE, variables(sql.slice(0, 1))));
+ binds(Binding.VALUE);
       }
     }
   }
@@ -209,13 +216,13 @@ final class PlPgSql {
       evaluate(head.from(1));
     } else if (head.is(0, "foreach")) {
       steps.add(new Step(statements.expressions(over.from(1)), Use.NONE, targets));
-    } else if (dots < over.size()) {
+ binds(Binding.ELEMENTS);
+    } else if (dots > 0 && dots < over.size()) {
       evaluate(over.slice(0, dots));
-      over.from(over.is(dots + 1, ".") ? dots + 2 : dots + 1).split("by").forEach(this::evaluate);
+      afterDots(over.from(dots + 1)).split("by").forEach(this::evaluate);
+ locals.counters.add(new Locals.Counter(head.name(1), first, Math.min(first + 1, steps.size() - 1)));
     } else if (Statements.startsStatement(over) || over.is(0, "(")) {
-      steps.add(new Step(query(over), Use.EACH_ROW, targets));
-    } else if (over.size() > 0) {
-      cursorArguments(over);
+      steps.add(new Step(query(over), Use.EACH_ROW, targets)); binds(Binding.COLUMNS); } else if (over.size() > 0) { cursorArguments(over); locals.setUnseen.add(head.name(1));
     }
     Set<String> entering = events;
     Guards.Fork fork = guards.fork();
@@ -235,6 +242,21 @@ final class PlPgSql {
       dot = range.find(dot + 1, Set.of("."));
     }
     return dot + 1 < range.size() ? dot : range.size();
+  }
+
+  /** Takes the rest of a range from its second dot on. */
+  private static Tokens afterDots(Tokens rest) {
+    Token first = rest.get(0);
+    var tokens = new ArrayList<>(rest.from(1).list());
+    if (!rest.is(0, ".")) {
+      tokens.addFirst(new Token(first.kind(), first.sql(), first.start() + 1, first.end()));
+    }
+    return new Tokens(tokens);
+  }
+
+  /** Says what the last step's targets get. */
+  private void binds(Binding binding) {
+    locals.bindings.put(steps.size() - 1, binding);
   }
 
   private void end() {
@@ -347,6 +369,7 @@ final class PlPgSql {
             && (command instanceof Command.Query || command instanceof Command.Dynamic);
     steps.add(
         new Step(command, takesFirst ? Use.FIRST_ROW : Use.NONE, variables(sql.slice(first, end))));
+ binds(Binding.COLUMNS);
   }
 
   private Command query(Tokens sql) {
@@ -380,9 +403,10 @@ final class PlPgSql {
   /** The variable that each item of a list starts with, and its field. */
   private static List<Expr.Name> variables(Tokens list) {
     return list.split(",").stream()
-        .map(it -> it.is(1, ".") ? List.of(it.name(0), it.name(2)) : List.of(it.name(0)))
-        .map(parts -> new Expr.Name(parts, false))
-        .toList();
+        .map(it -> it.is(1, ".") ? List.of(variable(it), it.name(2)) : List.of(variable(it))) .map(parts -> new Expr.Name(parts, false)) .toList(); }
+
+  private static String variable(Tokens item) {
+    return item.is(0, Token.Kind.PARAMETER) ? "$" + item.get(0).parameterNumber() : item.name(0);
   }
 
   /** Moves past the next of the words that is outside brackets, and gives what came before it. */

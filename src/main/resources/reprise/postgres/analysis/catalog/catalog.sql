@@ -200,12 +200,23 @@ WITH RECURSIVE spaces AS (
       pg_get_expr(proargdefaults, 0),
       (SELECT string_agg(concat_ws(';', casts, checks), ';') FROM type_code
         WHERE type = prorettype OR type = ANY (coalesce(proallargtypes, proargtypes::oid[])))
-    ) AS body, coalesce(proargnames, '{}') AS parameters, coalesce(proconfig, '{}') AS settings
+    ) AS body, coalesce(proargnames, '{}') AS parameters, coalesce(proconfig, '{}') AS settings,
+    CASE WHEN lanname IN ('sql', 'plpgsql') THEN (
+      SELECT coalesce(json_agg(json_build_object('name', coalesce(parameter, ''), 'is_returned', mode IN ('o', 'b', 't'),
+          'number', CASE WHEN lanname = 'plpgsql' THEN among_all WHEN is_input THEN among_inputs ELSE 0 END,
+          'place', CASE WHEN NOT is_input THEN 0 WHEN prokind = 'p' THEN among_all ELSE among_inputs END,
+          'type', CASE WHEN mode <> 'v' AND base < 16384 THEN base::bigint ELSE 0 END) ORDER BY among_all), '[]')
+      FROM (SELECT parameter, mode, among_all, is_input, count(*) FILTER (WHERE is_input) OVER (ORDER BY among_all) AS among_inputs,
+          (SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE oid END FROM pg_type WHERE oid = type) AS base
+        FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames, proargmodes)
+            WITH ORDINALITY AS listed (type, parameter, given_mode, among_all),
+          coalesce(given_mode::text, 'i') AS mode, LATERAL (SELECT mode NOT IN ('o', 't') AS is_input) i) numbered) END AS signature,
+    NOT EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic) AS compares_text_exactly
   FROM pg_proc p JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang,
   LATERAL (SELECT proname UNION SELECT oprname FROM pg_operator
            WHERE oprcode = p.oid AND lanname NOT IN ('c', 'internal')) AS names (name)
   UNION ALL
-  SELECT '::' || name, 'sql', 's', false, concat_ws(';', casts, checks), '{}', '{}'
+  SELECT '::' || name, 'sql', 's', false, concat_ws(';', casts, checks), '{}', '{}', NULL, false
   FROM type_code JOIN pg_type t ON t.oid = type,
     LATERAL (SELECT typname::text UNION SELECT format_type(type, NULL)) AS names (name)
 ), sequences AS (
