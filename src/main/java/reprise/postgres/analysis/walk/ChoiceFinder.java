@@ -120,13 +120,12 @@ final class ChoiceFinder {
   }
 
   /** The parts of a UNION may have to be converted to one type. */
-  private static boolean isAlikeInAll(Source source, int place, Column column) {
+  private boolean isAlikeInAll(Source source, int place, Column column) {
     return source.origins.size() == 1
         || source.origins.stream().allMatch(it -> isAlike(it.terms.get(place), column));
   }
 
-  private static boolean isAlike(Term term, Column column) {
-    return term.field() instanceof Term.Field(Source source, String name)
+  private boolean isAlike(Term term, Column column) { return values.takeStep() && term.field() instanceof Term.Field(Source source, String name)
         && Family.of(column).orElseThrow().has(term.type().oid())
         && !term.is(ValueType.Trait.LOOSE)
         && (source.table != null
