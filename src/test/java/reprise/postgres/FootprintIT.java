@@ -118,7 +118,7 @@ class FootprintIT {
           UPDATE t SET id = 6 WHERE id = 5                      | t | t
           INSERT INTO t (v, id) VALUES (0, 1), (0, 2)           | t/1 t/2 | t/1 t/2
           WITH gone AS (DELETE FROM t RETURNING id) SELECT 1    | t | t
-          DELETE FROM simple WHERE id = 1                       | simple t | simple t
+          DELETE FROM simple WHERE id = 1                       | simple t t/1 | simple t
           UPDATE products SET stock = 1                         | products | audit products
           DELETE FROM orders WHERE id = 1                       | lines orders orders/1 products | lines orders/1
           DO $$ BEGIN EXECUTE format('DELETE FROM %2$I WHERE v %% 2 = %1$L', x, 't'); END $$ | t | t
