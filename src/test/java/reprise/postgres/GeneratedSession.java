@@ -163,7 +163,7 @@ final class GeneratedSession implements AutoCloseable {
     try {
       failed = !attempt(connection, sql, arguments);
     } catch (SQLException error) {
-      if (!WorkloadKind.of(workload.seed()).hasDoubtsInTurns()
+      if (!WorkloadKind.of(workload.seed()).isRefusedAtTimes()
           || !REFUSED.matcher(error.getSQLState()).matches()) {
         throw error;
       }

@@ -20,7 +20,8 @@ enum WorkloadKind {
   READS(240_000, "reads"),
   TRIES(245_000, "tries"),
   AUDITS(250_000, "audits"),
-  ROUTINES(260_000, "applications", "routines");
+  ROUTINES(260_000, "applications", "routines"),
+  BATCHES(270_000, "applications", "batches");
 
   private final long firstSeed;
   private final String rules;
@@ -42,6 +43,10 @@ enum WorkloadKind {
 
   Grammar grammar() {
     return new Grammar(rules);
+  }
+
+  boolean isRefusedAtTimes() {
+    return hasDoubtsInTurns() || this == BATCHES;
   }
 
   /** Whether every other seed in turns keeps the SQL that may be in doubt. */

@@ -152,3 +152,8 @@ CREATE VIEW picked AS SELECT p.id, p.tour, b.n FROM pick p JOIN bin b ON b.id = 
 CREATE VIEW shelves AS SELECT shelf, sum(n) AS n FROM bin GROUP BY shelf;
 CREATE VIEW shelves_and_all AS SELECT shelf, sum(n) AS n, sum(sum(n)) OVER () AS total FROM bin GROUP BY shelf;
 CREATE VIEW places AS SELECT id, n FROM bin UNION ALL SELECT tour, bin FROM pick;
+CREATE TABLE bulk (id int PRIMARY KEY, part int, n int);
+INSERT INTO bulk SELECT n, CASE WHEN n <= 4000 THEN 1 + n % 2 WHEN n <= 8000 THEN 3 + (n - 1) / 2000 % 2 ELSE 5 + n % 2 END, 0 FROM generate_series(1, 20000) n;
+CREATE FUNCTION lock_name(k int) RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(hashtext(''bin-'' || k)); END';
+CREATE FUNCTION scratch(k int) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN CREATE TEMP TABLE scratch ON COMMIT DROP AS SELECT id, n FROM bin WHERE id BETWEEN k AND k + 1;
+  CREATE INDEX ON scratch (id); ANALYZE scratch; UPDATE scratch SET n = n + 1; RETURN (SELECT sum(n) FROM scratch); END';

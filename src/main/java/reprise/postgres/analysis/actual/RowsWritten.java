@@ -20,7 +20,7 @@ import reprise.postgres.raw.Exchange;
 
 /** The old and new rows of one execution's writes, as far as its row changes tell. */
 public final class RowsWritten {
-  private static final int MAX_ROWS = 1000;
+  private static final int MAX_ROWS = 100_000;
 
   private final Effects effects;
   private final Exchange call;

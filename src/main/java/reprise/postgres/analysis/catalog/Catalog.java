@@ -87,6 +87,9 @@ public record Catalog(
     /** The kind of such a one that is temporary. */
     public static final String TEMPORARY = "temporary";
 
+    /** The kind of such a one that neither end has, and that all sessions saw. */
+    public static final String SHARED = "shared";
+
     /** The kind of such a one that may give the table's keys another meaning. */
     public static final String REKEYED = "rekeyed";
 

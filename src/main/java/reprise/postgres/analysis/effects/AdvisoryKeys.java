@@ -1,5 +1,9 @@
 package reprise.postgres.analysis.effects;
 
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.analysis.tables.Selection.Choice;
 import java.util.ArrayList;
 import java.util.List;
 import reprise.model.Hashes;
@@ -17,11 +21,13 @@ import reprise.postgres.sql.parse.Expr;
 public final class AdvisoryKeys {
   public static final Touch ALL = Touch.wholeTable(Touch.Mode.AMEND, "#advisory locks");
 
+  private static final int MAX_KEYS = 100;
+
   /** How many of a statement's calls take or free such locks. */
   public int calls;
 
-  /** The arguments of those that have any. */
-  private final List<List<RowReach.Value>> keys = new ArrayList<>(0);
+  /** The arguments of those whose keys the client's arguments give. */
+ public final List<List<Choice>> keys = new ArrayList<>(0);
 
   private boolean fromName;
   private boolean others;
@@ -29,9 +35,7 @@ public final class AdvisoryKeys {
   /** Whether a call's result tells if its key is held. */
   private boolean asks;
 
-  public void add(Expr.Call call, boolean nested, Effects effects, boolean isFromName) {
-    String function = call.name();
-    keys.add(call.arguments().stream().map(it -> value(it, nested, effects)).toList());
+  public void note(String function, boolean isFromName) {
     fromName |= isFromName;
     others |= !isFromName;
     asks |= function.startsWith("pg_try") || function.contains("unlock");
@@ -56,31 +60,27 @@ public final class AdvisoryKeys {
     asks |= other.asks;
   }
 
-  /** Writes of the locks that an execution takes or frees. */
-  public List<Touch> of(Exchange call) {
+  /**
+   * Writes of the locks that an execution takes or frees.
+   *
+   * @param integers gives null for values that are not known
+   */
+  public List<Touch> of(Function<Choice, long @Nullable []> integers) {
     var locks = new ArrayList<Touch>(1);
-    for (List<RowReach.Value> key : keys) {
-      long hash = 0;
-      for (RowReach.Value part : key) {
-        long number = ValueNumbers.of(part, KeyValues.Family.INTEGER, call);
-        if (number == ValueNumbers.UNKNOWN) {
+    for (List<Choice> key : keys) {
+      var hashes = new long[1];
+      for (Choice part : key) {
+        long[] values = integers.apply(part);
+        if (values == null || values.length == 0 || hashes.length * values.length > MAX_KEYS) {
           return List.of(ALL);
         }
-        hash = Hashes.of(hash, number);
+        hashes =
+            Arrays.stream(hashes)
+                .flatMap(hash -> Arrays.stream(values).map(it -> Hashes.of(hash, it)))
+                .toArray();
       }
-      locks.add(Touch.row(Touch.Mode.WRITE, ALL.table(), hash));
+      Arrays.stream(hashes).forEach(it -> locks.add(Touch.row(Touch.Mode.WRITE, ALL.table(), it)));
     }
     return calls > 0 && calls == keys.size() ? locks : List.of(ALL);
-  }
-
-  private static RowReach.Value value(Expr argument, boolean nested, Effects effects) {
-    return switch (argument) {
-      case Expr.Cast cast
-          when cast.isPlain() && KeyValues.Family.INTEGER.casts().contains(cast.type()) ->
-          value(cast.operand(), nested, effects);
-      case Expr.Parameter(int number) when !nested -> effects.parameter(number);
-      case Expr.Constant(String text) -> new RowReach.Literal(text);
-      default -> RowReach.Value.UNKNOWN;
-    };
   }
 }

@@ -31,6 +31,12 @@ public final class ReachedCode {
   /** It reaches code that may change the schema. */
   public boolean changesSchema;
 
+  /** It reaches code that makes, empties or drops a temporary table. */
+  public boolean definesTemporary;
+
+  /** Such a table may outlast its transaction. */
+  public boolean leavesTemporary;
+
   /** Whether it calls a function that runs the SQL in its arguments. */
   public boolean runsGivenQuery;
 

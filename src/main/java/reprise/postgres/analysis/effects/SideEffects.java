@@ -25,7 +25,7 @@ public final class SideEffects {
   private static void addCode(Effects inner, Effects to) {
     to.code.routines.addAll(inner.code.routines);
     to.code.definitions.addAll(inner.code.definitions);
-    to.code.opaque |= inner.code.opaque;
+    to.code.opaque |= inner.code.opaque || inner.code.definesTemporary;
     to.code.readsAnything |= inner.code.readsAnything;
     to.code.manySnapshots |= inner.code.manySnapshots;
     to.code.runsAtCommit |= inner.code.runsAtCommit;

@@ -1,5 +1,7 @@
 package reprise.postgres.analysis.footprint;
 
+import java.util.LinkedHashMap;
+import reprise.postgres.analysis.keys.Spans;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -160,6 +162,12 @@ public final class ActualFootprint {
     if (!releases.isEmpty()) {
       List.of(reads, needs, releases).forEach(ActualFootprint::dropDuplicates);
     }
+    if (changes.size() > Spans.FEW) {
+      var byColumns = new LinkedHashMap<Long, List<Touch>>();
+      changes.forEach(it -> byColumns.computeIfAbsent(it.columns(), _ -> new ArrayList<>()).add(it.rows()));
+      changes.clear();
+      byColumns.forEach((columns, rows) -> Spans.cover(rows).forEach(it -> changes.add(new Cells(it, columns))));
+    }
   }
 
   /** Locks the rows, and counts them as changed if the access is a write. */
@@ -241,9 +249,7 @@ public final class ActualFootprint {
         }
       }
     } else {
-      var distinct = new LinkedHashSet<>(touches);
-      touches.clear();
-      touches.addAll(distinct);
+      List<Touch> distinct = Spans.cover(List.copyOf(new LinkedHashSet<>(touches))); touches.clear(); touches.addAll(distinct);
     }
   }
 }

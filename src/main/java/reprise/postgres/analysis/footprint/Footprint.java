@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.footprint;
 
+import reprise.model.Hashes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
@@ -170,9 +171,9 @@ public final class Footprint {
       useLargeObjects(writer.largeObjects().usedBy(effects, call, values));
     }
     if (effects.advisory.takes) {
-      effects.advisory.keys.of(call).forEach(this::lock);
+      effects.advisory.keys.of(actual.search::integers).forEach(this::lock);
     } else if (effects.advisory.releases) {
-      List<Touch> freed = effects.advisory.keys.of(call);
+      List<Touch> freed = effects.advisory.keys.of(actual.search::integers);
       releases.addAll(freed);
       actual.releases.addAll(freed);
     }
@@ -686,6 +687,11 @@ public final class Footprint {
   }
 
   private List<Touch> rows(Effects.Access access) {
+    if (access.table().isPrivate()) {
+      // A range of its session's own, since a point stands for one row.
+      long own = Hashes.of(call.session, 0);
+      return List.of(new Touch(Touch.Mode.READ, access.table().name, own & ~1, own | 1));
+    }
     List<Touch> rows = values.rows(access.table(), access.rows());
     Selection selection =
         Touch.areRows(rows) || access.movesRows() ? null : effects.selections.get(access);

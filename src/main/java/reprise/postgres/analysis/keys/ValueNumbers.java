@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.keys;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -40,6 +41,10 @@ public final class ValueNumbers {
     return text == null && !row.containsKey(column.name()) ? UNKNOWN : ofCell(column, text);
   }
 
+  public static long ofText(String text) {
+    return of(KeyValues.ofText(Family.TEXT, text));
+  }
+
   /** All values of a column that cannot be placed count as equal. */
   public static long ofCell(Catalog.Column column, @Nullable String text) {
     Family family = Family.of(column).orElse(null);
@@ -57,6 +62,32 @@ public final class ValueNumbers {
     return call.arguments.get(parameter.index()) == null
         ? NULL
         : of(KeyValues.ofArgument(family, call, parameter));
+  }
+
+  /**
+   * The text of a string or an integer, if that is the same in any encoding and any type of text.
+   * Otherwise null.
+   */
+  public static @Nullable String spelled(RowReach.Value value, Exchange call) {
+    String source = source(value, call);
+    long number = of(value, Family.TEXT, call);
+    if (number == NULL) {
+      return null;
+    } else if (number == UNKNOWN) {
+      boolean isInteger =
+          source != null
+              ? !source.startsWith("'")
+              : value instanceof RowReach.Parameter(int index, _)
+                  && index < call.statement.parameterTypes().size()
+                  && Family.INTEGER.has(call.statement.parameterTypes().get(index));
+      number = isInteger ? of(value, Family.INTEGER, call) : UNKNOWN;
+      return number == UNKNOWN ? null : Long.toString(number);
+    }
+    String text =
+        source != null
+            ? Tokens.of(source).string(0)
+            : new String(Objects.requireNonNull(call.arguments.get(((RowReach.Parameter) value).index())), ISO_8859_1);
+    return text.endsWith(" ") || text.chars().anyMatch(it -> it >= 0x80) ? null : text;
   }
 
   public static void ofElements(

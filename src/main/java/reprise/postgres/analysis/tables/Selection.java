@@ -68,6 +68,15 @@ public record Selection(
   /** What an operator on integers makes of each value of one part and each of the other. */
   public record Computed(char operator, List<Choice> parts) implements Choice {}
 
+  /** The texts of its parts, one after the other. Each is {@link Listed}, {@link Digits} or such. */
+  public record Joined(List<Choice> parts) implements Choice {}
+
+  /** The texts of the integers of its one part. */
+  public record Digits(List<Choice> parts) implements Choice {}
+
+  /** What {@code hashtext} makes of its one part, or {@code hashtextextended} of two. */
+  public record Hashed(List<Choice> parts) implements Choice {}
+
   /** The integers from the least value of its one part to the greatest. */
   public record Series(List<Choice> parts) implements Choice {}
 

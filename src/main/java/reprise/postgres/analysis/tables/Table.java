@@ -390,6 +390,13 @@ public final class Table {
     return root().isPresent() && definitions.size() == parts.size();
   }
 
+  /** Whether only temporary tables have its name, so that no two sessions share a row or a lock. */
+  public boolean isPrivate() {
+    return parts.isEmpty()
+        && hasKind(Catalog.Relation.TEMPORARY)
+        && !(hasKind(Catalog.Relation.SHARED) || hasKind("v") || hasKind("m"));
+  }
+
   public boolean isOneRelation() {
     return parts.size() <= 1;
   }

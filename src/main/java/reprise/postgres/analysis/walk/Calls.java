@@ -30,11 +30,13 @@ record Calls(Analysis analysis) {
       analysis.effects.channels.add(followed.getFirst(), scope.context.nested());
       analysis.effects.channels.hasNondeterministicPayload |= !followed.equals(call.arguments());
     } else if (Builtins.isAdvisory(name) && !followed.isEmpty()) {
-      analysis.effects.advisory.keys.add(
-          call, scope.context.nested(), analysis.effects, !followed.equals(call.arguments()));
+      analysis.effects.advisory.keys.note(name, !followed.equals(call.arguments()));
     }
     int checks = scope.checks.size();
     List<Term> arguments = analysis.terms.all(followed, scope);
+    if (Builtins.isAdvisory(name) && !followed.isEmpty() && followed.equals(call.arguments())) {
+      analysis.selections.ofAdvisoryKey(arguments, scope);
+    }
     if (OVERWRITE.contains(name) && arguments.size() > 1) {
       overwrite(arguments.getFirst(), arguments.get(1), scope.checks.size() > checks, scope);
     }

@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.List;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -52,8 +53,8 @@ public final class DdlCommands {
       schema.catalog().eventTriggers().forEach(analysis.routines::call);
       return;
     }
-    changesSchema(sql, scope);
-    if (hidesCode(definition)) {
+    boolean isPrivate = isPrivate(definition);
+ changesSchema(sql, scope, isPrivate); if (hidesCode(definition)) {
       effects.doubts.add(Doubt.SCHEMA_CHANGE);
     }
     boolean alters = sql.is(0, "alter");
@@ -83,7 +84,7 @@ public final class DdlCommands {
             () -> definition.tables().forEach(name -> replaces(name, alters ? Table.ALL : 0)));
     var others = new LinkedHashSet<>(definition.names());
     definition.tables().forEach(others::remove);
-    for (String name : others.stream().filter(schema::hasTable).toList()) {
+    for (String name : others.stream().filter(it -> !isPrivate && schema.hasTable(it)).toList()) {
       analysis.add(
           new Effects.Access(
               schema.table(name), Effects.Mode.READ, RowReach.ANY, Table.ALL, Table.ALL, 0, false));
@@ -145,7 +146,7 @@ public final class DdlCommands {
   }
 
   void selectInto(String table, Scope scope) {
-    changesSchema(effects.command, scope);
+    changesSchema(effects.command, scope, false);
     replaces(table, 0);
   }
 
@@ -168,11 +169,12 @@ public final class DdlCommands {
       effects.doubts.add(Doubt.SERVER_STATE);
     } else if (sql.is(0, "set") || sql.is(0, "reset")) {
       effects.session.changes = true;
+    } else if (sql.isAny(0, ANALYZE) && sql.size() == 2 && schema.table(sql.name(1)).isPrivate()) {
+      dependOnSchema(0);
     } else if (scope.context.nested() && sql.isAny(0, ANALYZE)) {
       effects.locking.analyzes = true;
       effects.writing.indirect = true;
-    } else if (scope.context.nested() ? !sql.isAny(0, KEEP_TABLES) : effects.verb != Verb.DATA) {
-      changesSchema(sql, scope);
+    } else if (scope.context.nested() ? !sql.isAny(0, KEEP_TABLES) : effects.verb != Verb.DATA) { changesSchema(sql, scope, false);
     }
   }
 
@@ -186,10 +188,32 @@ public final class DdlCommands {
     }
   }
 
-  private void changesSchema(Tokens sql, Scope scope) {
+  /** Whether it only makes, indexes, empties or drops tables that no other session sees. */
+  private boolean isPrivate(Command.Definition definition) {
+    Tokens sql = definition.words();
+    boolean indexes = sql.is(0, "create") && sql.slice(1, 3).has("index");
+    List<String> tables =
+        indexes ? definition.names().stream().limit(1).toList() : definition.tables();
+    return (indexes || sql.is(0, "truncate") || sql.is(0, "drop", "table") || makesTable(sql))
+        && !(tables.isEmpty() || cascades(sql))
+        && tables.stream().allMatch(it -> schema.table(it).isPrivate());
+  }
+
+  private static boolean makesTable(Tokens sql) {
+    return sql.is(0, "create") && sql.slice(1, 4).has("table");
+  }
+
+  private void changesSchema(Tokens sql, Scope scope, boolean isPrivate) {
+    boolean nested = scope.context.nested();
     effects.code.definitions.add(sql);
-    effects.code.opaque |= scope.context.nested() || cascades(sql);
-    effects.locking.exclusive |= !scope.context.nested() && !TemporaryObjects.areMadeBy(sql);
+    if (isPrivate) {
+      dependOnSchema(0);
+      effects.code.definesTemporary |= nested;
+      effects.code.leavesTemporary |= nested && makesTable(sql) && !sql.has("on", "commit", "drop");
+    } else {
+      effects.code.opaque |= nested || cascades(sql);
+      effects.locking.exclusive |= !nested && !TemporaryObjects.areMadeBy(sql);
+    }
     effects.generation.peeksAtSequences |=
         sql.hasAny(Hints.PEEKS)
             || IntStream.range(0, sql.size())

@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.Objects;
 import static reprise.postgres.analysis.walk.ChoiceFinder.like;
 import static reprise.postgres.analysis.walk.ChoiceFinder.listed;
 import static reprise.postgres.analysis.walk.ChoiceFinder.lookUp;
@@ -119,6 +120,24 @@ final class Selections {
     if (candidates.size() == named.size()) {
       later(insert, () -> new Selection(Reach.CONFLICTING, Map.of(), Map.of(), candidates));
     }
+  }
+
+  /** A plan may take a lock for a row that it then turns away. */
+  void ofAdvisoryKey(List<Term> arguments, Scope scope) {
+    var wanted = new ValueFinder.Wanted(ValueFinder.INTEGER, false, Set.of());
+    pending.add(
+        () -> {
+          choices.values.steps = 0;
+          List<Choice> key =
+              arguments.stream()
+                  .map(it -> it.sources() == 0 ? choices.values.of(it, scope, wanted) : null)
+                  .filter(Objects::nonNull)
+                  .filter(Choice::isGiven)
+                  .toList();
+          if (key.size() == arguments.size()) {
+            analysis.effects.advisory.keys.keys.add(key);
+          }
+        });
   }
 
   /** Code may run under another search path than its caller. */

@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import java.util.stream.Stream;
 import static reprise.postgres.analysis.walk.ChoiceFinder.either;
 import static reprise.postgres.analysis.walk.ChoiceFinder.like;
 
@@ -28,6 +29,13 @@ final class ValueFinder {
   private static final Set<String> ARITHMETIC = Tokens.words("+ - * / %");
   private static final Set<String> PICK_AN_ARGUMENT = Tokens.words("coalesce greatest least nullif");
   private static final Set<String> PICK_A_ROW = Tokens.words("min max");
+
+  private static final Set<String> HASHES = Tokens.words("hashtext hashtextextended");
+
+  /** Stand for any column of their families. */
+  static final Column INTEGER = new Column("", 0, 20, true, "", false, false, false, null, false);
+
+  private static final Column TEXT = new Column("", 0, 25, true, "", false, false, false, null, false);
 
   /**
    * @param column one that the values must be like
@@ -126,7 +134,8 @@ final class ValueFinder {
           case Expr.Constant _, Expr.Parameter _, Expr.Cast _ -> true;
           case Expr.Name _ -> operand.field() == null || wanted.family().has(operand.type().oid());
           case Expr.Operator(String symbol, _) -> symbol.equals("array") || ARITHMETIC.contains(symbol);
-          case Expr.Call _, Expr.Subquery _ -> false;
+          case Expr.Call call -> HASHES.contains(call.name());
+ case Expr.Subquery _ -> false;
         };
     return keepsType ? of(operand, scope, wanted) : null;
   }
@@ -143,6 +152,10 @@ final class ValueFinder {
       return operands.getFirst().expr() instanceof Expr.Name
           ? of(operands.getFirst(), scope, wanted.ofElements(true))
           : null;
+    } else if (symbol.equals("||") && wanted.family() == Family.TEXT && analysis.schema.routines(symbol).isEmpty()) {
+      Choice head = spelled(operands.getFirst(), scope, wanted);
+      Choice tail = head == null ? null : spelled(operands.getLast(), scope, wanted);
+      return head == null || tail == null ? null : new Selection.Joined(List.of(head, tail));
     } else if (!ARITHMETIC.contains(symbol)
         || wanted.family() != Family.INTEGER
         || !analysis.schema.routines(symbol).isEmpty()) {
@@ -155,11 +168,37 @@ final class ValueFinder {
         : new Selection.Computed(symbol.charAt(0), List.of(left, right));
   }
 
+  /** The texts of a string, or of an integer that is made into one, if the arguments give them. */
+  private @Nullable Choice spelled(Term term, Scope scope, Wanted wanted) {
+    Choice text = of(term, scope, new Wanted(TEXT, false, wanted.path));
+    if (text != null) {
+      return text.isGiven() ? text : null;
+    }
+    Term bare =
+        term.expr() instanceof Expr.Cast cast && cast.isPlain() && cast.type().equals("text")
+            ? term.operands().getFirst()
+            : term;
+    // Only these surely are integers, if their values are.
+    Choice number =
+        bare.expr() instanceof Expr.Cast
+                || ARITHMETIC.contains(bare.symbol())
+                || (bare.expr() instanceof Expr.Name && (bare.field() == null || bare.type().isInteger()))
+            ? of(bare, scope, new Wanted(INTEGER, false, wanted.path))
+            : null;
+    return number == null || !number.isGiven() ? null : new Selection.Digits(List.of(number));
+  }
+
   private @Nullable Choice ofCall(String name, Term call, Scope scope, Wanted wanted) {
     if (!analysis.schema.routines(name).isEmpty()) {
       return null;
     } else if (PICK_AN_ARGUMENT.contains(name) && !call.operands().isEmpty()) {
       return either(call.operands(), it -> of(it, scope, wanted));
+    } else if (HASHES.contains(name) && wanted.family() == Family.INTEGER && !wanted.elements) {
+      List<Term> operands = call.operands();
+      Choice text = operands.isEmpty() ? null : spelled(operands.getFirst(), scope, wanted);
+      Choice seed = operands.size() == 2 ? of(operands.getLast(), scope, wanted) : null;
+      List<Choice> parts = Stream.of(text, seed).filter(Objects::nonNull).toList();
+      return text != null && parts.size() == operands.size() ? new Selection.Hashed(parts) : null;
     }
     Term argument = analysis.results.aggregatedBy(call);
     return argument != null && (wanted.elements ? name.equals("array_agg") : PICK_A_ROW.contains(name))

@@ -42,15 +42,33 @@ final class KeyChanges {
 
   /** The relations to add to the table's definitions, for what the catalogs do not say. */
   List<Catalog.Relation> of(Command.Definition definition) {
-    return Stream.concat(ofKeys(definition).stream(), ofDecoding(definition).stream()).toList();
+    return Stream.of(ofKeys(definition), ofDecoding(definition), ofSharing(definition))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<Catalog.Relation> ofSharing(Command.Definition definition) {
+    Tokens sql = definition.words();
+    if (sql.has("rename", "to")) {
+      return shared(sql.lastName());
+    }
+    boolean creates = sql.is(0, "create") && sql.slice(1, 4).has("table");
+    return creates && !TemporaryObjects.areMadeBy(sql) && !definition.tables().isEmpty()
+        ? shared(definition.tables().getFirst())
+        : Optional.empty();
+  }
+
+  private Optional<Catalog.Relation> shared(String table) {
+    return atStart.contains(table) || atEnd.contains(table)
+        ? Optional.empty()
+        : Optional.of(Catalog.Relation.bare(table, Catalog.Relation.SHARED, List.of(), List.of()));
   }
 
   /** The same for the table that a SELECT INTO makes. */
   List<Catalog.Relation> ofQueryInto(String table, boolean temporary) {
     String kind = temporary ? Catalog.Relation.TEMPORARY : Catalog.Relation.REKEYED;
     return temporary || atStart.contains(table)
-        ? List.of(Catalog.Relation.bare(table, kind, List.of(), List.of()))
-        : List.of();
+        ? List.of(Catalog.Relation.bare(table, kind, List.of(), List.of())) : shared(table).stream().toList();
   }
 
   private static Optional<Catalog.Relation> ofDecoding(Command.Definition definition) {

@@ -1,5 +1,6 @@
 package reprise.postgres.order.model;
 
+import reprise.postgres.analysis.keys.Spans;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,9 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import reprise.model.Touch;
 
-/** A set of touches of bounded size: past a limit, a table's rows count as the whole table. */
+/** A set of touches of bounded size: past a limit, a table's are joined into {@link Spans}. */
 public final class TouchSet {
-  private static final int MAX_PER_TABLE = 1000;
+  private static final int MAX_PER_TABLE = 4 * Spans.MOST;
   private static final int MAX_SCANNED = 32;
 
   /** One table's touches. */
@@ -29,10 +30,11 @@ public final class TouchSet {
         allRead |= reads;
         allAmended |= touch.mode() == Touch.Mode.AMEND;
       } else if (!(reads ? allRead : allAmended)) {
-        if (touches.size() < MAX_PER_TABLE) {
-          touches.add(touch);
-        } else {
-          add(widened(touch));
+        touches.add(touch);
+        if (touches.size() > MAX_PER_TABLE) {
+          List<Touch> fewer = Spans.cover(List.copyOf(touches));
+          touches.clear();
+          touches.addAll(fewer);
         }
       }
     }

@@ -1,0 +1,36 @@
+package reprise.postgres.analysis.keys;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import reprise.model.Touch;
+
+class SpansTest {
+  @Test
+  void neighboursBecomeOneRangeAndLeaveTheirGapsFree() {
+    LongStream rows = LongStream.concat(LongStream.range(0, 2000), LongStream.of(5000, 2001));
+    assertThat(Spans.cover(writes(rows)))
+        .containsExactly(
+            new Touch(Touch.Mode.AMEND, "t", 0, 1999),
+            Touch.row(Touch.Mode.WRITE, "t", 2001),
+            Touch.row(Touch.Mode.WRITE, "t", 5000));
+  }
+
+  @Test
+  void everyRowStaysCoveredHoweverFarApartTheyLie() {
+    var random = new Random(1);
+    for (int shift : List.of(0, 30, 48)) {
+      List<Touch> rows = writes(random.longs(6000).map(it -> it >> shift));
+      List<Touch> covered = Spans.cover(rows);
+      assertThat(covered).hasSizeBetween(Spans.FEW, Spans.MOST);
+      assertThat(rows).allMatch(row -> covered.stream().anyMatch(row.asRead()::conflictsWith));
+    }
+  }
+
+  private static List<Touch> writes(LongStream rows) {
+    return rows.mapToObj(it -> Touch.row(Touch.Mode.WRITE, "t", it)).toList();
+  }
+}
