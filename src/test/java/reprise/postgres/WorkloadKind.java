@@ -21,7 +21,8 @@ enum WorkloadKind {
   TRIES(245_000, "tries"),
   AUDITS(250_000, "audits"),
   ROUTINES(260_000, "applications", "routines"),
-  BATCHES(270_000, "applications", "batches");
+  BATCHES(270_000, "applications", "batches"),
+  RANGES(280_000, "applications", "ranges");
 
   private final long firstSeed;
   private final String rules;

@@ -157,3 +157,7 @@ INSERT INTO bulk SELECT n, CASE WHEN n <= 4000 THEN 1 + n % 2 WHEN n <= 8000 THE
 CREATE FUNCTION lock_name(k int) RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(hashtext(''bin-'' || k)); END';
 CREATE FUNCTION scratch(k int) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN CREATE TEMP TABLE scratch ON COMMIT DROP AS SELECT id, n FROM bin WHERE id BETWEEN k AND k + 1;
   CREATE INDEX ON scratch (id); ANALYZE scratch; UPDATE scratch SET n = n + 1; RETURN (SELECT sum(n) FROM scratch); END';
+CREATE TABLE post (id int PRIMARY KEY, at timestamptz, local timestamp, score int, n int DEFAULT 0);
+INSERT INTO post SELECT n, timestamptz '2020-01-01 00:00Z' + n * interval '1 hour', timestamp '2020-01-01' + n * interval '1 hour', n FROM generate_series(1, 99) n;
+INSERT INTO post VALUES (100, now() - interval '2 hours', NULL, 0);
+CREATE FUNCTION sweep(t int) RETURNS int LANGUAGE plpgsql AS 'DECLARE r record; BEGIN FOR r IN SELECT bin FROM pick WHERE tour = t LOOP PERFORM fill(r.bin); END LOOP; RETURN 1; END';

@@ -1,5 +1,10 @@
 package reprise.postgres.analysis.actual;
 
+import reprise.postgres.analysis.keys.Times;
+import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.keys.InputText;
+import reprise.model.ByteReader;
+import reprise.pgwire.Fields;
 import java.util.Objects;
 import java.util.function.Consumer;
 import reprise.postgres.analysis.keys.TextHash;
@@ -131,7 +136,39 @@ final class ChoiceValues {
       case Selection.Series(var parts) -> count(values(parts.getFirst(), family), out);
       case Selection.Joined _, Selection.Digits _ -> spell(choice, it -> out.accept(ValueNumbers.ofText(it)), out);
       case Selection.Hashed(var parts) -> hash(parts, out);
+      case Selection.Moment moment -> {
+        Times.Span span = span(moment);
+        out.accept(span == null ? ValueNumbers.UNKNOWN : span.low());
+        out.accept(span == null ? ValueNumbers.UNKNOWN : span.high());
+      }
     }
+  }
+
+  private Times.@Nullable Span span(Selection.Moment moment) {
+    Times.Span span = Times.of(moment.value(), moment.type(), moment.converted(), call);
+    for (boolean adds : List.of(false, true)) {
+      for (RowReach.Value interval : adds ? moment.plus() : moment.less()) {
+        Times.Span shift = Times.ofInterval(interval, call);
+        span = span == null || shift == null ? null : span.plus(adds ? shift : shift.negated());
+      }
+    }
+    return span;
+  }
+
+  /** A column's value in the last row of a result that fills its limit. Otherwise unknown. */
+  long inLastRow(Selection.LastRow last, Column column) {
+    long count = call.outcome.rowCount();
+    if (!Arrays.equals(values(last.limit(), Family.INTEGER), new long[] {count})
+        || last.place() >= call.statement.columnTypes().size()) {
+      return ValueNumbers.UNKNOWN;
+    }
+    byte[] cell = null;
+    for (var rows = new ByteReader(call.outcome.sample()); rows.hasMore(); count--) {
+      cell = Fields.values(rows).get(last.place());
+    }
+    return count != 0 || cell == null
+        ? ValueNumbers.UNKNOWN
+        : InputText.of(call, last.place(), cell).map(it -> ValueNumbers.ofCell(column, it)).orElse(ValueNumbers.UNKNOWN);
   }
 
   private void hash(List<Choice> parts, LongConsumer out) {

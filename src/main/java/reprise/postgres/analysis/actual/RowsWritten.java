@@ -27,11 +27,15 @@ public final class RowsWritten {
   private final WritingTransaction writer;
   private final @Nullable List<RowChange> changes;
 
-  public RowsWritten(Effects effects, Exchange call, WritingTransaction writer) {
+  /** Whether the execution may write other rows and values than it did in production. */
+  public final boolean mayDeviate;
+
+  public RowsWritten(Effects effects, Exchange call, WritingTransaction writer, boolean mayDeviate) {
+    this.mayDeviate = mayDeviate;
     this.effects = effects;
     this.call = call;
     this.writer = writer;
-    changes = writer.allChanges(call, effects);
+    changes = mayDeviate ? null : writer.allChanges(call, effects);
   }
 
   /** Whether a change has an old row, or a new one. */
@@ -121,6 +125,17 @@ public final class RowsWritten {
     return layout.prefix(line, values);
   }
 
+  /** The same for a line of values. */
+  public @Nullable Touch place(Table table, RowChange change, boolean old, TracedTable.ValueLine line) {
+    if (!line.isOrdered() || !has(change, old)) {
+      return place(table, change, old, line.name(), line.layout(), false);
+    }
+    long value = value(table, change, line.layout().columns().getFirst(), old);
+    return value == ValueNumbers.UNKNOWN
+        ? Touch.wholeTable(Touch.Mode.READ, line.name())
+        : Touch.row(Touch.Mode.READ, line.name(), value);
+  }
+
   /** Whether its transaction may see rows of its own that a look-up would not find. */
   boolean mayHide(Selection.Lookup lookup) {
     Table table = lookup.table();
@@ -128,7 +143,9 @@ public final class RowsWritten {
     for (Column column : lookup.by()) {
       columns |= table.bit(column);
     }
-    return writer.mayStoreUnseen(table, columns);
+    return writer.mayStoreUnseen(table, columns) || (mayDeviate && mayStore(table, columns)); }
+
+ private boolean mayStore(Table table, long columns) { return effects.accesses.stream().anyMatch(it -> it.table() == table && it.mode() != Effects.Mode.DELETE && (it.changes() & columns) != 0);
   }
 
   private long value(Table table, RowChange change, Column column, boolean old) {

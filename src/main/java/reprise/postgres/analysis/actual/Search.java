@@ -81,14 +81,45 @@ public final class Search {
     if (bounds == null) {
       return reads(table.name, table.layout(), keys);
     }
-    Family family = Family.of(table.key().get(next)).orElseThrow();
+    long[] ends = ends(table.key().get(next), bounds, !onlyGiven);
+    return keys.stream().map(it -> table.layout().range(table.name, it, ends[0], ends[1])).toList();
+  }
+
+  /** Of the part of an ordered line that holds such rows, or null if there is none. */
+  public @Nullable List<Touch> byRange(Table table, Map<Column, Bounds> ranges, long decisive) {
+    for (ValueLine line : table.valueLines()) {
+      Column column = line.layout().columns().getFirst();
+      Bounds bounds = line.isOrdered() ? ranges.get(column) : null;
+      if (bounds != null && written.mayRead(line) && (decisive & ~line.mask()) == 0) {
+        long[] ends = ends(column, bounds, true);
+        if (ends[0] != Long.MIN_VALUE || ends[1] != Long.MAX_VALUE) {
+          long low = Math.max(ends[0], ValueNumbers.ABSENT);
+          var range = new Touch(Touch.Mode.READ, line.name(), low, Math.max(low, ends[1]));
+          // Nulls meet no condition, and may come first in an order.
+          return bounds.last() == null
+              ? List.of(range)
+              : List.of(range, Touch.row(Touch.Mode.READ, line.name(), ValueNumbers.NULL));
+        }
+      }
+    }
+    return null;
+  }
+
+  private long[] ends(Column column, Bounds bounds, boolean byResult) {
+    Family family = Family.of(column).orElse(Family.INTEGER);
     long low = end(bounds.low(), family, false);
     long high = end(bounds.high(), family, true);
-    return keys.stream().map(it -> table.layout().range(table.name, it, low, high)).toList();
+    Selection.LastRow last = byResult ? bounds.last() : null;
+    long value = last == null ? ValueNumbers.UNKNOWN : choices.inLastRow(last, column);
+    if (last == null || value == ValueNumbers.UNKNOWN) {
+      return new long[] {low, high};
+    }
+    return last.descends() ? new long[] {value, high} : new long[] {low, value};
   }
 
   private long end(@Nullable Choice bound, Family family, boolean high) {
-    long[] values = bound == null ? null : choices.known(bound, family); if (values == null || values.length == 0) {
+    long[] values = bound == null ? null : choices.known(bound, family);
+    if (values == null || values.length == 0) {
       return high ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
     return values[high ? values.length - 1 : 0];
@@ -115,7 +146,7 @@ public final class Search {
   /** Of the value objects that each change to those columns of such rows amends. */
   public @Nullable List<Touch> byValue(Table table, Map<Column, Choice> columns, long decisive) {
     for (ValueLine line : table.valueLines()) {
-      if (!written.mayRead(line)) {
+      if (line.isOrdered() || !written.mayRead(line)) {
         continue;
       }
       List<Column> own = line.layout().columns();

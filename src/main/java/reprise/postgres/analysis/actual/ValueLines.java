@@ -23,7 +23,7 @@ final class ValueLines {
   /** With those that earlier statements made it choose. */
   private static final int MAX_KEPT = 2 * MAX_LINES;
 
-  private record Wish(List<Column> columns, long mask) {}
+  private record Wish(List<Column> columns, long mask, boolean isOrdered) {}
 
   private final Table table;
   private final Set<Wish> wishes = new LinkedHashSet<>();
@@ -48,7 +48,10 @@ final class ValueLines {
     for (List<Column> some : List.of(given, all)) {
       if (!isServedByKey(some)) {
         long own = table.mask(some.stream().map(Column::name).toList());
-        wishes.add(new Wish(some, Search.decisive(effects, access) | own));
+        wishes.add(new Wish(some, Search.decisive(effects, access) | own, false)); } }
+    for (Column column : columns.isEmpty() ? selection.ranges().keySet() : Set.<Column>of()) {
+      if (!isServedByKey(List.of(column))) {
+        wishes.add(new Wish(List.of(column), Search.decisive(effects, access) | table.bit(column), true));
       }
     }
   }
@@ -62,7 +65,7 @@ final class ValueLines {
           wish.columns.stream().sorted(Comparator.comparing(this::isUpdated)).toList();
       List<Long> masks =
           lines.stream()
-              .filter(it -> it.layout().columns().equals(columns))
+              .filter(it -> it.layout().columns().equals(columns) && it.isOrdered() == wish.isOrdered)
               .map(ValueLine::mask)
               .toList();
       if (masks.contains(wish.mask) || lines.size() == MAX_KEPT) {
@@ -70,12 +73,10 @@ final class ValueLines {
       }
       int alike = masks.size();
       String name =
-          "%s#by %s%s"
-              .formatted(
-                  table.name,
+          "%s#%s %s%s".formatted(table.name, wish.isOrdered ? "in order of" : "by",
                   String.join(", ", columns.stream().map(Column::name).toList()),
                   alike == 0 ? "" : " (" + (alike + 1) + ")");
-      lines.add(new ValueLine(name, new KeyLayout(columns), wish.mask, since));
+      lines.add(new ValueLine(name, new KeyLayout(columns), wish.mask, since, wish.isOrdered));
     }
     lines.sort(
         Comparator.<ValueLine>comparingInt(it -> -it.layout().columns().size())
@@ -92,7 +93,7 @@ final class ValueLines {
   /** Reads that pass the same updates share a line. */
   private Wish widened(Wish wish) {
     long passed = updates.stream().filter(it -> (it & wish.mask) == 0).reduce(0L, (a, b) -> a | b);
-    return new Wish(wish.columns, ~passed);
+    return new Wish(wish.columns, ~passed, wish.isOrdered);
   }
 
   private boolean isUpdated(Column column) {

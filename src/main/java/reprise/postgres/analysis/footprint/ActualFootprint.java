@@ -55,13 +55,25 @@ public final class ActualFootprint {
   private final List<ActualWrites> writes = new ArrayList<>(0);
 
   public ActualFootprint(Footprint footprint, WritingTransaction writer) {
+    this(
+        footprint,
+        writer,
+        writer.searchPath == null ? List.of() : writer.searchPath.follow(footprint.effects, footprint.call),
+        false);
+  }
+
+  /** An empty one that will go by neither its result nor its own row changes. */
+  ActualFootprint forAnyRun() {
+    return new ActualFootprint(footprint, writer, searchPath, true);
+  }
+
+  private ActualFootprint(Footprint footprint, WritingTransaction writer, List<String> searchPath, boolean mayDeviate) {
     this.footprint = footprint;
     this.writer = writer;
+    this.searchPath = searchPath;
     effects = footprint.effects;
-    searchPath =
-        writer.searchPath == null ? List.of() : writer.searchPath.follow(effects, footprint.call);
     locks = new Locks(footprint, reads, needs, releases, deferred);
-    written = new RowsWritten(effects, footprint.call, writer);
+    written = new RowsWritten(effects, footprint.call, writer, mayDeviate);
     search = new Search(footprint.call, written);
   }
 
@@ -202,8 +214,7 @@ public final class ActualFootprint {
                 || table.valueLines().isEmpty()
                 || Touch.areRows(rows)
                 || footprint.mayMeetBadRow()
-            ? null
-            : search.byValue(table, selection.columns(), decisive);
+            ? null : byValue(table, selection, decisive, rows);
     if (values == null) {
       rows.forEach(it -> read(access, locks.narrowed(table, decisive, it)));
       return rows;
@@ -213,6 +224,14 @@ public final class ActualFootprint {
     }
     values.forEach(it -> read(access, it));
     return values;
+  }
+
+  private @Nullable List<Touch> byValue(Table table, Selection selection, long decisive, List<Touch> rows) {
+    List<Touch> equal = search.byValue(table, selection.columns(), decisive);
+    // A claim's own keys confine it further.
+ return equal != null || selection.ranges().isEmpty() || effects.locking.skipping.contains(table) || !rows.getFirst().isWholeTable()
+        ? equal
+        : search.byRange(table, selection.ranges(), decisive);
   }
 
   /** A foreign key seeks under a snapshot of its own, once it has waited. */
@@ -225,7 +244,7 @@ public final class ActualFootprint {
 
   /** The rows in its result, if those are just the ones that it locked. */
   private @Nullable List<Touch> shown(Access access, Selection selection) {
-    return selection.reach() == Reach.SHOWN && access.table().traced != null
+    return selection.reach() == Reach.SHOWN && !written.mayDeviate && access.table().traced != null
         ? footprint.values.shownRows(access.table())
         : null;
   }

@@ -120,7 +120,7 @@ final class ActualWrites {
       Touch value =
           (columns & line.mask()) == 0
               ? null
-              : written.place(table, change, old, line.name(), line.layout(), false);
+              : written.place(table, change, old, line);
       if (value != null) {
         amend(line, value, columns);
       }

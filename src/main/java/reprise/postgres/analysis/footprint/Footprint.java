@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.footprint;
 
+import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -106,7 +107,10 @@ public final class Footprint {
   /** The words such as {@code now}, and the {@link TimeWordParts}, that it may store as text. */
   public final Set<String> storedTimeWords;
 
-  private boolean allKeysHit;
+  /** Null unless it has an {@link OwnDeviation}. */
+ public final @Nullable List<Touch> ownDeviation;
+
+ private boolean allKeysHit;
 
   public Footprint(Schema schema, Effects effects, Exchange call, WritingTransaction writer) {
     this.effects = effects;
@@ -212,9 +216,8 @@ public final class Footprint {
     executionInDoubt = !doubts.isEmpty();
     doubts.addAll(effects.doubts);
     if ((effects.result.sums && effects.result.maySumFloats(call.statement))
-        || mixes(effects.result.scales)) {
-      doubts.add(Doubt.ARBITRARY);
-    }
+        || mixes(effects.result.scales)) { doubts.add(Doubt.ARBITRARY); }
+ ownDeviation = OwnDeviation.of(this, this::rows);
   }
 
   /** That of any execution. It has the values of the {@link StoredCalls}, if they are known. */

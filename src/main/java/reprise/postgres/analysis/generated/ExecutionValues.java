@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.generated;
 
+import reprise.postgres.analysis.tables.TracedTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -418,9 +419,8 @@ public final class ExecutionValues {
     if (table == null || target == null) {
       return false;
     }
-    if (writer.hasGivenAll(value) || !wroteRows()) {
-      return keepsOrder();
-    }
+    if (wroteNoRowIn(table)) { return true; }
+ if (writer.hasGivenAll(value) || !wroteRows()) { return keepsOrder(); }
     if (effects.generation.given.contains(value)) {
       // A trigger may have changed the value that the row shows, and would do so again.
       return false;
@@ -454,6 +454,16 @@ public final class ExecutionValues {
       given.add(new Given(copy, value.column(), values));
     }
     return values.size() == 1 || (!values.isEmpty() && keepsOrder() && !writesOutOfOrder(table));
+  }
+
+  /** Whether its code surely came to no write of that table, as its row changes show. */
+  private boolean wroteNoRowIn(Table table) {
+    TracedTable traced = table.traced;
+    List<RowChange> changes =
+        traced == null || !effects.writing.indirect || effects.writing.mayDropRows.contains(table)
+            ? null
+            : writer.allChanges(call, effects);
+    return traced != null && changes != null && !traced.skipsRows && changes.stream().noneMatch(it -> traced.names.contains(it.table()));
   }
 
   private static boolean canBeListed(List<String> values) {

@@ -78,6 +78,12 @@ public final class KeyValues {
     return Family.of(column).isPresent();
   }
 
+  /** Whether the numbers of its values have the order of those. */
+  public static boolean keepsOrder(Catalog.Column column) {
+    Family family = Family.of(column).orElse(null);
+    return family == Family.INTEGER || family == Family.DATE || Times.has(column.type());
+  }
+
   public static OptionalLong ofArgument(
       Family family, Exchange call, RowReach.Parameter parameter) {
     int index = parameter.index();

@@ -26,7 +26,9 @@ public final class ParameterUses {
     }
   }
 
-  /** Whether it has a type of the family, given that one use asks for that. */
+  boolean isOne() { return all <= 1; }
+
+ /** Whether it has a type of the family, given that one use asks for that. */
   boolean agreeOn(Family asked) {
     return all <= 1 || (alike == all && family == asked);
   }

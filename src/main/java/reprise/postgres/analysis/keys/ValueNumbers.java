@@ -45,10 +45,11 @@ public final class ValueNumbers {
     return of(KeyValues.ofText(Family.TEXT, text));
   }
 
-  /** All values of a column that cannot be placed count as equal. */
+  /** All values of a column that cannot be placed count as equal, unless they are {@link Times}. */
   public static long ofCell(Catalog.Column column, @Nullable String text) {
     Family family = Family.of(column).orElse(null);
-    return text == null ? NULL : family == null ? 0 : of(KeyValues.ofText(family, text));
+    if (text != null && Times.has(column.type())) { return Times.ofCell(text, column.type()); }
+ return text == null ? NULL : family == null ? 0 : of(KeyValues.ofText(family, text));
   }
 
   public static long of(RowReach.Value value, Family family, Exchange call) {
@@ -127,7 +128,7 @@ public final class ValueNumbers {
     return number.orElse(UNKNOWN) <= ABSENT ? UNKNOWN : number.getAsLong();
   }
 
-  private static boolean isGiven(int index, Exchange call) {
+  static boolean isGiven(int index, Exchange call) {
     int formats = call.statement.parameterFormats().size();
     return index >= 0 && index < call.arguments.size() && (formats <= 1 || index < formats);
   }

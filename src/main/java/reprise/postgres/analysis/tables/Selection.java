@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.tables;
 
+import reprise.postgres.analysis.keys.Times;
 import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,18 @@ public record Selection(
   }
 
   /** A range from the least of some values to the greatest of others. Null leaves an end open. */
-  public record Bounds(@Nullable Choice low, @Nullable Choice high) {}
+  public record Bounds(@Nullable Choice low, @Nullable Choice high, @Nullable LastRow last) {}
+
+  /**
+   * A query that sorts by a column first, and fills its limit, depends on no row beyond its last.
+   *
+   * @param place where its result shows the column
+   */
+  public record LastRow(int place, boolean descends, Choice limit) {}
+
+  /** The two ends of the span that {@link Times#of} gives, less and plus some intervals. */
+  public record Moment(
+      RowReach.@Nullable Value value, long type, boolean converted, List<RowReach.Value> less, List<RowReach.Value> plus) implements Choice {}
 
   /** Those of any of its parts. */
   public record Either(List<Choice> parts) implements Choice {}

@@ -19,10 +19,11 @@ public final class TracedTable {
    * rows, unless it changes none of the columns in {@code mask}.
    *
    * @param since by then, all transactions had ended that were stamped without it
+   * @param isOrdered whether it has one column, whose values lie in their order, nulls too
    */
-  public record ValueLine(String name, KeyLayout layout, long mask, long since) {
+  public record ValueLine(String name, KeyLayout layout, long mask, long since, boolean isOrdered) {
     ValueLine unread() {
-      return new ValueLine(name, layout, mask, Long.MAX_VALUE);
+      return new ValueLine(name, layout, mask, Long.MAX_VALUE, isOrdered);
     }
   }
 

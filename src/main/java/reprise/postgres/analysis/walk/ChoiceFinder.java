@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import reprise.postgres.analysis.keys.Times;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -66,16 +67,14 @@ final class ChoiceFinder {
   }
 
   /** The bounds that the arguments give columns whose numbers keep their order. */
-  Map<Column, Bounds> ranges(Source source, Scope level) {
+  Map<Column, Bounds> ranges(Source source, Scope level, Map<Column, Selection.LastRow> cut) {
     var ranges = new LinkedHashMap<Column, Bounds>();
     for (Column column : source.columns()) {
-      Family family = Family.of(column).orElse(null);
-      if ((family == Family.INTEGER || family == Family.DATE)
+      if (KeyValues.keepsOrder(column)
           && !(column.derived() || analysis.schema.hasOwnComparisons())) {
         Choice low = bound(source, level, column, Test.AT_LEAST);
         Choice high = bound(source, level, column, Test.AT_MOST);
-        if (low != null || high != null) {
-          ranges.put(column, new Bounds(low, high));
+        if (low != null || high != null || cut.containsKey(column)) { ranges.put(column, new Bounds(low, high, cut.get(column)));
         }
       }
     }
@@ -95,7 +94,7 @@ final class ChoiceFinder {
       if (it.column().equals(name) && it.operator().matches(test.operators)) {
         boolean among = it.operator().equals(Source.Constraint.AMONG);
         var wanted = new ValueFinder.Wanted(column, among, path);
-        best = better(best, either(it.values(), term -> values.of(term, level, wanted)));
+        best = better(best, either(it.values(), term -> Times.has(column.type()) ? new MomentFinder(analysis, level, column.type()).of(term.expr()) : values.of(term, level, wanted)));
       }
     }
     QueryResult result = level.result;
@@ -126,7 +125,7 @@ final class ChoiceFinder {
   }
 
   private boolean isAlike(Term term, Column column) { return values.takeStep() && term.field() instanceof Term.Field(Source source, String name)
-        && Family.of(column).orElseThrow().has(term.type().oid())
+        && Family.of(column).map(it -> it.has(term.type().oid())).orElse(term.type().oid() == column.type())
         && !term.is(ValueType.Trait.LOOSE)
         && (source.table != null
             || (source.showsItsOrigins()

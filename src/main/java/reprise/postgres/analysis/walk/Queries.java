@@ -1,5 +1,7 @@
 package reprise.postgres.analysis.walk;
 
+import reprise.postgres.sql.text.OrderBy;
+import reprise.postgres.sql.text.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
@@ -216,7 +218,8 @@ public record Queries(Analysis analysis) {
     Supplier<List<Term>> sort = () -> sortItems(query.order(), shown, scope);
     boolean keepsAll = query.limits().isEmpty() && distinctOn.isEmpty() && !locking.locks();
     List<Term> sorted = analysis.isOwn(query) && keepsAll ? parts.onlyOrders(sort) : sort.get();
-    analysis.terms.all(query.limits(), scope).forEach(it -> BadRowFinder.specifies(it, scope));
+    List<Term> limits = analysis.terms.all(query.limits(), scope);
+ limits.forEach(it -> BadRowFinder.specifies(it, scope));
 
     parts.check();
     analysis.noteBadRows(BadRowFinder.conclude(analysis.effects.badRows, scope));
@@ -248,6 +251,10 @@ public record Queries(Analysis analysis) {
     if (counted) {
       if (shown.complete) {
         analysis.selections.noteShown(shown.terms);
+      }
+      Tokens sql = analysis.effects.command;
+      if (limits.size() == 1 && !sorted.isEmpty() && sql.is(0, "select") && !sql.has("offset") && scope.sets == null && !(scope.hasWindows || locking.locks() || analysis.effects.executes)) {
+        OrderBy.descendsFirst(sql).ifPresent(it -> analysis.selections.noteCut(sorted.getFirst(), it, limits.getFirst()));
       }
       analysis.approximate.noteShown(shown.terms, sorted);
     }

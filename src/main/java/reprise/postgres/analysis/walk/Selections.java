@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import static reprise.postgres.analysis.walk.ChoiceFinder.like;
 import static reprise.postgres.analysis.walk.ChoiceFinder.listed;
@@ -26,7 +27,10 @@ import reprise.postgres.analysis.tables.Table;
 
 /** Works out the {@link Selection} of each access, once all of a statement has been read. */
 final class Selections {
-  final ChoiceFinder choices;
+  private record Cut(Term sorted, boolean descends, Term limit) {}
+
+ final ChoiceFinder choices;
+ private @Nullable Cut cut;
 
   private final Analysis analysis;
   private final Map<Source, Map<Column, Integer>> shown = new HashMap<>();
@@ -55,7 +59,7 @@ final class Selections {
                   || (access.mode() == Effects.Mode.LOCK && scope.correlated != 0);
           return runsCode
               ? withCandidates(access, reach, Map.of(), Map.of())
-              : withCandidates(access, reach, choices.columns(keys.source(), scope, Set.of()), choices.ranges(keys.source(), scope));
+              : withCandidates(access, reach, choices.columns(keys.source(), scope, Set.of()), choices.ranges(keys.source(), scope, access.mode() == Effects.Mode.READ ? lastRows(keys.source(), scope) : Map.of()));
         });
   }
 
@@ -160,6 +164,29 @@ final class Selections {
         }
       }
     }
+  }
+
+  /** Takes the statement's own query, once {@link #noteShown} has. It must have a LIMIT alone. */
+  void noteCut(Term firstSorted, boolean descends, Term limit) {
+    cut = new Cut(firstSorted, descends, limit);
+  }
+
+  private Map<Column, Selection.LastRow> lastRows(Source source, Scope scope) {
+    var found = new HashMap<Column, Selection.LastRow>(0);
+    Cut own = cut;
+    if (own != null && own.sorted.sources() == source.bit && !source.mayBeAbsent) {
+      shown.getOrDefault(source, Map.of()).forEach(
+          (column, place) -> {
+            Choice limit =
+                new Term.Field(source, column.name()).equals(own.sorted.field())
+                    ? choices.values.of(own.limit, scope, new ValueFinder.Wanted(ValueFinder.INTEGER, false, Set.of()))
+                    : null;
+            if (limit instanceof Selection.Listed(var values) && values.size() == 1) {
+              found.put(column, new Selection.LastRow(place, own.descends, limit));
+            }
+          });
+    }
+    return found;
   }
 
   void finish() {

@@ -61,6 +61,9 @@ public final class Source {
 
   private boolean keepsNames = true;
 
+ /** Whether an outer join may show nulls in its place. */
+ boolean mayBeAbsent;
+
   /** The bits of the sources whose rows decide whether an outer join shows nulls in its place. */
   private long deciders;
 
@@ -97,7 +100,8 @@ public final class Source {
 
   /** Notes an outer join that may show nulls for it, once that has given it its constraints. */
   void mayBeAbsent(long decidedBy) {
-    deciders |= decidedBy;
+    mayBeAbsent = true;
+ deciders |= decidedBy;
     conditional = constraints.size();
   }
 

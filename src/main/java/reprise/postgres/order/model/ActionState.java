@@ -32,6 +32,9 @@ public final class ActionState {
   /** Whether it raced, and a replay leaves production's rows whatever comes of that. */
   public boolean contained;
 
+  /** Whether it has no other doubts than its own, and ran beside no commit that it may see. */
+  public boolean deviatesByItself;
+
   /**
    * Whether it is a command that found nothing to do, perhaps before a commit that it ran beside.
    */

@@ -65,6 +65,14 @@ public record OrderBy(List<Integer> shown, boolean hides) {
                 .anyMatch(token -> token.isName() && token.name().equals(item.name(0))));
   }
 
+  /** The direction of its first item. Empty if there is none, or if an operator gives it. */
+  public static Optional<Boolean> descendsFirst(Tokens sql) {
+    return directedItems(query(sql)).stream()
+        .findFirst()
+        .filter(it -> !it.has("using"))
+        .map(it -> it.from(undirected(it).size()).has("desc"));
+  }
+
   /** The items of the outermost ORDER BY, without their directions. */
   public static List<Tokens> items(Tokens sql) {
     return directedItems(query(sql)).stream().map(OrderBy::undirected).toList();
