@@ -158,7 +158,7 @@ final class ChoiceValues {
   /** A column's value in the last row of a result that fills its limit. Otherwise unknown. */
   long inLastRow(Selection.LastRow last, Column column) {
     long count = call.outcome.rowCount();
-    if (!Arrays.equals(values(last.limit(), Family.INTEGER), new long[] {count})
+    if (written.mayDeviate || !Arrays.equals(values(last.limit(), Family.INTEGER), new long[] {count})
         || last.place() >= call.statement.columnTypes().size()) {
       return ValueNumbers.UNKNOWN;
     }

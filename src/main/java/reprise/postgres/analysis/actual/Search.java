@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.actual;
 
+import reprise.postgres.analysis.keys.Times;
 import java.util.stream.LongStream;
 import reprise.postgres.analysis.tables.Selection.Bounds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -37,7 +38,10 @@ public final class Search {
 
   
 
-  private final Exchange call;
+  /** About a quarter of a second. */
+ private static final long TIME_STEP = 1 << 18;
+
+ private final Exchange call;
   private final RowsWritten written;
   private final ChoiceValues choices;
 
@@ -93,8 +97,10 @@ public final class Search {
       if (bounds != null && written.mayRead(line) && (decisive & ~line.mask()) == 0) {
         long[] ends = ends(column, bounds, true);
         if (ends[0] != Long.MIN_VALUE || ends[1] != Long.MAX_VALUE) {
-          long low = Math.max(ends[0], ValueNumbers.ABSENT);
-          var range = new Touch(Touch.Mode.READ, line.name(), low, Math.max(low, ends[1]));
+          // Each finer step would cost a plan's writes an object.
+          long step = Times.has(column.type()) ? TIME_STEP : 1;
+          long low = Math.max(ends[0] & -step, ValueNumbers.ABSENT);
+          var range = new Touch(Touch.Mode.READ, line.name(), low, Math.max(low, ends[1] | (step - 1)));
           // Nulls meet no condition, and may come first in an order.
           return bounds.last() == null
               ? List.of(range)

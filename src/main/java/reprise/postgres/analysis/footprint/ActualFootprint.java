@@ -235,8 +235,7 @@ public final class ActualFootprint {
   }
 
   /** A foreign key seeks under a snapshot of its own, once it has waited. */
-  private void read(Access access, Touch read) {
-    reads.add(read);
+  private void read(Access access, Touch read) { if (read.isRow()) { reads.add(read); } else { reads.addAll(Spans.graded(read)); }
     if (access.mode() != Mode.READ) {
       (access.exposed() == 0 ? needs : sought).add(read);
     }

@@ -217,7 +217,7 @@ public final class Footprint {
     doubts.addAll(effects.doubts);
     if ((effects.result.sums && effects.result.maySumFloats(call.statement))
         || mixes(effects.result.scales)) { doubts.add(Doubt.ARBITRARY); }
- ownDeviation = OwnDeviation.of(this, this::rows);
+ ownDeviation = OwnDeviation.of(this, rewrites, this::rows);
   }
 
   /** That of any execution. It has the values of the {@link StoredCalls}, if they are known. */

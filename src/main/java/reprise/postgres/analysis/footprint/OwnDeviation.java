@@ -24,10 +24,11 @@ final class OwnDeviation {
   /**
    * Stands for its {@link Footprint#reads} and {@link Deviations#taken}. Null if it is no narrower.
    *
+   * @param rechecks whether it may check foreign keys that it leaves as they are
    * @param allowed gives the rows that the text allows an access
    */
   static @Nullable List<Touch> of(
-      Footprint footprint, Function<Effects.Access, List<Touch>> allowed) {
+      Footprint footprint, boolean rechecks, Function<Effects.Access, List<Touch>> allowed) {
     Effects effects = footprint.effects;
     if (footprint.releases.isEmpty()
         || (footprint.doubts.isEmpty() && footprint.values.unknown.isEmpty())
@@ -38,7 +39,7 @@ final class OwnDeviation {
       return null;
     }
     ActualFootprint any = footprint.actual.forAnyRun();
-    effects.accesses.forEach(it -> any.add(it, allowed.apply(it), false, false));
+    effects.accesses.stream().filter(it -> rechecks || !it.isRecheck()).forEach(it -> any.add(it, allowed.apply(it), false, false));
     var touches = new ArrayList<>(any.reads);
     touches.addAll(footprint.actual.reads);
     touches.addAll(Deviations.uniqueValues(footprint));

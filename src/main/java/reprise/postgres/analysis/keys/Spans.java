@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import reprise.model.Touch;
 
-/** Covers many touches with few, by joining those that lie closest together. */
+/** Reshapes touches to what a stamp and a plan can hold, and never covers less. */
 public final class Spans {
   /** Up to that many of one line and mode stay as they are. */
   public static final int FEW = 1000;
@@ -17,7 +17,7 @@ public final class Spans {
 
   private Spans() {}
 
-  /** Joined writes become amendments, so their writer must read those rows too. */
+  /** Joins those that lie closest together. Joined writes become amendments, so their writer must read those rows too. */
   public static List<Touch> cover(List<Touch> touches) {
     var groups = new LinkedHashMap<Touch, List<Touch>>();
     for (Touch touch : touches) {
@@ -31,6 +31,34 @@ public final class Spans {
             covered.addAll(
                 some.size() <= FEW ? some : some.contains(all) ? List.of(all) : joined(some)));
     return covered;
+  }
+
+  /**
+   * A plan may widen a range by its own width, which would make one with an open end the whole line.
+   * So that is cut into aligned parts, each up to eight times as wide as the last.
+   */
+  public static List<Touch> graded(Touch read) {
+    boolean upward = read.high() == Long.MAX_VALUE;
+    if (upward == (read.low() <= ValueNumbers.ABSENT) || read.isRow()) {
+      return List.of(read);
+    }
+    // Inverting the bits turns the line round.
+    long turn = upward ? 0 : -1;
+    long from = upward ? read.low() : ~read.high();
+    long last = upward ? read.high() : ~read.low();
+    var parts = new ArrayList<Touch>();
+    for (int bits = 6; ; bits += 3) {
+      long to = bits > 60 ? last : Math.min(last, from | ((1L << bits) - 1));
+      if (bits > 60 || Long.numberOfTrailingZeros(from) < bits) {
+        long one = from ^ turn;
+        long other = to ^ turn;
+        parts.add(new Touch(read.mode(), read.table(), Math.min(one, other), Math.max(one, other)));
+        if (to == last) {
+          return parts;
+        }
+        from = to + 1;
+      }
+    }
   }
 
   private static List<Touch> joined(List<Touch> touches) {

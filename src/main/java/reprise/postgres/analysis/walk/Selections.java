@@ -174,7 +174,7 @@ final class Selections {
   private Map<Column, Selection.LastRow> lastRows(Source source, Scope scope) {
     var found = new HashMap<Column, Selection.LastRow>(0);
     Cut own = cut;
-    if (own != null && own.sorted.sources() == source.bit && !source.mayBeAbsent) {
+    if (own != null && own.sorted.sources() == source.bit && !source.mayBeAbsent && !analysis.effects.hasEffectsBeyondRows() && analysis.effects.accesses.stream().allMatch(it -> it.mode() == Effects.Mode.READ)) {
       shown.getOrDefault(source, Map.of()).forEach(
           (column, place) -> {
             Choice limit =

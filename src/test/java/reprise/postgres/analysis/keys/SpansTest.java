@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.keys;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -28,6 +29,28 @@ class SpansTest {
       assertThat(covered).hasSizeBetween(Spans.FEW, Spans.MOST);
       assertThat(rows).allMatch(row -> covered.stream().anyMatch(row.asRead()::conflictsWith));
     }
+  }
+
+  @Test
+  void theGradesOfAnOpenRangeMakeUpJustThatRange() {
+    var random = new Random(1);
+    for (int round = 0; round < 1000; round++) {
+      long end = random.nextLong() >> random.nextInt(64) << random.nextInt(3) * 9 | round % 2;
+      long low = round % 4 < 2 ? end : Long.MIN_VALUE;
+      long high = round % 4 < 2 ? Long.MAX_VALUE : end;
+      List<Touch> parts =
+          Spans.graded(new Touch(Touch.Mode.READ, "t", low, high)).stream()
+              .sorted(Comparator.comparingLong(Touch::low))
+              .toList();
+      long next = low;
+      for (Touch part : parts) {
+        assertThat(part.low()).isEqualTo(next);
+        next = part.high() + 1;
+      }
+      assertThat(next - 1).isEqualTo(high);
+    }
+    assertThat(Spans.graded(new Touch(Touch.Mode.READ, "t", 100, Long.MAX_VALUE)))
+        .startsWith(new Touch(Touch.Mode.READ, "t", 100, 127), new Touch(Touch.Mode.READ, "t", 128, 511));
   }
 
   private static List<Touch> writes(LongStream rows) {
