@@ -1,37 +1,30 @@
 package reprise.postgres.analysis.actual;
 
-import reprise.postgres.analysis.keys.Times;
-import reprise.postgres.analysis.keys.RowReach;
-import reprise.postgres.analysis.keys.InputText;
-import reprise.model.ByteReader;
-import reprise.pgwire.Fields;
-import java.util.Objects;
-import java.util.function.Consumer;
-import reprise.postgres.analysis.keys.TextHash;
-import java.util.stream.LongStream;
-import reprise.postgres.analysis.tables.Selection.Bounds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import reprise.model.Hashes;
-import reprise.model.Touch;
+import reprise.model.ByteReader;
+import reprise.pgwire.Fields;
 import reprise.postgres.analysis.catalog.Catalog.Column;
-import reprise.postgres.analysis.effects.Effects;
-import reprise.postgres.analysis.keys.KeyLayout;
+import reprise.postgres.analysis.keys.InputText;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.KeyValues.Family;
+import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.keys.TextHash;
+import reprise.postgres.analysis.keys.Times;
 import reprise.postgres.analysis.keys.ValueNumbers;
 import reprise.postgres.analysis.tables.LookupIndex;
 import reprise.postgres.analysis.tables.Selection;
 import reprise.postgres.analysis.tables.Selection.Choice;
-import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.tables.TracedTable;
-import reprise.postgres.analysis.tables.TracedTable.ValueLine;
 import reprise.postgres.raw.Exchange;
 
 /** Gives {@link Choice}s their {@link ValueNumbers}, for one execution. */
@@ -131,10 +124,13 @@ final class ChoiceValues {
       case Selection.Changed(var table, var column, boolean old) ->
           written.values(table, column, old, out);
       case Selection.LookedUp(var lookup, var keys) -> lookUp(lookup, keys, out);
-      case Selection.Either(var parts) -> parts.forEach(it -> Arrays.stream(values(it, family)).forEach(out));
-      case Selection.Computed(char operator, var parts) -> compute(operator, values(parts.getFirst(), family), values(parts.getLast(), family), out);
+      case Selection.Either(var parts) ->
+          parts.forEach(it -> Arrays.stream(values(it, family)).forEach(out));
+      case Selection.Computed(char operator, var parts) ->
+          compute(operator, values(parts.getFirst(), family), values(parts.getLast(), family), out);
       case Selection.Series(var parts) -> count(values(parts.getFirst(), family), out);
-      case Selection.Joined _, Selection.Digits _ -> spell(choice, it -> out.accept(ValueNumbers.ofText(it)), out);
+      case Selection.Joined _, Selection.Digits _ ->
+          spell(choice, it -> out.accept(ValueNumbers.ofText(it)), out);
       case Selection.Hashed(var parts) -> hash(parts, out);
       case Selection.Moment moment -> {
         Times.Span span = span(moment);
@@ -158,7 +154,8 @@ final class ChoiceValues {
   /** A column's value in the last row of a result that fills its limit. Otherwise unknown. */
   long inLastRow(Selection.LastRow last, Column column) {
     long count = call.outcome.rowCount();
-    if (written.mayDeviate || !Arrays.equals(values(last.limit(), Family.INTEGER), new long[] {count})
+    if (written.mayDeviate
+        || !Arrays.equals(values(last.limit(), Family.INTEGER), new long[] {count})
         || last.place() >= call.statement.columnTypes().size()) {
       return ValueNumbers.UNKNOWN;
     }
@@ -168,7 +165,9 @@ final class ChoiceValues {
     }
     return count != 0 || cell == null
         ? ValueNumbers.UNKNOWN
-        : InputText.of(call, last.place(), cell).map(it -> ValueNumbers.ofCell(column, it)).orElse(ValueNumbers.UNKNOWN);
+        : InputText.of(call, last.place(), cell)
+            .map(it -> ValueNumbers.ofCell(column, it))
+            .orElse(ValueNumbers.UNKNOWN);
   }
 
   private void hash(List<Choice> parts, LongConsumer out) {
@@ -199,7 +198,11 @@ final class ChoiceValues {
   private @Nullable List<String> texts(Choice choice) {
     switch (choice) {
       case Selection.Listed(var values) -> {
-        List<String> texts = values.stream().map(it -> ValueNumbers.spelled(it, call)).filter(Objects::nonNull).toList();
+        List<String> texts =
+            values.stream()
+                .map(it -> ValueNumbers.spelled(it, call))
+                .filter(Objects::nonNull)
+                .toList();
         return texts.size() == values.size() ? texts : null;
       }
       case Selection.Digits(var parts) -> {

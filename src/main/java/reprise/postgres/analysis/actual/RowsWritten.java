@@ -30,7 +30,8 @@ public final class RowsWritten {
   /** Whether the execution may write other rows and values than it did in production. */
   public final boolean mayDeviate;
 
-  public RowsWritten(Effects effects, Exchange call, WritingTransaction writer, boolean mayDeviate) {
+  public RowsWritten(
+      Effects effects, Exchange call, WritingTransaction writer, boolean mayDeviate) {
     this.mayDeviate = mayDeviate;
     this.effects = effects;
     this.call = call;
@@ -126,7 +127,8 @@ public final class RowsWritten {
   }
 
   /** The same for a line of values. */
-  public @Nullable Touch place(Table table, RowChange change, boolean old, TracedTable.ValueLine line) {
+  public @Nullable Touch place(
+      Table table, RowChange change, boolean old, TracedTable.ValueLine line) {
     if (!line.isOrdered() || !has(change, old)) {
       return place(table, change, old, line.name(), line.layout(), false);
     }
@@ -143,9 +145,16 @@ public final class RowsWritten {
     for (Column column : lookup.by()) {
       columns |= table.bit(column);
     }
-    return writer.mayStoreUnseen(table, columns) || (mayDeviate && mayStore(table, columns)); }
+    return writer.mayStoreUnseen(table, columns) || (mayDeviate && mayStore(table, columns));
+  }
 
- private boolean mayStore(Table table, long columns) { return effects.accesses.stream().anyMatch(it -> it.table() == table && it.mode() != Effects.Mode.DELETE && (it.changes() & columns) != 0);
+  private boolean mayStore(Table table, long columns) {
+    return effects.accesses.stream()
+        .anyMatch(
+            it ->
+                it.table() == table
+                    && it.mode() != Effects.Mode.DELETE
+                    && (it.changes() & columns) != 0);
   }
 
   private long value(Table table, RowChange change, Column column, boolean old) {

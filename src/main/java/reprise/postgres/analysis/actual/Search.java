@@ -1,29 +1,21 @@
 package reprise.postgres.analysis.actual;
 
-import reprise.postgres.analysis.keys.Times;
-import java.util.stream.LongStream;
-import reprise.postgres.analysis.tables.Selection.Bounds;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
 import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Catalog.Column;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.KeyLayout;
-import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.KeyValues.Family;
+import reprise.postgres.analysis.keys.Times;
 import reprise.postgres.analysis.keys.ValueNumbers;
-import reprise.postgres.analysis.tables.LookupIndex;
 import reprise.postgres.analysis.tables.Selection;
+import reprise.postgres.analysis.tables.Selection.Bounds;
 import reprise.postgres.analysis.tables.Selection.Choice;
 import reprise.postgres.analysis.tables.Table;
-import reprise.postgres.analysis.tables.TracedTable;
 import reprise.postgres.analysis.tables.TracedTable.ValueLine;
 import reprise.postgres.raw.Exchange;
 
@@ -31,24 +23,18 @@ import reprise.postgres.raw.Exchange;
  * Turns {@link Selection}s into reads, for one execution. Null stands for reads that are unknown.
  */
 public final class Search {
-  
-  
-
-  
-
-  
 
   /** About a quarter of a second. */
- private static final long TIME_STEP = 1 << 18;
+  private static final long TIME_STEP = 1 << 18;
 
- private final Exchange call;
+  private final Exchange call;
   private final RowsWritten written;
   private final ChoiceValues choices;
 
   public Search(Exchange call, RowsWritten written) {
     this.call = call;
     this.written = written;
- choices = new ChoiceValues(call, written);
+    choices = new ChoiceValues(call, written);
   }
 
   /** The columns whose change in a row that it does not lock can matter to an access. */
@@ -100,7 +86,8 @@ public final class Search {
           // Each finer step would cost a plan's writes an object.
           long step = Times.has(column.type()) ? TIME_STEP : 1;
           long low = Math.max(ends[0] & -step, ValueNumbers.ABSENT);
-          var range = new Touch(Touch.Mode.READ, line.name(), low, Math.max(low, ends[1] | (step - 1)));
+          var range =
+              new Touch(Touch.Mode.READ, line.name(), low, Math.max(low, ends[1] | (step - 1)));
           // Nulls meet no condition, and may come first in an order.
           return bounds.last() == null
               ? List.of(range)
@@ -170,7 +157,8 @@ public final class Search {
   public @Nullable List<Touch> candidates(Table table, Selection selection) {
     var all = new ArrayList<Touch>();
     for (Map<Column, Choice> key : selection.candidates()) {
-      List<Touch> rows = byKey(table, key, Map.of(), false); if (!Touch.areRows(rows)) {
+      List<Touch> rows = byKey(table, key, Map.of(), false);
+      if (!Touch.areRows(rows)) {
         return null;
       }
       all.addAll(rows);

@@ -138,7 +138,7 @@ public final class TableTracer {
 
   private void prepare(Selection.Choice choice) {
     choice.parts().forEach(this::prepare);
- if (choice instanceof Selection.LookedUp(var lookup, _)) {
+    if (choice instanceof Selection.LookedUp(var lookup, _)) {
       TracedTable traced = lookup.table().traced;
       if (traced != null) {
         traced.indexes.computeIfAbsent(lookup, _ -> new LookupIndex(rows, lookup));

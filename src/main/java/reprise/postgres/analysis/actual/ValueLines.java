@@ -1,10 +1,10 @@
 package reprise.postgres.analysis.actual;
 
-import java.util.Objects;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import reprise.postgres.analysis.catalog.Catalog.Column;
 import reprise.postgres.analysis.effects.Effects;
@@ -43,15 +43,20 @@ final class ValueLines {
     Map<Column, Selection.Choice> columns = selection.columns();
     List<Column> all = List.copyOf(columns.keySet());
     List<Column> given =
-        all.stream().filter(it -> !Objects.requireNonNull(columns.get(it)).has(Selection.LookedUp.class)).toList();
+        all.stream()
+            .filter(it -> !Objects.requireNonNull(columns.get(it)).has(Selection.LookedUp.class))
+            .toList();
     // A look-up may find too many values.
     for (List<Column> some : List.of(given, all)) {
       if (!isServedByKey(some)) {
         long own = table.mask(some.stream().map(Column::name).toList());
-        wishes.add(new Wish(some, Search.decisive(effects, access) | own, false)); } }
+        wishes.add(new Wish(some, Search.decisive(effects, access) | own, false));
+      }
+    }
     for (Column column : columns.isEmpty() ? selection.ranges().keySet() : Set.<Column>of()) {
       if (!isServedByKey(List.of(column))) {
-        wishes.add(new Wish(List.of(column), Search.decisive(effects, access) | table.bit(column), true));
+        wishes.add(
+            new Wish(List.of(column), Search.decisive(effects, access) | table.bit(column), true));
       }
     }
   }
@@ -65,7 +70,8 @@ final class ValueLines {
           wish.columns.stream().sorted(Comparator.comparing(this::isUpdated)).toList();
       List<Long> masks =
           lines.stream()
-              .filter(it -> it.layout().columns().equals(columns) && it.isOrdered() == wish.isOrdered)
+              .filter(
+                  it -> it.layout().columns().equals(columns) && it.isOrdered() == wish.isOrdered)
               .map(ValueLine::mask)
               .toList();
       if (masks.contains(wish.mask) || lines.size() == MAX_KEPT) {
@@ -73,7 +79,10 @@ final class ValueLines {
       }
       int alike = masks.size();
       String name =
-          "%s#%s %s%s".formatted(table.name, wish.isOrdered ? "in order of" : "by",
+          "%s#%s %s%s"
+              .formatted(
+                  table.name,
+                  wish.isOrdered ? "in order of" : "by",
                   String.join(", ", columns.stream().map(Column::name).toList()),
                   alike == 0 ? "" : " (" + (alike + 1) + ")");
       lines.add(new ValueLine(name, new KeyLayout(columns), wish.mask, since, wish.isOrdered));

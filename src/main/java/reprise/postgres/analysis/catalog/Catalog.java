@@ -267,13 +267,15 @@ public record Catalog(
       boolean firstRow,
       String body,
       List<String> parameters,
-      List<String> settings, @Nullable List<Parameter> signature, Boolean comparesTextExactly) {
+      List<String> settings,
+      @Nullable List<Parameter> signature,
+      Boolean comparesTextExactly) {
     private static final Pattern RETURNS_ROWS = Pattern.compile("(?i)return\\s+(query|next)");
 
     public Routine {
       body = isCutOff(language) ? PasswordMask.mask(body) : PasswordMask.maskIfOutgoing(body);
       parameters = Objects.requireNonNullElse(parameters, List.of());
- comparesTextExactly = Objects.requireNonNullElse(comparesTextExactly, false);
+      comparesTextExactly = Objects.requireNonNullElse(comparesTextExactly, false);
       // Any other value may be a secret.
       settings =
           Objects.requireNonNullElse(settings, List.<String>of()).stream()

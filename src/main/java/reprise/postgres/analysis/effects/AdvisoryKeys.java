@@ -1,18 +1,13 @@
 package reprise.postgres.analysis.effects;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import reprise.postgres.analysis.tables.Selection.Choice;
-import java.util.ArrayList;
-import java.util.List;
 import reprise.model.Hashes;
 import reprise.model.Touch;
-import reprise.postgres.analysis.keys.KeyValues;
-import reprise.postgres.analysis.keys.RowReach;
-import reprise.postgres.analysis.keys.ValueNumbers;
-import reprise.postgres.raw.Exchange;
-import reprise.postgres.sql.parse.Expr;
+import reprise.postgres.analysis.tables.Selection.Choice;
 
 /**
  * How advisory locks got their keys. The test database has another name, so a key that is made from
@@ -27,7 +22,7 @@ public final class AdvisoryKeys {
   public int calls;
 
   /** The arguments of those whose keys the client's arguments give. */
- public final List<List<Choice>> keys = new ArrayList<>(0);
+  public final List<List<Choice>> keys = new ArrayList<>(0);
 
   private boolean fromName;
   private boolean others;

@@ -1,8 +1,7 @@
 package reprise.postgres.analysis.footprint;
 
-import java.util.LinkedHashMap;
-import reprise.postgres.analysis.keys.Spans;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.Effects.Access;
 import reprise.postgres.analysis.effects.Effects.Mode;
 import reprise.postgres.analysis.generated.WritingTransaction;
+import reprise.postgres.analysis.keys.Spans;
 import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.analysis.tables.SameNamedTables;
 import reprise.postgres.analysis.tables.Selection;
@@ -58,7 +58,9 @@ public final class ActualFootprint {
     this(
         footprint,
         writer,
-        writer.searchPath == null ? List.of() : writer.searchPath.follow(footprint.effects, footprint.call),
+        writer.searchPath == null
+            ? List.of()
+            : writer.searchPath.follow(footprint.effects, footprint.call),
         false);
   }
 
@@ -67,7 +69,8 @@ public final class ActualFootprint {
     return new ActualFootprint(footprint, writer, searchPath, true);
   }
 
-  private ActualFootprint(Footprint footprint, WritingTransaction writer, List<String> searchPath, boolean mayDeviate) {
+  private ActualFootprint(
+      Footprint footprint, WritingTransaction writer, List<String> searchPath, boolean mayDeviate) {
     this.footprint = footprint;
     this.writer = writer;
     this.searchPath = searchPath;
@@ -120,7 +123,8 @@ public final class ActualFootprint {
   private void follow(Access access, List<Touch> bound, boolean isExposed, boolean isUnseen) {
     Selection selection = footprint.call.outcome.failed() ? null : effects.selections.get(access);
     boolean named = Touch.areRows(bound);
-    List<Touch> rows = selection == null || named ? bound : search.byKey(access.table(), selection, bound);
+    List<Touch> rows =
+        selection == null || named ? bound : search.byKey(access.table(), selection, bound);
     ActualWrites own = access.changes() == 0 ? null : writesTo(access.table());
     List<Touch> searched = rows;
     if (own != null && !named && own.takesTrueRows()) {
@@ -176,9 +180,11 @@ public final class ActualFootprint {
     }
     if (changes.size() > Spans.FEW) {
       var byColumns = new LinkedHashMap<Long, List<Touch>>();
-      changes.forEach(it -> byColumns.computeIfAbsent(it.columns(), _ -> new ArrayList<>()).add(it.rows()));
+      changes.forEach(
+          it -> byColumns.computeIfAbsent(it.columns(), _ -> new ArrayList<>()).add(it.rows()));
       changes.clear();
-      byColumns.forEach((columns, rows) -> Spans.cover(rows).forEach(it -> changes.add(new Cells(it, columns))));
+      byColumns.forEach(
+          (columns, rows) -> Spans.cover(rows).forEach(it -> changes.add(new Cells(it, columns))));
     }
   }
 
@@ -202,8 +208,6 @@ public final class ActualFootprint {
     return writes.getLast();
   }
 
-  
-
   /** Reads those of the rows that meet its conditions, and gives the objects of their changes. */
   private List<Touch> search(Access access, @Nullable Selection selection, List<Touch> rows) {
     Table table = access.table();
@@ -214,7 +218,8 @@ public final class ActualFootprint {
                 || table.valueLines().isEmpty()
                 || Touch.areRows(rows)
                 || footprint.mayMeetBadRow()
-            ? null : byValue(table, selection, decisive, rows);
+            ? null
+            : byValue(table, selection, decisive, rows);
     if (values == null) {
       rows.forEach(it -> read(access, locks.narrowed(table, decisive, it)));
       return rows;
@@ -226,16 +231,25 @@ public final class ActualFootprint {
     return values;
   }
 
-  private @Nullable List<Touch> byValue(Table table, Selection selection, long decisive, List<Touch> rows) {
+  private @Nullable List<Touch> byValue(
+      Table table, Selection selection, long decisive, List<Touch> rows) {
     List<Touch> equal = search.byValue(table, selection.columns(), decisive);
     // A claim's own keys confine it further.
- return equal != null || selection.ranges().isEmpty() || effects.locking.skipping.contains(table) || !rows.getFirst().isWholeTable()
+    return equal != null
+            || selection.ranges().isEmpty()
+            || effects.locking.skipping.contains(table)
+            || !rows.getFirst().isWholeTable()
         ? equal
         : search.byRange(table, selection.ranges(), decisive);
   }
 
   /** A foreign key seeks under a snapshot of its own, once it has waited. */
-  private void read(Access access, Touch read) { if (read.isRow()) { reads.add(read); } else { reads.addAll(Spans.graded(read)); }
+  private void read(Access access, Touch read) {
+    if (read.isRow()) {
+      reads.add(read);
+    } else {
+      reads.addAll(Spans.graded(read));
+    }
     if (access.mode() != Mode.READ) {
       (access.exposed() == 0 ? needs : sought).add(read);
     }
@@ -267,7 +281,9 @@ public final class ActualFootprint {
         }
       }
     } else {
-      List<Touch> distinct = Spans.cover(List.copyOf(new LinkedHashSet<>(touches))); touches.clear(); touches.addAll(distinct);
+      List<Touch> distinct = Spans.cover(List.copyOf(new LinkedHashSet<>(touches)));
+      touches.clear();
+      touches.addAll(distinct);
     }
   }
 }

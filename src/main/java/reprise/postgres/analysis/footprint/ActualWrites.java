@@ -117,10 +117,7 @@ final class ActualWrites {
       actual.changes.add(new Cells(Footprint.written(row), columns));
     }
     for (ValueLine line : table.valueLines()) {
-      Touch value =
-          (columns & line.mask()) == 0
-              ? null
-              : written.place(table, change, old, line);
+      Touch value = (columns & line.mask()) == 0 ? null : written.place(table, change, old, line);
       if (value != null) {
         amend(line, value, columns);
       }

@@ -17,9 +17,14 @@ public final class Deviations {
 
   /** What it may take from an earlier statement, if it runs ahead of that. */
   public static List<Touch> taken(Footprint footprint) {
-    var taken = new ArrayList<>(footprint.searched); taken.addAll(uniqueValues(footprint)); return taken; }
+    var taken = new ArrayList<>(footprint.searched);
+    taken.addAll(uniqueValues(footprint));
+    return taken;
+  }
 
- static List<Touch> uniqueValues(Footprint footprint) { var taken = new ArrayList<Touch>(0); for (Touch lock : footprint.releases) {
+  static List<Touch> uniqueValues(Footprint footprint) {
+    var taken = new ArrayList<Touch>(0);
+    for (Touch lock : footprint.releases) {
       if (lock.table().contains(Table.UNIQUE_VALUES)) {
         taken.add(lock);
       }

@@ -1,7 +1,5 @@
 package reprise.postgres.analysis.footprint;
 
-import org.jspecify.annotations.Nullable;
-import reprise.model.Hashes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
@@ -12,6 +10,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Hashes;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.analysis.effects.AdvisoryKeys;
@@ -108,9 +108,9 @@ public final class Footprint {
   public final Set<String> storedTimeWords;
 
   /** Null unless it has an {@link OwnDeviation}. */
- public final @Nullable List<Touch> ownDeviation;
+  public final @Nullable List<Touch> ownDeviation;
 
- private boolean allKeysHit;
+  private boolean allKeysHit;
 
   public Footprint(Schema schema, Effects effects, Exchange call, WritingTransaction writer) {
     this.effects = effects;
@@ -216,8 +216,10 @@ public final class Footprint {
     executionInDoubt = !doubts.isEmpty();
     doubts.addAll(effects.doubts);
     if ((effects.result.sums && effects.result.maySumFloats(call.statement))
-        || mixes(effects.result.scales)) { doubts.add(Doubt.ARBITRARY); }
- ownDeviation = OwnDeviation.of(this, rewrites, this::rows);
+        || mixes(effects.result.scales)) {
+      doubts.add(Doubt.ARBITRARY);
+    }
+    ownDeviation = OwnDeviation.of(this, rewrites, this::rows);
   }
 
   /** That of any execution. It has the values of the {@link StoredCalls}, if they are known. */

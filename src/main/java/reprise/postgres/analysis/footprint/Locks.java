@@ -72,8 +72,12 @@ public record Locks(
 
   public void takeUniqueValues(Access access) {
     Table table = access.table();
-    if (table.defersUniqueKeys()) { deferred.add(Touch.wholeTable(Touch.Mode.READ, table.name)); }
-    if (table.isPrivate()) { return; }
+    if (table.defersUniqueKeys()) {
+      deferred.add(Touch.wholeTable(Touch.Mode.READ, table.name));
+    }
+    if (table.isPrivate()) {
+      return;
+    }
     uniqueValues(access).forEach(values -> lock(Footprint.written(values)));
     if (footprint.call.outcome.failed() || footprint.effects.survivesDuplicates(table)) {
       // A duplicate is reported only after any writer of its row has ended.

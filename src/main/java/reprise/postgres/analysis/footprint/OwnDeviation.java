@@ -17,7 +17,8 @@ import reprise.postgres.analysis.tables.Selection;
  * are then production's, so look-ups and value objects still confine it.
  */
 final class OwnDeviation {
-  private static final Set<Doubt> OWN = EnumSet.of(Doubt.ARBITRARY, Doubt.VOLATILE, Doubt.GENERATED);
+  private static final Set<Doubt> OWN =
+      EnumSet.of(Doubt.ARBITRARY, Doubt.VOLATILE, Doubt.GENERATED);
 
   private OwnDeviation() {}
 
@@ -34,16 +35,20 @@ final class OwnDeviation {
         || (footprint.doubts.isEmpty() && footprint.values.unknown.isEmpty())
         || !OWN.containsAll(footprint.doubts)
         || effects.code.opaque
-        || effects.locking.exclusive || effects.accesses.stream().anyMatch(it -> it.table().namesakes != null)
+        || effects.locking.exclusive
+        || effects.accesses.stream().anyMatch(it -> it.table().namesakes != null)
         || effects.accesses.stream().noneMatch(it -> mayBeNarrower(it, effects, allowed))) {
       return null;
     }
     ActualFootprint any = footprint.actual.forAnyRun();
-    effects.accesses.stream().filter(it -> rechecks || !it.isRecheck()).forEach(it -> any.add(it, allowed.apply(it), false, false));
+    effects.accesses.stream()
+        .filter(it -> rechecks || !it.isRecheck())
+        .forEach(it -> any.add(it, allowed.apply(it), false, false));
     var touches = new ArrayList<>(any.reads);
     touches.addAll(footprint.actual.reads);
     touches.addAll(Deviations.uniqueValues(footprint));
-    Set<String> searched = footprint.searched.stream().map(Touch::table).collect(Collectors.toSet());
+    Set<String> searched =
+        footprint.searched.stream().map(Touch::table).collect(Collectors.toSet());
     for (Touch lock : any.releases) {
       if (searched.contains(lock.table())) {
         touches.add(new Touch(Touch.Mode.AMEND, lock.table(), lock.low(), lock.high()));

@@ -94,7 +94,11 @@ public record SessionResidue(Footprint footprint) {
   }
 
   /** Whether it may make a temporary object that {@link #temporaryTable} does not name. */
-  public boolean makesUnnamedTemporary() { Tokens sql = footprint.effects.command; if (footprint.effects.code.leavesTemporary) { return true; } else if (sql.is(0, "create")) {
+  public boolean makesUnnamedTemporary() {
+    Tokens sql = footprint.effects.command;
+    if (footprint.effects.code.leavesTemporary) {
+      return true;
+    } else if (sql.is(0, "create")) {
       Tokens head = sql.slice(0, sql.find(0, AFTER_A_NAME));
       return temporaryTable().isEmpty() && isTemporary(head);
     }

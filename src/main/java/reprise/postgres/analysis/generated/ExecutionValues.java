@@ -1,6 +1,5 @@
 package reprise.postgres.analysis.generated;
 
-import reprise.postgres.analysis.tables.TracedTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -30,6 +29,7 @@ import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.TracedTable;
 import reprise.postgres.analysis.walk.OwnWriteFinder;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.analysis.walk.Triggers;
@@ -419,8 +419,12 @@ public final class ExecutionValues {
     if (table == null || target == null) {
       return false;
     }
-    if (wroteNoRowIn(table)) { return true; }
- if (writer.hasGivenAll(value) || !wroteRows()) { return keepsOrder(); }
+    if (wroteNoRowIn(table)) {
+      return true;
+    }
+    if (writer.hasGivenAll(value) || !wroteRows()) {
+      return keepsOrder();
+    }
     if (effects.generation.given.contains(value)) {
       // A trigger may have changed the value that the row shows, and would do so again.
       return false;
@@ -463,7 +467,10 @@ public final class ExecutionValues {
         traced == null || !effects.writing.indirect || effects.writing.mayDropRows.contains(table)
             ? null
             : writer.allChanges(call, effects);
-    return traced != null && changes != null && !traced.skipsRows && changes.stream().noneMatch(it -> traced.names.contains(it.table()));
+    return traced != null
+        && changes != null
+        && !traced.skipsRows
+        && changes.stream().noneMatch(it -> traced.names.contains(it.table()));
   }
 
   private static boolean canBeListed(List<String> values) {

@@ -26,9 +26,11 @@ public final class ParameterUses {
     }
   }
 
-  boolean isOne() { return all <= 1; }
+  boolean isOne() {
+    return all <= 1;
+  }
 
- /** Whether it has a type of the family, given that one use asks for that. */
+  /** Whether it has a type of the family, given that one use asks for that. */
   boolean agreeOn(Family asked) {
     return all <= 1 || (alike == all && family == asked);
   }

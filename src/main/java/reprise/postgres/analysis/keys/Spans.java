@@ -17,7 +17,10 @@ public final class Spans {
 
   private Spans() {}
 
-  /** Joins those that lie closest together. Joined writes become amendments, so their writer must read those rows too. */
+  /**
+   * Joins those that lie closest together. Joined writes become amendments, so their writer must
+   * read those rows too.
+   */
   public static List<Touch> cover(List<Touch> touches) {
     var groups = new LinkedHashMap<Touch, List<Touch>>();
     for (Touch touch : touches) {
@@ -34,8 +37,8 @@ public final class Spans {
   }
 
   /**
-   * A plan may widen a range by its own width, which would make one with an open end the whole line.
-   * So that is cut into aligned parts, each up to eight times as wide as the last.
+   * A plan may widen a range by its own width, which would make one with an open end the whole
+   * line. So that is cut into aligned parts, each up to eight times as wide as the last.
    */
   public static List<Touch> graded(Touch read) {
     boolean upward = read.high() == Long.MAX_VALUE;

@@ -61,7 +61,9 @@ public final class Times {
   /** Of a stored value, as the server prints it. */
   static long ofCell(String text, long type) {
     Matcher time = ISO.matcher(text);
-    return time.matches() && (time.group(7) != null) == (type == ZONED) ? read(time, type) : UNKNOWN;
+    return time.matches() && (time.group(7) != null) == (type == ZONED)
+        ? read(time, type)
+        : UNKNOWN;
   }
 
   /**
@@ -104,7 +106,8 @@ public final class Times {
     String text = ValueNumbers.spelled(value, call);
     if (value instanceof RowReach.Parameter(int index, _) && !call.statement.inline()) {
       byte[] bytes = ValueNumbers.isGiven(index, call) ? call.arguments.get(index) : null;
-      boolean isText = bytes != null && !Statement.isBinary(call.statement.parameterFormats(), index);
+      boolean isText =
+          bytes != null && !Statement.isBinary(call.statement.parameterFormats(), index);
       text = bytes != null && isText ? new String(bytes, ISO_8859_1) : null;
     }
     if (text == null || text.isBlank() || text.length() > 64) {

@@ -1,6 +1,5 @@
 package reprise.postgres.analysis.keys;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +48,10 @@ public final class ValueNumbers {
   /** All values of a column that cannot be placed count as equal, unless they are {@link Times}. */
   public static long ofCell(Catalog.Column column, @Nullable String text) {
     Family family = Family.of(column).orElse(null);
-    if (text != null && Times.has(column.type())) { return Times.ofCell(text, column.type()); }
- return text == null ? NULL : family == null ? 0 : of(KeyValues.ofText(family, text));
+    if (text != null && Times.has(column.type())) {
+      return Times.ofCell(text, column.type());
+    }
+    return text == null ? NULL : family == null ? 0 : of(KeyValues.ofText(family, text));
   }
 
   public static long of(RowReach.Value value, Family family, Exchange call) {
@@ -87,7 +89,9 @@ public final class ValueNumbers {
     String text =
         source != null
             ? Tokens.of(source).string(0)
-            : new String(Objects.requireNonNull(call.arguments.get(((RowReach.Parameter) value).index())), ISO_8859_1);
+            : new String(
+                Objects.requireNonNull(call.arguments.get(((RowReach.Parameter) value).index())),
+                ISO_8859_1);
     return text.endsWith(" ") || text.chars().anyMatch(it -> it >= 0x80) ? null : text;
   }
 

@@ -1,12 +1,12 @@
 package reprise.postgres.analysis.tables;
 
-import reprise.postgres.analysis.keys.Times;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.keys.Times;
 import reprise.postgres.analysis.keys.ValueNumbers;
 import reprise.postgres.raw.Exchange;
 
@@ -21,8 +21,11 @@ import reprise.postgres.raw.Exchange;
  */
 public record Selection(
     Reach reach,
-    Map<Catalog.Column, Choice> columns, Map<Catalog.Column, Bounds> ranges, List<Map<Catalog.Column, Choice>> candidates) {
-  public static final Selection WRITTEN = new Selection(Reach.WRITTEN, Map.of(), Map.of(), List.of());
+    Map<Catalog.Column, Choice> columns,
+    Map<Catalog.Column, Bounds> ranges,
+    List<Map<Catalog.Column, Choice>> candidates) {
+  public static final Selection WRITTEN =
+      new Selection(Reach.WRITTEN, Map.of(), Map.of(), List.of());
 
   /** Which rows it comes to, if it succeeds. */
   public enum Reach {
@@ -72,7 +75,12 @@ public record Selection(
 
   /** The two ends of the span that {@link Times#of} gives, less and plus some intervals. */
   public record Moment(
-      RowReach.@Nullable Value value, long type, boolean converted, List<RowReach.Value> less, List<RowReach.Value> plus) implements Choice {}
+      RowReach.@Nullable Value value,
+      long type,
+      boolean converted,
+      List<RowReach.Value> less,
+      List<RowReach.Value> plus)
+      implements Choice {}
 
   /** Those of any of its parts. */
   public record Either(List<Choice> parts) implements Choice {}
@@ -80,7 +88,9 @@ public record Selection(
   /** What an operator on integers makes of each value of one part and each of the other. */
   public record Computed(char operator, List<Choice> parts) implements Choice {}
 
-  /** The texts of its parts, one after the other. Each is {@link Listed}, {@link Digits} or such. */
+  /**
+   * The texts of its parts, one after the other. Each is {@link Listed}, {@link Digits} or such.
+   */
   public record Joined(List<Choice> parts) implements Choice {}
 
   /** The texts of the integers of its one part. */

@@ -57,8 +57,8 @@ public final class Analysis {
   public final Writes writes;
   final ColumnNames columnNames = new ColumnNames();
   final Calls calls = new Calls(this);
- final Callers callers = new Callers(this);
- final QueryResults results = new QueryResults();
+  final Callers callers = new Callers(this);
+  final QueryResults results = new QueryResults();
   public final Sources sources = new Sources(this);
   final Selections selections = new Selections(this);
   public final Queries queries = new Queries(this);

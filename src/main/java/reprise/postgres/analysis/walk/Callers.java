@@ -34,14 +34,16 @@ final class Callers {
     unseen.add(routine);
   }
 
-  @Nullable Choice passedTo(String routine, Catalog.Parameter parameter, ValueFinder.Wanted wanted) {
+  @Nullable Choice passedTo(
+      String routine, Catalog.Parameter parameter, ValueFinder.Wanted wanted) {
     List<Site> all = sites.get(routine);
     return all == null || unseen.contains(routine)
         ? null
         : ChoiceFinder.either(all, it -> passed(it, parameter, wanted));
   }
 
-  private @Nullable Choice passed(Site site, Catalog.Parameter parameter, ValueFinder.Wanted wanted) {
+  private @Nullable Choice passed(
+      Site site, Catalog.Parameter parameter, ValueFinder.Wanted wanted) {
     int unnamed = site.arguments.size() - site.names.size();
     int named = site.names.indexOf(parameter.name());
     if (named < 0 && parameter.place() > unnamed) {

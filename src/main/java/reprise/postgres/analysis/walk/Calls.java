@@ -1,9 +1,9 @@
 package reprise.postgres.analysis.walk;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.analysis.catalog.Catalog;
@@ -205,10 +205,10 @@ record Calls(Analysis analysis) {
   }
 
   /** Follows a routine that may run for each row of this level and of the outer ones. */
-  private CodeEffects run(String name, boolean argumentsVary, Scope scope, Supplier<CodeEffects> follow) {
+  private CodeEffects run(
+      String name, boolean argumentsVary, Scope scope, Supplier<CodeEffects> follow) {
     List<Catalog.Routine> routines = analysis.schema.routines(name);
-    CodeEffects trace =
-        argumentsVary ? follow.get() : analysis.withSameArguments(follow);
+    CodeEffects trace = argumentsVary ? follow.get() : analysis.withSameArguments(follow);
     if (routines.stream().anyMatch(Catalog.Routine::mayReturnRows)
         || analysis.schema.returnsSet(name)) {
       scope.returnsSet(trace.rows.order());

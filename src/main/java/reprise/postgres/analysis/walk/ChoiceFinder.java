@@ -1,6 +1,5 @@
 package reprise.postgres.analysis.walk;
 
-import reprise.postgres.analysis.keys.Times;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,10 +9,10 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog.Column;
-import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.keys.KeyValues.Family;
 import reprise.postgres.analysis.keys.RowReach;
+import reprise.postgres.analysis.keys.Times;
 import reprise.postgres.analysis.tables.Selection;
 import reprise.postgres.analysis.tables.Selection.Bounds;
 import reprise.postgres.analysis.tables.Selection.Choice;
@@ -21,8 +20,8 @@ import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.tables.ValueType;
 
 /**
- * Finds the values to which conditions confine a source's columns: its own conditions, and those
- * of the queries that read its level as a view, a WITH query or a subquery. Null stands for any.
+ * Finds the values to which conditions confine a source's columns: its own conditions, and those of
+ * the queries that read its level as a view, a WITH query or a subquery. Null stands for any.
  */
 final class ChoiceFinder {
   private static final int MAX_JOINS = 3;
@@ -74,7 +73,8 @@ final class ChoiceFinder {
           && !(column.derived() || analysis.schema.hasOwnComparisons())) {
         Choice low = bound(source, level, column, Test.AT_LEAST);
         Choice high = bound(source, level, column, Test.AT_MOST);
-        if (low != null || high != null || cut.containsKey(column)) { ranges.put(column, new Bounds(low, high, cut.get(column)));
+        if (low != null || high != null || cut.containsKey(column)) {
+          ranges.put(column, new Bounds(low, high, cut.get(column)));
         }
       }
     }
@@ -94,7 +94,15 @@ final class ChoiceFinder {
       if (it.column().equals(name) && it.operator().matches(test.operators)) {
         boolean among = it.operator().equals(Source.Constraint.AMONG);
         var wanted = new ValueFinder.Wanted(column, among, path);
-        best = better(best, either(it.values(), term -> Times.has(column.type()) ? new MomentFinder(analysis, level, column.type()).of(term.expr()) : values.of(term, level, wanted)));
+        best =
+            better(
+                best,
+                either(
+                    it.values(),
+                    term ->
+                        Times.has(column.type())
+                            ? new MomentFinder(analysis, level, column.type()).of(term.expr())
+                            : values.of(term, level, wanted)));
       }
     }
     QueryResult result = level.result;
@@ -124,8 +132,12 @@ final class ChoiceFinder {
         || source.origins.stream().allMatch(it -> isAlike(it.terms.get(place), column));
   }
 
-  private boolean isAlike(Term term, Column column) { return values.takeStep() && term.field() instanceof Term.Field(Source source, String name)
-        && Family.of(column).map(it -> it.has(term.type().oid())).orElse(term.type().oid() == column.type())
+  private boolean isAlike(Term term, Column column) {
+    return values.takeStep()
+        && term.field() instanceof Term.Field(Source source, String name)
+        && Family.of(column)
+            .map(it -> it.has(term.type().oid()))
+            .orElse(term.type().oid() == column.type())
         && !term.is(ValueType.Trait.LOOSE)
         && (source.table != null
             || (source.showsItsOrigins()
@@ -134,7 +146,9 @@ final class ChoiceFinder {
   }
 
   private boolean passesConditions(QueryResult result) {
-    return result.passesConditions && !result.readers.isEmpty() && !(analysis.recurses || analysis.effects.hasEffectsBeyondRows());
+    return result.passesConditions
+        && !result.readers.isEmpty()
+        && !(analysis.recurses || analysis.effects.hasEffectsBeyondRows());
   }
 
   private static @Nullable Choice better(@Nullable Choice best, @Nullable Choice next) {

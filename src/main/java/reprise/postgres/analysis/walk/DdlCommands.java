@@ -1,8 +1,8 @@
 package reprise.postgres.analysis.walk;
 
-import java.util.List;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import reprise.postgres.analysis.catalog.Catalog;
@@ -54,7 +54,8 @@ public final class DdlCommands {
       return;
     }
     boolean isPrivate = isPrivate(definition);
- changesSchema(sql, scope, isPrivate); if (hidesCode(definition)) {
+    changesSchema(sql, scope, isPrivate);
+    if (hidesCode(definition)) {
       effects.doubts.add(Doubt.SCHEMA_CHANGE);
     }
     boolean alters = sql.is(0, "alter");
@@ -174,7 +175,8 @@ public final class DdlCommands {
     } else if (scope.context.nested() && sql.isAny(0, ANALYZE)) {
       effects.locking.analyzes = true;
       effects.writing.indirect = true;
-    } else if (scope.context.nested() ? !sql.isAny(0, KEEP_TABLES) : effects.verb != Verb.DATA) { changesSchema(sql, scope, false);
+    } else if (scope.context.nested() ? !sql.isAny(0, KEEP_TABLES) : effects.verb != Verb.DATA) {
+      changesSchema(sql, scope, false);
     }
   }
 

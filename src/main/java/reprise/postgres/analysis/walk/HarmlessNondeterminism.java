@@ -45,7 +45,8 @@ public record HarmlessNondeterminism(Schema schema) {
           new Expr.Call(
               call.name(),
               without(functions, call.arguments()),
-              call.names(), call.distinct(),
+              call.names(),
+              call.distinct(),
               call.order(),
               call.withinGroup(),
               call.filter(),

@@ -1,7 +1,5 @@
 package reprise.postgres.analysis.walk;
 
-import reprise.postgres.sql.text.OrderBy;
-import reprise.postgres.sql.text.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
@@ -25,6 +23,8 @@ import reprise.postgres.sql.parse.Command.Query;
 import reprise.postgres.sql.parse.Command.Select;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.parse.From;
+import reprise.postgres.sql.text.OrderBy;
+import reprise.postgres.sql.text.Tokens;
 
 /** Follows a query: what it reads and locks, and what can be proved of its rows and their order. */
 public record Queries(Analysis analysis) {
@@ -44,7 +44,9 @@ public record Queries(Analysis analysis) {
           case Select own -> own;
           case Command.Values values -> selectAll(values(values, scope), scope);
           case Command.Combination both ->
-              selectAll(scope.source(List.of(), analysis.results, () -> combine(both, scope, locking)), scope);
+              selectAll(
+                  scope.source(List.of(), analysis.results, () -> combine(both, scope, locking)),
+                  scope);
         };
     ResultFacts rows = select(query, select, scope, locking, parts);
     noteReads(scope, locking, analysis.isOwn(query));
@@ -80,7 +82,8 @@ public record Queries(Analysis analysis) {
             // A recursive query may pass a value from one column to another.
             return with.recursive() ? rows.with(null) : rows;
           };
-      scope.queries.put(named.alias().name(), scope.source(named.alias().columns(), analysis.results, follow));
+      scope.queries.put(
+          named.alias().name(), scope.source(named.alias().columns(), analysis.results, follow));
     }
   }
 
@@ -197,9 +200,16 @@ public record Queries(Analysis analysis) {
           Stream.of(left, right).allMatch(it -> it.isOneRow() || it.order() == Order.OPEN);
       ResultParts first = left.parts();
       ResultParts second = right.parts();
-      rows = rows.ordered( listed ? left.order().then(right.order()) : open ? Order.OPEN : Order.UNKNOWN, null) .with(aligned && first != null && second != null ? first.append(second) : null); } else { analysis.choices.picksAmongEqual(rows.anyType(), () -> false); }
- analysis.results.noteSame(rows, left, right);
- return rows;
+      rows =
+          rows.ordered(
+                  listed ? left.order().then(right.order()) : open ? Order.OPEN : Order.UNKNOWN,
+                  null)
+              .with(aligned && first != null && second != null ? first.append(second) : null);
+    } else {
+      analysis.choices.picksAmongEqual(rows.anyType(), () -> false);
+    }
+    analysis.results.noteSame(rows, left, right);
+    return rows;
   }
 
   private ResultFacts select(
@@ -219,7 +229,7 @@ public record Queries(Analysis analysis) {
     boolean keepsAll = query.limits().isEmpty() && distinctOn.isEmpty() && !locking.locks();
     List<Term> sorted = analysis.isOwn(query) && keepsAll ? parts.onlyOrders(sort) : sort.get();
     List<Term> limits = analysis.terms.all(query.limits(), scope);
- limits.forEach(it -> BadRowFinder.specifies(it, scope));
+    limits.forEach(it -> BadRowFinder.specifies(it, scope));
 
     parts.check();
     analysis.noteBadRows(BadRowFinder.conclude(analysis.effects.badRows, scope));
@@ -253,8 +263,14 @@ public record Queries(Analysis analysis) {
         analysis.selections.noteShown(shown.terms);
       }
       Tokens sql = analysis.effects.command;
-      if (limits.size() == 1 && !sorted.isEmpty() && sql.is(0, "select") && !sql.has("offset") && scope.sets == null && !(scope.hasWindows || locking.locks() || analysis.effects.executes)) {
-        OrderBy.descendsFirst(sql).ifPresent(it -> analysis.selections.noteCut(sorted.getFirst(), it, limits.getFirst()));
+      if (limits.size() == 1
+          && !sorted.isEmpty()
+          && sql.is(0, "select")
+          && !sql.has("offset")
+          && scope.sets == null
+          && !(scope.hasWindows || locking.locks() || analysis.effects.executes)) {
+        OrderBy.descendsFirst(sql)
+            .ifPresent(it -> analysis.selections.noteCut(sorted.getFirst(), it, limits.getFirst()));
       }
       analysis.approximate.noteShown(shown.terms, sorted);
     }

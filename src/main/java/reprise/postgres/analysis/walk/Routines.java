@@ -205,11 +205,20 @@ public final class Routines {
     boolean immutable = routine.volatility().equals("i");
     effects.code.routines.add(routine);
     if (routine.isReadable()) {
-      var order = new Order[1]; Code code = schema.code(routine); CodeEffects trace = analysis.trace( () -> order[0] = follow( routine.body(), code,
+      var order = new Order[1];
+      Code code = schema.code(routine);
+      CodeEffects trace =
+          analysis.trace(
+              () ->
+                  order[0] =
+                      follow(
+                          routine.body(),
+                          code,
                           triggeredBy,
                           routine.firstRow(),
                           name,
-                          schema.floatParameters(name), new Variables(analysis, code, routine)));
+                          schema.floatParameters(name),
+                          new Variables(analysis, code, routine)));
       boolean accesses = !trace.accesses.isEmpty();
       effects.code.manySnapshots |= isVolatile && (accesses || effects.code.opaque);
       effects.writing.indirect |= isVolatile && accesses && triggeredBy == null;
@@ -255,7 +264,9 @@ public final class Routines {
       Code code,
       @Nullable Table triggeredBy,
       boolean firstRow,
-      String routine, List<String> floats, @Nullable Variables variables) {
+      String routine,
+      List<String> floats,
+      @Nullable Variables variables) {
     noteText(text);
     effects.handlers.maySubcommit |= code.catches();
     effects.locking.mayWaitWithoutKeeping |= code.catches();
@@ -295,8 +306,12 @@ public final class Routines {
                   step.command() instanceof Command.Dynamic dynamic
                       ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
                       : analysis.run(step.command(), new Scope(context), Locking.NONE));
-      if (context.locals() != null) { context.locals().note(step.command() instanceof Command.Wrapped ? null : analysis.results.of(rows)); }
- context.floats().assign(step.targets(), rows);
+      if (context.locals() != null) {
+        context
+            .locals()
+            .note(step.command() instanceof Command.Wrapped ? null : analysis.results.of(rows));
+      }
+      context.floats().assign(step.targets(), rows);
       context.decimals().assign(step.targets(), rows);
       analysis.terms.texts.assign(step, rows, code, context);
       if (RETURNING.contains(step.use()) && !rows.columns().isEmpty()) {
@@ -377,7 +392,8 @@ public final class Routines {
             List.of("command", command, floats),
             () ->
                 ResultFacts.unlisted(
-                    follow(command, schema.parser.statements(command), null, false, "", floats, null)))
+                    follow(
+                        command, schema.parser.statements(command), null, false, "", floats, null)))
         .rows;
   }
 }

@@ -25,13 +25,16 @@ public final class Scope {
    * @param nested true for code in the catalog or in a DO block
    * @param triggeredBy the table whose trigger it is in
    * @param variables as in {@link reprise.postgres.sql.parse.Code}
-      * @param locals null if the values of its variables are not followed
- */ public record Context(
+   * @param locals null if the values of its variables are not followed
+   */
+  public record Context(
       boolean nested,
       @Nullable Table triggeredBy,
       Set<String> variables,
       FloatVariables floats,
-      DecimalVariables decimals, DynamicSql dynamic, @Nullable Variables locals) {
+      DecimalVariables decimals,
+      DynamicSql dynamic,
+      @Nullable Variables locals) {
     public static final Context CLIENT = new Context(false, null, Set.of());
 
     public Context(boolean nested, @Nullable Table triggeredBy, Set<String> variables) {
@@ -41,7 +44,8 @@ public final class Scope {
           variables,
           FloatVariables.NONE,
           DecimalVariables.NONE,
-          DynamicSql.OUTSIDE_CODE, null);
+          DynamicSql.OUTSIDE_CODE,
+          null);
     }
 
     /**
@@ -60,12 +64,14 @@ public final class Scope {
           code.variables(),
           new FloatVariables(schema, code, floats, triggeredBy),
           new DecimalVariables(schema, code, routine, triggeredBy),
-          DynamicSql.in(code, routine, triggeredBy), null);
+          DynamicSql.in(code, routine, triggeredBy),
+          null);
     }
 
     /** For one who makes sources of its variables. */
     public Context withoutVariables() {
-      return new Context(nested, triggeredBy, Set.of(), floats, decimals, dynamic, null); }
+      return new Context(nested, triggeredBy, Set.of(), floats, decimals, dynamic, null);
+    }
 
     Context with(@Nullable Variables followed) {
       return new Context(nested, triggeredBy, variables, floats, decimals, dynamic, followed);
@@ -98,7 +104,7 @@ public final class Scope {
   @Nullable PartFinder parts;
 
   /** Null unless it is a query's, and all its columns are known. */
- @Nullable QueryResult result;
+  @Nullable QueryResult result;
 
   Map<String, Expr.Window> windows = Map.of();
   List<Term> groups = List.of();

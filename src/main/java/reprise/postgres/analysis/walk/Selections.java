@@ -1,7 +1,5 @@
 package reprise.postgres.analysis.walk;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import static reprise.postgres.analysis.walk.ChoiceFinder.like;
 import static reprise.postgres.analysis.walk.ChoiceFinder.listed;
 import static reprise.postgres.analysis.walk.ChoiceFinder.lookUp;
@@ -12,8 +10,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog.Column;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.effects.Effects.Access;
@@ -29,8 +29,8 @@ import reprise.postgres.analysis.tables.Table;
 final class Selections {
   private record Cut(Term sorted, boolean descends, Term limit) {}
 
- final ChoiceFinder choices;
- private @Nullable Cut cut;
+  final ChoiceFinder choices;
+  private @Nullable Cut cut;
 
   private final Analysis analysis;
   private final Map<Source, Map<Column, Integer>> shown = new HashMap<>();
@@ -59,7 +59,16 @@ final class Selections {
                   || (access.mode() == Effects.Mode.LOCK && scope.correlated != 0);
           return runsCode
               ? withCandidates(access, reach, Map.of(), Map.of())
-              : withCandidates(access, reach, choices.columns(keys.source(), scope, Set.of()), choices.ranges(keys.source(), scope, access.mode() == Effects.Mode.READ ? lastRows(keys.source(), scope) : Map.of()));
+              : withCandidates(
+                  access,
+                  reach,
+                  choices.columns(keys.source(), scope, Set.of()),
+                  choices.ranges(
+                      keys.source(),
+                      scope,
+                      access.mode() == Effects.Mode.READ
+                          ? lastRows(keys.source(), scope)
+                          : Map.of()));
         });
   }
 
@@ -93,7 +102,8 @@ final class Selections {
             Choice given =
                 place < 0 || place >= Insertion.placed(insertion.rows.getFirst())
                     ? null
-                    : choices.values.of(row.get(place), scope, new ValueFinder.Wanted(column, false, Set.of()));
+                    : choices.values.of(
+                        row.get(place), scope, new ValueFinder.Wanted(column, false, Set.of()));
             if (given == null || !given.isGiven()) {
               break;
             }
@@ -174,17 +184,26 @@ final class Selections {
   private Map<Column, Selection.LastRow> lastRows(Source source, Scope scope) {
     var found = new HashMap<Column, Selection.LastRow>(0);
     Cut own = cut;
-    if (own != null && own.sorted.sources() == source.bit && !source.mayBeAbsent && !analysis.effects.hasEffectsBeyondRows() && analysis.effects.accesses.stream().allMatch(it -> it.mode() == Effects.Mode.READ)) {
-      shown.getOrDefault(source, Map.of()).forEach(
-          (column, place) -> {
-            Choice limit =
-                new Term.Field(source, column.name()).equals(own.sorted.field())
-                    ? choices.values.of(own.limit, scope, new ValueFinder.Wanted(ValueFinder.INTEGER, false, Set.of()))
-                    : null;
-            if (limit instanceof Selection.Listed(var values) && values.size() == 1) {
-              found.put(column, new Selection.LastRow(place, own.descends, limit));
-            }
-          });
+    if (own != null
+        && own.sorted.sources() == source.bit
+        && !source.mayBeAbsent
+        && !analysis.effects.hasEffectsBeyondRows()
+        && analysis.effects.accesses.stream().allMatch(it -> it.mode() == Effects.Mode.READ)) {
+      shown
+          .getOrDefault(source, Map.of())
+          .forEach(
+              (column, place) -> {
+                Choice limit =
+                    new Term.Field(source, column.name()).equals(own.sorted.field())
+                        ? choices.values.of(
+                            own.limit,
+                            scope,
+                            new ValueFinder.Wanted(ValueFinder.INTEGER, false, Set.of()))
+                        : null;
+                if (limit instanceof Selection.Listed(var values) && values.size() == 1) {
+                  found.put(column, new Selection.LastRow(place, own.descends, limit));
+                }
+              });
     }
     return found;
   }
@@ -194,12 +213,21 @@ final class Selections {
   }
 
   private void later(Access access, Supplier<Selection> selection) {
-    pending.add(() -> { choices.values.steps = 0; analysis.effects.selections.put(access, selection.get()); });
+    pending.add(
+        () -> {
+          choices.values.steps = 0;
+          analysis.effects.selections.put(access, selection.get());
+        });
   }
 
-  private static Selection withCandidates(Access access, Reach reach, Map<Column, Choice> columns, Map<Column, Selection.Bounds> ranges) {
+  private static Selection withCandidates(
+      Access access,
+      Reach reach,
+      Map<Column, Choice> columns,
+      Map<Column, Selection.Bounds> ranges) {
     boolean locks = access.mode() != Effects.Mode.READ && reach != Reach.NONE;
-    return new Selection(reach, columns, ranges, locks ? candidates(access.table(), columns) : List.of());
+    return new Selection(
+        reach, columns, ranges, locks ? candidates(access.table(), columns) : List.of());
   }
 
   private static List<Map<Column, Choice>> candidates(Table table, Map<Column, Choice> columns) {

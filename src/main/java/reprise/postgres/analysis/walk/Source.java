@@ -61,8 +61,8 @@ public final class Source {
 
   private boolean keepsNames = true;
 
- /** Whether an outer join may show nulls in its place. */
- boolean mayBeAbsent;
+  /** Whether an outer join may show nulls in its place. */
+  boolean mayBeAbsent;
 
   /** The bits of the sources whose rows decide whether an outer join shows nulls in its place. */
   private long deciders;
@@ -93,7 +93,7 @@ public final class Source {
     plain &= join.columns().isEmpty();
     if (!join.columns().isEmpty()) {
       query = null;
- keepsNames = false;
+      keepsNames = false;
       useAnyPlace();
     }
   }
@@ -101,7 +101,7 @@ public final class Source {
   /** Notes an outer join that may show nulls for it, once that has given it its constraints. */
   void mayBeAbsent(long decidedBy) {
     mayBeAbsent = true;
- deciders |= decidedBy;
+    deciders |= decidedBy;
     conditional = constraints.size();
   }
 

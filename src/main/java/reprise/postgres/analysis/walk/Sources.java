@@ -79,7 +79,9 @@ public record Sources(Analysis analysis) {
     }
     ResultFacts rows =
         scope.source(
-            item.alias().columns(), analysis.results, () -> analysis.routines.onAccess(table, locking.ofAll()));
+            item.alias().columns(),
+            analysis.results,
+            () -> analysis.routines.onAccess(table, locking.ofAll()));
     long usedByPolicies = analysis.routines.usedByPolicies(table);
     Table triggeredBy = scope.context.triggeredBy();
     boolean plain =
@@ -113,8 +115,8 @@ public record Sources(Analysis analysis) {
             rows.renamed(alias.columns()),
             plain);
     scope.sources.add(source);
- analysis.results.read(source, scope, rows);
- return source;
+    analysis.results.read(source, scope, rows);
+    return source;
   }
 
   private List<Source> add(From item, Scope scope, Locking locking) {
@@ -130,7 +132,8 @@ public record Sources(Analysis analysis) {
         List<Source> visible = lateral ? List.copyOf(scope.sources) : List.of();
         Supplier<ResultFacts> follow =
             () -> seeingOnly(visible, scope, () -> analysis.run(query, scope, locking.ofAll()));
-        Source source = derived(scope.source(alias.columns(), analysis.results, follow), alias, scope);
+        Source source =
+            derived(scope.source(alias.columns(), analysis.results, follow), alias, scope);
         source.query = query;
         yield List.of(source);
       }

@@ -1,6 +1,5 @@
 package reprise.postgres.analysis.walk;
 
-import java.util.stream.Stream;
 import static reprise.postgres.analysis.walk.ChoiceFinder.either;
 import static reprise.postgres.analysis.walk.ChoiceFinder.like;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.catalog.Catalog.Column;
 import reprise.postgres.analysis.keys.KeyValues.Family;
@@ -27,7 +27,8 @@ final class ValueFinder {
   private static final int MAX_STEPS = 2000;
 
   private static final Set<String> ARITHMETIC = Tokens.words("+ - * / %");
-  private static final Set<String> PICK_AN_ARGUMENT = Tokens.words("coalesce greatest least nullif");
+  private static final Set<String> PICK_AN_ARGUMENT =
+      Tokens.words("coalesce greatest least nullif");
   private static final Set<String> PICK_A_ROW = Tokens.words("min max");
 
   private static final Set<String> HASHES = Tokens.words("hashtext hashtextextended");
@@ -35,7 +36,8 @@ final class ValueFinder {
   /** Stand for any column of their families. */
   static final Column INTEGER = new Column("", 0, 20, true, "", false, false, false, null, false);
 
-  private static final Column TEXT = new Column("", 0, 25, true, "", false, false, false, null, false);
+  private static final Column TEXT =
+      new Column("", 0, 25, true, "", false, false, false, null, false);
 
   /**
    * @param column one that the values must be like
@@ -133,9 +135,10 @@ final class ValueFinder {
         switch (operand.expr()) {
           case Expr.Constant _, Expr.Parameter _, Expr.Cast _ -> true;
           case Expr.Name _ -> operand.field() == null || wanted.family().has(operand.type().oid());
-          case Expr.Operator(String symbol, _) -> symbol.equals("array") || ARITHMETIC.contains(symbol);
+          case Expr.Operator(String symbol, _) ->
+              symbol.equals("array") || ARITHMETIC.contains(symbol);
           case Expr.Call call -> HASHES.contains(call.name());
- case Expr.Subquery _ -> false;
+          case Expr.Subquery _ -> false;
         };
     return keepsType ? of(operand, scope, wanted) : null;
   }
@@ -152,7 +155,9 @@ final class ValueFinder {
       return operands.getFirst().expr() instanceof Expr.Name
           ? of(operands.getFirst(), scope, wanted.ofElements(true))
           : null;
-    } else if (symbol.equals("||") && wanted.family() == Family.TEXT && analysis.schema.routines(symbol).isEmpty()) {
+    } else if (symbol.equals("||")
+        && wanted.family() == Family.TEXT
+        && analysis.schema.routines(symbol).isEmpty()) {
       Choice head = spelled(operands.getFirst(), scope, wanted);
       Choice tail = head == null ? null : spelled(operands.getLast(), scope, wanted);
       return head == null || tail == null ? null : new Selection.Joined(List.of(head, tail));
@@ -182,7 +187,8 @@ final class ValueFinder {
     Choice number =
         bare.expr() instanceof Expr.Cast
                 || ARITHMETIC.contains(bare.symbol())
-                || (bare.expr() instanceof Expr.Name && (bare.field() == null || bare.type().isInteger()))
+                || (bare.expr() instanceof Expr.Name
+                    && (bare.field() == null || bare.type().isInteger()))
             ? of(bare, scope, new Wanted(INTEGER, false, wanted.path))
             : null;
     return number == null || !number.isGiven() ? null : new Selection.Digits(List.of(number));
@@ -201,7 +207,8 @@ final class ValueFinder {
       return text != null && parts.size() == operands.size() ? new Selection.Hashed(parts) : null;
     }
     Term argument = analysis.results.aggregatedBy(call);
-    return argument != null && (wanted.elements ? name.equals("array_agg") : PICK_A_ROW.contains(name))
+    return argument != null
+            && (wanted.elements ? name.equals("array_agg") : PICK_A_ROW.contains(name))
         ? of(argument, scope, wanted.ofElements(false))
         : null;
   }

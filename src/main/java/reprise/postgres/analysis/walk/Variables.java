@@ -68,7 +68,8 @@ public final class Variables {
     if (name.size() > 2
         || (labelled && isVariable(name.getFirst()))
         || (routine != null && routine.signature() == null)
-        || (wanted.family() == Family.TEXT && (routine == null || !routine.comparesTextExactly()))) {
+        || (wanted.family() == Family.TEXT
+            && (routine == null || !routine.comparesTextExactly()))) {
       return null;
     }
     var question =

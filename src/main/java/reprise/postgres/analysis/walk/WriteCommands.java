@@ -1,11 +1,11 @@
 package reprise.postgres.analysis.walk;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.effects.Batch;
 import reprise.postgres.analysis.effects.CodeEffects;
 import reprise.postgres.analysis.effects.Doubt;
@@ -105,9 +105,10 @@ final class WriteCommands {
       writes.updateOnConflict(table, keys, rows, changed(table), columns(WriteCommands::isDefault));
     }
     if (scope.readByCalls.stream().anyMatch(it -> it.table() == table)) {
-      analysis.repeats.orderedValue(); }
- noteResult(returned, insert.returning(), target, false);
- return returned;
+      analysis.repeats.orderedValue();
+    }
+    noteResult(returned, insert.returning(), target, false);
+    return returned;
   }
 
   ResultFacts change(Change change) {
@@ -142,10 +143,12 @@ final class WriteCommands {
     if (change.kind() != Change.Kind.MERGE) {
       analysis.choices.openUnless(takesNothingFrom(joined) || matchesOnce(change, joined));
     }
-    ResultFacts facts = returned.ordered(returned.order(), oneRow && joined.isEmpty() ? List.of() : null);
+    ResultFacts facts =
+        returned.ordered(returned.order(), oneRow && joined.isEmpty() ? List.of() : null);
     if (change.kind() != Change.Kind.MERGE) {
       noteResult(facts, change.returning(), target, change.kind() == Change.Kind.DELETE);
-    } return facts;
+    }
+    return facts;
   }
 
   private void describeRows(Change change, Effects.Access access, KeyFinder keys) {
@@ -212,12 +215,12 @@ final class WriteCommands {
       return rows.order();
     }
     for (List<Expr> row : insertion.rows) {
- inserted = new ArrayList<>();
+      inserted = new ArrayList<>();
       for (int i = 0; i < row.size(); i++) {
         ValueType type = i < types.size() ? types.get(i) : ValueType.PLAIN;
         Term value = analysis.terms.of(row.get(i), type, scope);
         repeated.inserted(row.get(i));
- inserted.add(value);
+        inserted.add(value);
         analysis.terms.convert(value, type, scope);
       }
     }
@@ -244,11 +247,12 @@ final class WriteCommands {
     }
     var shown = new SelectList(analysis, returning.targets(), false, scope);
     shownSources = Term.sourcesOf(shown.terms);
- result = shown.complete ? shown.result() : null;
+    result = shown.complete ? shown.result() : null;
     return new ResultFacts(shown.columns(), shown.complete, order, null, false, 0);
   }
 
-  private void noteResult(ResultFacts rows, Command.Returning returning, Source target, boolean old) {
+  private void noteResult(
+      ResultFacts rows, Command.Returning returning, Source target, boolean old) {
     boolean namesVersions =
         returning.targets().stream()
             .anyMatch(

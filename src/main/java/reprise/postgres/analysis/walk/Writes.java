@@ -47,7 +47,8 @@ public final class Writes {
    * @param uses the columns that the statement reads back
    * @param lastRow that of its VALUES
    */
-  RowReach insert(Insertion insertion, KeyFinder keys, long uses, boolean own, List<Term> lastRow) { Table table = insertion.table;
+  RowReach insert(Insertion insertion, KeyFinder keys, long uses, boolean own, List<Term> lastRow) {
+    Table table = insertion.table;
     var triggers = new Triggers(schema, table);
     long assigned = triggers.assigned(Catalog.Trigger.INSERT);
     boolean skips = insertion.insert.onConflict() == OnConflict.SKIP;
@@ -72,8 +73,11 @@ public final class Writes {
     }
     if (skips || insertion.insert.filtersUpdates()) {
       analysis.selections.ofConflicts(effects.accesses.getLast());
-    } else if (keys.scope().context.locals() != null && rows instanceof RowReach.Keys && insertion.rows.size() == 1) {
-      analysis.selections.ofInsertInCode(effects.accesses.getLast(), insertion, lastRow, keys.scope());
+    } else if (keys.scope().context.locals() != null
+        && rows instanceof RowReach.Keys
+        && insertion.rows.size() == 1) {
+      analysis.selections.ofInsertInCode(
+          effects.accesses.getLast(), insertion, lastRow, keys.scope());
     } else {
       analysis.selections.ofWritten(effects.accesses.getLast());
     }

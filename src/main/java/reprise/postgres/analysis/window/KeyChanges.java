@@ -68,7 +68,8 @@ final class KeyChanges {
   List<Catalog.Relation> ofQueryInto(String table, boolean temporary) {
     String kind = temporary ? Catalog.Relation.TEMPORARY : Catalog.Relation.REKEYED;
     return temporary || atStart.contains(table)
-        ? List.of(Catalog.Relation.bare(table, kind, List.of(), List.of())) : shared(table).stream().toList();
+        ? List.of(Catalog.Relation.bare(table, kind, List.of(), List.of()))
+        : shared(table).stream().toList();
   }
 
   private static Optional<Catalog.Relation> ofDecoding(Command.Definition definition) {

@@ -27,7 +27,8 @@ final class LostObjects {
       causes.add(block ? Doubt.LOST_OBJECT : Doubt.AFTER_UNREPLAYED);
     } else if (!REPEATED_DEFINITIONS.containsAll(doubts)
         && !action.footprint.effects.keepsDefinitions()
-        && (action.verb == Verb.SCHEMA || action.footprint.effects.code.definesTemporary
+        && (action.verb == Verb.SCHEMA
+            || action.footprint.effects.code.definesTemporary
             || (action.transaction.mayDrop && !action.footprint.changesNothing()))) {
       causes.add(Doubt.LOST_OBJECT);
     }

@@ -1,6 +1,5 @@
 package reprise.postgres.order.model;
 
-import reprise.postgres.analysis.keys.Spans;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import reprise.model.Touch;
+import reprise.postgres.analysis.keys.Spans;
 
 /** A set of touches of bounded size: past a limit, a table's are joined into {@link Spans}. */
 public final class TouchSet {

@@ -585,8 +585,12 @@ public final class Stamper {
   private PendingStep run(Action action, boolean raced, @Nullable Placement placement) {
     Footprint footprint = action.footprint;
     Set<Doubt> reasons = doubtsAbout(action);
-    action.stamping.deviatesByItself = footprint.ownDeviation != null && !raced && !action.transaction.stamping.doubtful && footprint.doubts.containsAll(reasons);
- Directions.Race race = raceRules.classify(action, raced, placement, reasons);
+    action.stamping.deviatesByItself =
+        footprint.ownDeviation != null
+            && !raced
+            && !action.transaction.stamping.doubtful
+            && footprint.doubts.containsAll(reasons);
+    Directions.Race race = raceRules.classify(action, raced, placement, reasons);
     deferredCode.ran(action, !reasons.isEmpty() || !footprint.doubtsAboutMessages().isEmpty());
     boolean runsDeferredCode = footprint.effects.setsConstraints();
     if (runsDeferredCode && deferredCodeRaced(action.transaction)) {

@@ -52,8 +52,12 @@ final class StepStamps {
       return;
     }
     if (mayDeviate) {
-      List<Touch> own = action.stamping.deviatesByItself && action.transaction.stamping.races() == 0 ? footprint.ownDeviation : null;
- (own == null ? mayMeetAnything(step, action) : step.touch(own)).touch(freesLocks ? action.mayLock() : List.of());
+      List<Touch> own =
+          action.stamping.deviatesByItself && action.transaction.stamping.races() == 0
+              ? footprint.ownDeviation
+              : null;
+      (own == null ? mayMeetAnything(step, action) : step.touch(own))
+          .touch(freesLocks ? action.mayLock() : List.of());
       if (!putRight) {
         mayKeepAnything(action);
       }

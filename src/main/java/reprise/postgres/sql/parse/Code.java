@@ -23,7 +23,8 @@ public record Code(
     Set<String> variables,
     List<Expr> leaves,
     Set<Integer> guards,
-    List<Map.Entry<String, Tokens>> types, Locals locals) {
+    List<Map.Entry<String, Tokens>> types,
+    Locals locals) {
   /** The words that name the floating-point types. */
   public static final Set<String> FLOAT_TYPES = Tokens.words("real double float float4 float8");
 

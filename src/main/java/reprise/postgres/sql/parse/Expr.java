@@ -62,7 +62,9 @@ public sealed interface Expr {
    */
   record Call(
       String name,
-      List<Expr> arguments, List<String> names, boolean distinct,
+      List<Expr> arguments,
+      List<String> names,
+      boolean distinct,
       List<Expr> order,
       boolean withinGroup,
       List<Expr> filter,

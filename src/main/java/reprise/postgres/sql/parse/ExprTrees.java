@@ -219,11 +219,16 @@ final class ExprTrees {
     if (node.schema_qualified_name_nontype() == null) {
       return specialCall((ParserRuleContext) node.getChild(0));
     }
-    var arguments = new ArrayList<Expr>(); var names = new ArrayList<String>(0); for (Vex_or_named_notationContext argument : node.vex_or_named_notation()) {
+    var arguments = new ArrayList<Expr>();
+    var names = new ArrayList<String>(0);
+    for (Vex_or_named_notationContext argument : node.vex_or_named_notation()) {
       // The star of count(*) reads no column.
       if (!argument.getStart().getText().equals("*")) {
-        arguments.add(of(argument.vex())); }
- if (argument.pointer() != null) { names.add(Nodes.name(argument.identifier())); }
+        arguments.add(of(argument.vex()));
+      }
+      if (argument.pointer() != null) {
+        names.add(Nodes.name(argument.identifier()));
+      }
     }
     Expr.Window window = null;
     if (node.OVER() != null) {
@@ -235,7 +240,9 @@ final class ExprTrees {
     }
     return new Expr.Call(
         Nodes.name(node.schema_qualified_name_nontype()),
-        arguments, names, node.set_qualifier() != null && node.set_qualifier().DISTINCT() != null,
+        arguments,
+        names,
+        node.set_qualifier() != null && node.set_qualifier().DISTINCT() != null,
         order(node.orderby_clause(0)),
         node.WITHIN() != null,
         within(node.filter_clause()),

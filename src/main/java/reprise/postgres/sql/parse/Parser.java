@@ -51,7 +51,8 @@ public final class Parser {
         block.variables(routine, parameters),
         statements.leaves(),
         block.guards.ofErrors,
-        block.types, block.locals);
+        block.types,
+        block.locals);
   }
 
   private static List<Code.Step> pieces(String text, Statements statements) {

@@ -1,6 +1,5 @@
 package reprise.postgres.sql.parse;
 
-import reprise.postgres.sql.parse.Locals.Binding;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.sql.parse.Code.Step;
 import reprise.postgres.sql.parse.Code.Use;
+import reprise.postgres.sql.parse.Locals.Binding;
 import reprise.postgres.sql.text.Tokens;
 import reprise.sqltext.Token;
 
@@ -27,12 +27,12 @@ final class PlPgSql {
 
   final List<Step> steps = new ArrayList<>();
   final Guards guards = new Guards();
- final Locals locals = new Locals();
+  final Locals locals = new Locals();
   final List<Map.Entry<String, Tokens>> types = new ArrayList<>();
   boolean catches;
 
   private final Set<String> declared = new HashSet<>(Tokens.words("found new old"));
-  
+
   private boolean prefersColumns;
   private final Tokens code;
   private final Statements statements;
@@ -78,7 +78,9 @@ final class PlPgSql {
       Tokens target = upTo(Set.of("="));
       evaluate(subscripts(target));
       steps.add(new Step(statements.expressions(upTo(END)), Use.NONE, variables(target)));
- if (!target.has("[")) { binds(Binding.VALUE); }
+      if (!target.has("[")) {
+        binds(Binding.VALUE);
+      }
       return;
     }
     switch (code.is(at, Token.Kind.WORD) ? code.name(at) : "") {
@@ -134,12 +136,19 @@ final class PlPgSql {
     types.add(Map.entry(sql.name(0), sql.slice(1, sql.find(1, AFTER_TYPE))));
     if (sql.is(1, "alias", "for")) {
       steps.add(new Step(statements.expressions(sql.from(3)), Use.NONE, variables(sql.from(3))));
- binds(Binding.NONE);
- steps.getLast().targets().stream().flatMap(it -> it.parts().stream()).forEach(it -> locals.aliases.add(List.of(sql.name(0), it)));
- if (sql.size() > 4) { locals.setUnseen.add(sql.name(0)); }
+      binds(Binding.NONE);
+      steps.getLast().targets().stream()
+          .flatMap(it -> it.parts().stream())
+          .forEach(it -> locals.aliases.add(List.of(sql.name(0), it)));
+      if (sql.size() > 4) {
+        locals.setUnseen.add(sql.name(0));
+      }
     } else if (sql.slice(1, Math.min(query, 4)).has("cursor") && query < sql.size()) {
       Tokens parameters = sql.slice(0, query).inside(sql.find(1, Set.of("(")));
-      for (Tokens parameter : parameters.split(",")) { declared.add(parameter.name(0)); locals.setUnseen.add(parameter.name(0)); }
+      for (Tokens parameter : parameters.split(",")) {
+        declared.add(parameter.name(0));
+        locals.setUnseen.add(parameter.name(0));
+      }
       steps.add(new Step(statements.statement(sql.from(query)), Use.EACH_ROW));
     } else {
       Tokens type = sql.slice(1, sql.find(1, AFTER_TYPE));
@@ -152,7 +161,7 @@ final class PlPgSql {
       Tokens value = sql.from(sql.find(1, Set.of("=", "default")) + 1);
       if (value.size() > 0) {
         steps.add(new Step(statements.expressions(value), Use.NONE, variables(sql.slice(0, 1))));
- binds(Binding.VALUE);
+        binds(Binding.VALUE);
       }
     }
   }
@@ -216,13 +225,18 @@ final class PlPgSql {
       evaluate(head.from(1));
     } else if (head.is(0, "foreach")) {
       steps.add(new Step(statements.expressions(over.from(1)), Use.NONE, targets));
- binds(Binding.ELEMENTS);
+      binds(Binding.ELEMENTS);
     } else if (dots > 0 && dots < over.size()) {
       evaluate(over.slice(0, dots));
       afterDots(over.from(dots + 1)).split("by").forEach(this::evaluate);
- locals.counters.add(new Locals.Counter(head.name(1), first, Math.min(first + 1, steps.size() - 1)));
+      locals.counters.add(
+          new Locals.Counter(head.name(1), first, Math.min(first + 1, steps.size() - 1)));
     } else if (Statements.startsStatement(over) || over.is(0, "(")) {
-      steps.add(new Step(query(over), Use.EACH_ROW, targets)); binds(Binding.COLUMNS); } else if (over.size() > 0) { cursorArguments(over); locals.setUnseen.add(head.name(1));
+      steps.add(new Step(query(over), Use.EACH_ROW, targets));
+      binds(Binding.COLUMNS);
+    } else if (over.size() > 0) {
+      cursorArguments(over);
+      locals.setUnseen.add(head.name(1));
     }
     Set<String> entering = events;
     Guards.Fork fork = guards.fork();
@@ -369,7 +383,7 @@ final class PlPgSql {
             && (command instanceof Command.Query || command instanceof Command.Dynamic);
     steps.add(
         new Step(command, takesFirst ? Use.FIRST_ROW : Use.NONE, variables(sql.slice(first, end))));
- binds(Binding.COLUMNS);
+    binds(Binding.COLUMNS);
   }
 
   private Command query(Tokens sql) {
@@ -403,7 +417,10 @@ final class PlPgSql {
   /** The variable that each item of a list starts with, and its field. */
   private static List<Expr.Name> variables(Tokens list) {
     return list.split(",").stream()
-        .map(it -> it.is(1, ".") ? List.of(variable(it), it.name(2)) : List.of(variable(it))) .map(parts -> new Expr.Name(parts, false)) .toList(); }
+        .map(it -> it.is(1, ".") ? List.of(variable(it), it.name(2)) : List.of(variable(it)))
+        .map(parts -> new Expr.Name(parts, false))
+        .toList();
+  }
 
   private static String variable(Tokens item) {
     return item.is(0, Token.Kind.PARAMETER) ? "$" + item.get(0).parameterNumber() : item.name(0);

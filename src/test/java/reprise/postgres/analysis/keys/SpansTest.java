@@ -1,8 +1,8 @@
 package reprise.postgres.analysis.keys;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -50,7 +50,8 @@ class SpansTest {
       assertThat(next - 1).isEqualTo(high);
     }
     assertThat(Spans.graded(new Touch(Touch.Mode.READ, "t", 100, Long.MAX_VALUE)))
-        .startsWith(new Touch(Touch.Mode.READ, "t", 100, 127), new Touch(Touch.Mode.READ, "t", 128, 511));
+        .startsWith(
+            new Touch(Touch.Mode.READ, "t", 100, 127), new Touch(Touch.Mode.READ, "t", 128, 511));
   }
 
   private static List<Touch> writes(LongStream rows) {
