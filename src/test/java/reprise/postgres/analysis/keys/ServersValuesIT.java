@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import reprise.postgres.PostgresServer;
+import reprise.host.PostgresServer;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.raw.Exchange;
