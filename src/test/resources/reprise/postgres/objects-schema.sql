@@ -161,3 +161,4 @@ CREATE TABLE post (id int PRIMARY KEY, at timestamptz, local timestamp, score in
 INSERT INTO post SELECT n, timestamptz '2020-01-01 00:00Z' + n * interval '1 hour', timestamp '2020-01-01' + n * interval '1 hour', n FROM generate_series(1, 99) n;
 INSERT INTO post VALUES (100, now() - interval '2 hours', NULL, 0);
 CREATE FUNCTION sweep(t int) RETURNS int LANGUAGE plpgsql AS 'DECLARE r record; BEGIN FOR r IN SELECT bin FROM pick WHERE tour = t LOOP PERFORM fill(r.bin); END LOOP; RETURN 1; END';
+INSERT INTO pick VALUES (300, 142, 143);
