@@ -196,34 +196,24 @@ final class ChoiceValues {
 
   /** Null if they are not known. */
   private @Nullable List<String> texts(Choice choice) {
-    switch (choice) {
+    return switch (choice) {
       case Selection.Listed(var values) -> {
-        List<String> texts =
-            values.stream()
-                .map(it -> ValueNumbers.spelled(it, call))
-                .filter(Objects::nonNull)
-                .toList();
-        return texts.size() == values.size() ? texts : null;
+        List<String> texts = values.stream().map(it -> ValueNumbers.spelled(it, call)).filter(Objects::nonNull).toList();
+        yield texts.size() == values.size() ? texts : null;
       }
       case Selection.Digits(var parts) -> {
         long[] values = known(parts.getFirst(), Family.INTEGER);
-        return values == null ? null : Arrays.stream(values).mapToObj(Long::toString).toList();
+        yield values == null ? null : Arrays.stream(values).mapToObj(Long::toString).toList();
       }
       case Selection.Joined(var parts) -> {
-        List<String> texts = List.of("");
-        for (Choice part : parts) {
-          List<String> ends = texts(part);
-          if (ends == null || texts.size() * ends.size() > MAX_GUESSES) {
-            return null;
-          }
-          texts = texts.stream().flatMap(head -> ends.stream().map(head::concat)).toList();
-        }
-        return texts;
+        List<String> heads = texts(parts.getFirst());
+        List<String> tails = texts(parts.getLast());
+        yield heads == null || tails == null || heads.size() * tails.size() > MAX_GUESSES
+            ? null
+            : heads.stream().flatMap(head -> tails.stream().map(head::concat)).toList();
       }
-      default -> {
-        return null;
-      }
-    }
+      default -> null;
+    };
   }
 
   private static void compute(char operator, long[] lefts, long[] rights, LongConsumer out) {

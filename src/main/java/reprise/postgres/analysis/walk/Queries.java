@@ -79,6 +79,10 @@ public record Queries(Analysis analysis) {
       Supplier<ResultFacts> follow =
           () -> {
             ResultFacts rows = analysis.run(named.query(), scope, Locking.NONE);
+            if (named.query() instanceof Query query && query.locking().skipsLocked()) {
+              // A queue has far too many rows for a look-up, which would read its base.
+              analysis.results.forget(rows);
+            }
             // A recursive query may pass a value from one column to another.
             return with.recursive() ? rows.with(null) : rows;
           };

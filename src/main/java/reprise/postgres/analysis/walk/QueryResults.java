@@ -27,7 +27,9 @@ final class QueryResults {
     }
   }
 
-  ResultFacts renamed(ResultFacts rows, List<String> aliases) {
+  void forget(ResultFacts rows) { ofRows.remove(rows); }
+
+ ResultFacts renamed(ResultFacts rows, List<String> aliases) {
     ResultFacts renamed = rows.renamed(aliases);
     if (!aliases.isEmpty() && renamed.complete()) {
       noteSame(renamed, rows);
