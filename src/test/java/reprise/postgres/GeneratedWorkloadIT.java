@@ -14,7 +14,11 @@ class GeneratedWorkloadIT {
 
   /** These have no SQL that taints, so the rig demands that all is exact. */
   @ParameterizedTest
-  @ValueSource(longs = {4, 6, 8, 1008, 1016, 80_006, 90_006, 200_000, 210_000, 220_000, 230_002, 260_008, 270_000, 280_000})
+  @ValueSource(
+      longs = {
+        4, 6, 8, 1008, 1016, 80_006, 90_006, 200_000, 210_000, 220_000, 230_002, 260_008, 270_000,
+        280_000
+      })
   void inTurnsAllIsComparedAndAPlantedChangeIsCaught(long seed) throws Exception {
     WorkloadRig.Result result = check(seed);
     assertThat(result.taints()).isEmpty();

@@ -198,7 +198,11 @@ final class ChoiceValues {
   private @Nullable List<String> texts(Choice choice) {
     return switch (choice) {
       case Selection.Listed(var values) -> {
-        List<String> texts = values.stream().map(it -> ValueNumbers.spelled(it, call)).filter(Objects::nonNull).toList();
+        List<String> texts =
+            values.stream()
+                .map(it -> ValueNumbers.spelled(it, call))
+                .filter(Objects::nonNull)
+                .toList();
         yield texts.size() == values.size() ? texts : null;
       }
       case Selection.Digits(var parts) -> {

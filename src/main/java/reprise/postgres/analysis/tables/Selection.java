@@ -89,7 +89,8 @@ public record Selection(
   public record Computed(char operator, List<Choice> parts) implements Choice {}
 
   /**
-   * The texts of its two parts, one after the other. Each is {@link Listed}, {@link Digits} or such.
+   * The texts of its two parts, one after the other. Each is {@link Listed}, {@link Digits} or
+   * such.
    */
   public record Joined(List<Choice> parts) implements Choice {}
 

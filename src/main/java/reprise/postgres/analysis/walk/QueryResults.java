@@ -27,9 +27,11 @@ final class QueryResults {
     }
   }
 
-  void forget(ResultFacts rows) { ofRows.remove(rows); }
+  void forget(ResultFacts rows) {
+    ofRows.remove(rows);
+  }
 
- ResultFacts renamed(ResultFacts rows, List<String> aliases) {
+  ResultFacts renamed(ResultFacts rows, List<String> aliases) {
     ResultFacts renamed = rows.renamed(aliases);
     if (!aliases.isEmpty() && renamed.complete()) {
       noteSame(renamed, rows);

@@ -35,7 +35,8 @@ class SpansTest {
   void theGradesOfAnOpenRangeMakeUpJustThatRange() {
     var random = new Random(1);
     for (int round = 0; round < 1000; round++) {
-      long end = ((random.nextLong() >> random.nextInt(64)) << (random.nextInt(3) * 9)) | (round % 2);
+      long end =
+          ((random.nextLong() >> random.nextInt(64)) << (random.nextInt(3) * 9)) | (round % 2);
       long low = round % 4 < 2 ? end : Long.MIN_VALUE;
       long high = round % 4 < 2 ? Long.MAX_VALUE : end;
       List<Touch> parts =
