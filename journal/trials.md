@@ -27,6 +27,21 @@ What was tried, none of it on fresh data:
 - **An even split of 0.5% false alarms over all figures.** With runs that differ by 15%, it found a fifth in 89 of 100 simulated trials of up to 60 pairs. Now the chance is 1%, at half the limit, and four fifths of it go to the figures that must be proved.
 - **Leaving COMMIT out of those.** It is the noisiest figure, and the last to be proved. But a slower disk shows there first, so it stays.
 
+## Counts
+
+All real trials had 2,000 requests a run, on four cores that also ran builds and tests, at load averages of 55 to 100. **These five ran out of their few minutes**, and none gave a wrong verdict.
+
+| Candidate | Rule | Pairs | Measured | Still open |
+|---|---|---|---|---|
+| Like | first | 12 | | COMMIT |
+| Like | last | 24 | 1.00 in all | COMMIT |
+| One statement slower | first | 12 | 1.16 | It and COMMIT |
+| One statement slower | last | 22 | 1.26 | All five |
+| One core against two, flat out | second | 44 | 1.26 in all | All five |
+
+So the rates in [the guide](../docs/guides/trials.md#how-sure-it-is) come from resampling those pairs, with the last rule. Like servers failed 2 of 1,000, counting the inconclusive one. Their pairs were turned round at random, which also hides any lasting
+bias between two servers. **Exactly a fifth was found in 879, short of nine in ten**, and passed in 7. In that sample the statement's ratios ran from 0.88 to 1.92. Halved cores failed 984 times. No rate has been counted on a quiet machine, or from real trials alone.
+
 ## Blaming the processor
 
 A session that waits for a core keeps its last wait event, so waits cannot show a lack of cores. Host figures need access that a managed server does not give. So a trial counts rows in one session and in many,
