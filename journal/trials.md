@@ -29,12 +29,13 @@ What was tried, none of it on fresh data:
 
 ## Counts
 
-All real trials had 2,000 requests a run, on four cores that also ran builds and tests, at load averages of 55 to 100. **These five ran out of their few minutes**, and none gave a wrong verdict.
+All real trials had 2,000 requests a run, on four cores that also ran builds and tests, at load averages of 55 to 100. **These six ran out of their few minutes**, and none gave a wrong verdict.
 
 | Candidate | Rule | Pairs | Measured | Still open |
 |---|---|---|---|---|
 | Like | first | 12 | | COMMIT |
 | Like | last | 24 | 1.00 in all | COMMIT |
+| Like, later. It is not among the resampled pairs. | last | 18 | 1.14 in all | Not noted |
 | One statement slower | first | 12 | 1.16 | It and COMMIT |
 | One statement slower | last | 22 | 1.26 | All five |
 | One core against two, flat out | second | 44 | 1.26 in all | All five |
