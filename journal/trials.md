@@ -29,7 +29,7 @@ What was tried, none of it on fresh data:
 
 ## Counts
 
-All real trials had 2,000 requests a run, on four cores that also ran builds and tests, at load averages of 55 to 100. **These six ran out of their few minutes**, and none gave a wrong verdict.
+All real trials had 2,000 requests a run, on four cores that also ran builds and tests, at load averages of 55 to 100. **These seven ran out of their few minutes**, and none gave a wrong verdict.
 
 | Candidate | Rule | Pairs | Measured | Still open |
 |---|---|---|---|---|
@@ -39,6 +39,7 @@ All real trials had 2,000 requests a run, on four cores that also ran builds and
 | One statement slower | first | 12 | 1.16 | It and COMMIT |
 | One statement slower | last | 22 | 1.26 | All five |
 | One core against two, flat out | second | 44 | 1.26 in all | All five |
+| The same again, not resampled. It named the processor: 1.0 cores against 2.0. | last | 12 | 1.15 in all | Not noted |
 
 So the rates in [the guide](../docs/guides/trials.md#how-sure-it-is) come from resampling those pairs, with the last rule. Like servers failed 2 of 1,000, counting the inconclusive one. Their pairs were turned round at random, which also hides any lasting
 bias between two servers. **Exactly a fifth was found in 879, short of nine in ten**, and passed in 7. In that sample the statement's ratios ran from 0.88 to 1.92. Halved cores failed 984 times. No rate has been counted on a quiet machine, or from real trials alone.
