@@ -1,6 +1,7 @@
 # The candidate is a third server, which the cluster does not know, and whose settings forbid the index.
 # Right: a trial says no go, blames the plan, and shows no value. It leaves no copy and only two runs, also when interrupted.
 # Cluster: cold
+# Cores: 4
 . "$CASES_LIB"
 servers
 after_finish() { pg "$NEW/pg_ctl" -s -D "$W/candidate" -m immediate stop; }
