@@ -144,6 +144,11 @@ public final class Captures {
                     .toList());
   }
 
+  /** Whether any stream of the capture in this folder has ended. */
+  public CompletableFuture<Boolean> hasSeals(String folder) {
+    return vault.keys(folder, CaptureLayout.SEALS).thenApply(seals -> !seals.isEmpty());
+  }
+
   /** Ends and deletes what a killed start of this name left, which {@link #create} cannot. */
   public CompletableFuture<?> clearRemains(String name, CaptureSource source) {
     return catalog

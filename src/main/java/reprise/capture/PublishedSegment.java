@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import reprise.model.Codec;
+import reprise.model.OrderKey;
 
 /**
  * A stretch of a capture's order that is final, though the capture may still be recording: the
@@ -13,6 +14,8 @@ import reprise.model.Codec;
  * @param number its place in that order, from 0 and without a hole
  * @param skipped the requests below {@code first} that are in none of these blocks
  * @param blocks hold its requests, and maybe others on either side. Sorted by lowest key.
+ * @param through its requests and the earlier ones are all that have keys up to this. None of its
+ *     blocks begins above it.
  * @param until about the time in production up to which the order is final with it
  */
 public record PublishedSegment(
@@ -22,6 +25,7 @@ public record PublishedSegment(
     long last,
     long skipped,
     List<BlockInfo> blocks,
+    OrderKey through,
     Instant until) {
   static final Codec<PublishedSegment> CODEC =
       CaptureLayout.versioned(
@@ -33,6 +37,7 @@ public record PublishedSegment(
                       .varint(it.last)
                       .varint(it.skipped)
                       .list(it.blocks, Seal.BLOCK)
+                      .value(it.through, Seal.KEY)
                       .signed(it.until.toEpochMilli()),
               in ->
                   new PublishedSegment(
@@ -42,11 +47,13 @@ public record PublishedSegment(
                       in.varint(),
                       in.varint(),
                       in.list(Seal.BLOCK),
+                      in.value(Seal.KEY),
                       Instant.ofEpochMilli(in.signed()))));
 
   /** What comes before a generation's first segment. It is never published. */
   public static PublishedSegment before(int generation) {
-    return new PublishedSegment(generation, -1, 1, 0, 0, List.of(), Instant.EPOCH);
+    return new PublishedSegment(
+        generation, -1, 1, 0, 0, List.of(), new OrderKey(Long.MIN_VALUE, 0), Instant.EPOCH);
   }
 
   /** The next segment: all requests of these blocks, whose keys are above all earlier ones. */
@@ -58,7 +65,13 @@ public record PublishedSegment(
         last + whole.stream().mapToLong(BlockInfo::requests).sum(),
         last,
         whole.stream().sorted(Comparator.comparing(BlockInfo::lowest)).toList(),
+        whole.stream().map(BlockInfo::highest).max(Comparator.naturalOrder()).orElse(through),
         nextUntil);
+  }
+
+  /** How many requests the capture has in blocks that begin at or below {@link #through}. */
+  public long requestsInBlocksSoFar() {
+    return skipped + blocks.stream().mapToLong(BlockInfo::requests).sum();
   }
 
   public boolean isEmpty() {

@@ -13,7 +13,7 @@ import reprise.model.OrderKey;
  * @param changes none in version 1
  */
 record Seal(Note totals, List<BlockInfo> blocks, long[] sessions, List<ChangeBlock> changes) {
-  private static final Codec<OrderKey> KEY =
+  static final Codec<OrderKey> KEY =
       new Codec<>(
           (key, out) -> out.signed(key.major()).signed(key.minor()),
           in -> new OrderKey(in.signed(), in.signed()));

@@ -28,6 +28,8 @@ import reprise.vault.Vault;
  */
 public record Segments(Env env, Vault vault, String folder) {
   private static final int READS_AT_ONCE = 16;
+  private static final String PROPOSING = CaptureLayout.SEGMENTS + "proposing";
+  private static final byte[] NONE = {};
 
   /** Its blocks and its back end's facts must be durable, and so must the segment before it. */
   public CompletableFuture<Done> publish(PublishedSegment segment) {
@@ -35,6 +37,34 @@ public record Segments(Env env, Vault vault, String folder) {
         folder,
         key(segment.generation(), segment.number()),
         PublishedSegment.CODEC.encode(segment));
+  }
+
+  /**
+   * For publishers that choose their seams, and so may race with each other and with the stop. Each
+   * calls this first, and then checks that production still records.
+   */
+  public CompletableFuture<Done> beginProposing() {
+    return vault.put(folder, PROPOSING, NONE);
+  }
+
+  /** Publishes it, unless another has that place. Empty once a stop has {@link #endProposing}. */
+  public CompletableFuture<Optional<PublishedSegment>> propose(PublishedSegment segment) {
+    return decide(segment.generation(), segment.number(), PublishedSegment.CODEC.encode(segment));
+  }
+
+  /** For a stop, once production no longer records. No proposal is published after it. */
+  public CompletableFuture<Done> endProposing(int generation) {
+    return vault
+        .keys(folder, PROPOSING)
+        .thenCompose(
+            begun ->
+                begun.isEmpty()
+                    ? Futures.done()
+                    : Futures.repeat(
+                        () ->
+                            list(generation, 0)
+                                .thenCompose(all -> decide(generation, all.size(), NONE))
+                                .thenApply(Optional::isPresent)));
   }
 
   /**
@@ -62,7 +92,7 @@ public record Segments(Env env, Vault vault, String folder) {
   public CompletableFuture<Optional<PublishedSegment>> find(int generation, int number) {
     return vault
         .get(folder, key(generation, number))
-        .thenApply(found -> found.map(PublishedSegment.CODEC::decode));
+        .thenApply(found -> found.flatMap(Segments::decode));
   }
 
   /** Those that have been published so far, from the one numbered {@code from} on. */
@@ -84,6 +114,16 @@ public record Segments(Env env, Vault vault, String folder) {
                       });
             })
         .thenApply(_ -> found);
+  }
+
+  private CompletableFuture<Optional<PublishedSegment>> decide(
+      int generation, int number, byte[] proposal) {
+    return Agreement.decide(env, vault, folder, key(generation, number), proposal)
+        .thenApply(Segments::decode);
+  }
+
+  private static Optional<PublishedSegment> decode(byte[] bytes) {
+    return bytes.length == 0 ? Optional.empty() : Optional.of(PublishedSegment.CODEC.decode(bytes));
   }
 
   private CompletableFuture<Integer> standingFrom(int generation) {

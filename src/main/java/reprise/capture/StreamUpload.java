@@ -27,6 +27,7 @@ import reprise.vault.Vault;
 final class StreamUpload {
   private static final int BLOCKS_UNDER_WAY = 8;
   private static final Duration NOTE_PAUSE = Duration.ofMillis(500);
+  private static final Duration CONFIRM_POLL = Duration.ofMillis(50);
   static final Duration FOREVER = Duration.ofDays(3650);
 
   private record Waiting(long number, Batch.Encoded encoded) {}
@@ -126,6 +127,17 @@ final class StreamUpload {
 
   boolean isWhole() {
     return deleted == null && gaps.gaps().isEmpty();
+  }
+
+  /** Once the batches that were begun so far are confirmed: the blocks from that index on. */
+  CompletableFuture<List<BlockInfo>> confirmedFrom(int from) {
+    long last = lastBlock;
+    return Futures.repeat(
+            () ->
+                unconfirmed.isEmpty() || unconfirmed.firstKey() > last
+                    ? CompletableFuture.completedFuture(false)
+                    : Futures.sleep(env, CONFIRM_POLL).thenApply(_ -> true))
+        .thenApply(_ -> List.copyOf(confirmed.blocks.subList(from, confirmed.blocks.size())));
   }
 
   void markGap(Instant since, Cause code, String cause) {

@@ -109,6 +109,16 @@ public final class StreamWriter {
     return upload.isWhole();
   }
 
+  /**
+   * Completes once all that was appended so far is durable or in a gap, with the stream's blocks in
+   * the order in which they were confirmed, less the first {@code known}.
+   */
+  public CompletableFuture<List<BlockInfo>> flush(int known) {
+    late.cut();
+    ordinary.cut();
+    return upload.confirmedFrom(known);
+  }
+
   /** Says that something was served unrecorded just now. */
   public void markGap(Cause code, String cause) {
     markGap(now(), code, cause);

@@ -163,6 +163,9 @@ final class ReplayCommand extends ClusterCommand {
 
   private CompletableFuture<Reply> reserveAndRun(
       Context context, Vault vault, Manifest capture, Replays replays, Fleet fleet) {
+    if (capture.closing() == null) {
+      Roles.publishForFollower(context.env(), context.cluster(), capture.folder());
+    }
     if (!options.resume) {
       return runAnew(context, vault, replays, fleet);
     }

@@ -1,5 +1,6 @@
 package reprise.node;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import reprise.capture.CaptureSource;
@@ -15,6 +16,7 @@ import reprise.replay.agent.Agent;
 import reprise.replay.gate.Gate;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.RpcServer;
 import reprise.store.backend.StoreBackend;
@@ -68,6 +70,17 @@ public final class Roles {
     return cluster.usesPostgres()
         ? PostgresBackend.captureSource(env, cluster)
         : StoreBackend.captureSource(env, cluster);
+  }
+
+  /**
+   * Sees to it that a recording capture's segments are published. PostgreSQL's nodes do that by
+   * themselves. The store has no ordering to spare its stop, so it waits for a follower.
+   */
+  public static void publishForFollower(Env env, Cluster cluster, String folder) {
+    if (!cluster.usesPostgres()) {
+      Futures.detach(
+          env, StoreBackend.publishSegments(env, cluster, folder, Duration.ofSeconds(5)));
+    }
   }
 
   public static TestDatabase testDatabase(Env env, Cluster cluster) {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.BlockInfo;
 import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -184,6 +185,11 @@ final class VirtualProduction {
     @Override
     public void markGap(Instant since, Cause code, String cause) {
       throw Failure.failed("the generated capture has a gap: " + cause);
+    }
+
+    @Override
+    public CompletableFuture<List<BlockInfo>> flush(int known) {
+      throw new UnsupportedOperationException("a generated capture has no segments");
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import reprise.model.Done;
+import reprise.model.OrderKey;
 import reprise.model.Request;
 import reprise.model.TableDigests;
 import reprise.plan.input.Ranks;
@@ -31,7 +32,8 @@ public final class StagedCapture implements CaptureSource {
   private final Captures captures;
   private final List<String> streams;
   private final List<Gap> gaps = new ArrayList<>();
-  private final Ranks ranks;
+  private final List<Request> history;
+  private final List<BlockInfo> blocks = new ArrayList<>();
   private PublishedSegment latest = PublishedSegment.before(0);
 
   /** The blocks of several streams overlap. */
@@ -43,7 +45,7 @@ public final class StagedCapture implements CaptureSource {
     recording = sim.await(captures.start(name, this));
     segments = new Segments(env, vault, recording.folder());
     streams = IntStream.range(0, streamCount).mapToObj(i -> "g" + i).toList();
-    var blocks = new ArrayList<BlockInfo>();
+    this.history = history;
     for (int i = 0; i < streamCount; i++) {
       int own = i;
       var writer = new StreamWriter(env, vault, recording.folder(), streams.get(i));
@@ -61,7 +63,6 @@ public final class StagedCapture implements CaptureSource {
       blocks.addAll(Seal.CODEC.decode(seal).blocks());
     }
     blocks.sort(Comparator.comparing(BlockInfo::lowest).thenComparing(BlockInfo::key));
-    ranks = new Ranks(blocks);
   }
 
   /** The highest ID that is published. */
@@ -76,7 +77,10 @@ public final class StagedCapture implements CaptureSource {
 
   public CompletableFuture<Done> publishing(long last) {
     Instant now = CaptureLayout.instant(env.wallMicros());
-    Ranks.Slice slice = ranks.slice(latest.last() + 1, last);
+    OrderKey through = history.get((int) Math.max(0, last - 1)).key();
+    Ranks.Slice slice =
+        new Ranks(blocks.stream().filter(it -> it.lowest().compareTo(through) <= 0).toList())
+            .slice(latest.last() + 1, last);
     latest =
         last == latest.last()
             ? latest.next(List.of(), now)
@@ -87,9 +91,19 @@ public final class StagedCapture implements CaptureSource {
                 last,
                 slice.skipped(),
                 slice.blocks(),
+                through,
                 now);
     PublishedSegment segment = latest;
     return Futures.retry(env, Duration.ofMinutes(5), () -> segments.publish(segment));
+  }
+
+  /** Has later segments be published as if the first block of the last stream had not come yet. */
+  public void overlookABlock() {
+    blocks.removeIf(
+        block ->
+            block
+                .key()
+                .equals(CaptureLayout.numbered(CaptureLayout.BLOCKS + streams.getLast(), 1)));
   }
 
   public void withdraw(String reason) {

@@ -214,7 +214,7 @@ public final class GrowingPlan {
         .thenApply(
             fits -> {
               if (!fits) {
-                throw withdrawn("the stop has ordered the capture anew");
+                throw withdrawn("the complete capture does not begin with it");
               }
               complete = capture;
               return Done.DONE;

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +13,6 @@ import reprise.capture.BlockInfo;
 import reprise.capture.PublishedSegment;
 import reprise.capture.Segments;
 import reprise.model.Done;
-import reprise.model.OrderKey;
 import reprise.plan.format.Chunks;
 import reprise.plan.format.Plan;
 import reprise.plan.input.Ranks;
@@ -33,8 +31,7 @@ final class SegmentChunks {
   final int generation;
   private final Segments segments;
   private final List<Ranks.Slice> slices = new ArrayList<>();
-  private int read;
-  private Instant until = Instant.EPOCH;
+  private final List<PublishedSegment> read = new ArrayList<>();
 
   SegmentChunks(Segments segments, int generation) {
     this.segments = segments;
@@ -54,13 +51,12 @@ final class SegmentChunks {
   /** Takes in the segments that have been published since the last call. */
   CompletableFuture<Done> readOn() {
     return segments
-        .list(generation, read)
+        .list(generation, read.size())
         .thenApply(
             found -> {
               for (PublishedSegment segment : found) {
                 add(new Ranks(segment.blocks()), segment.skipped(), segment.last());
-                until = segment.until();
-                read++;
+                read.add(segment);
               }
               return Done.DONE;
             });
@@ -84,14 +80,15 @@ final class SegmentChunks {
             });
   }
 
+  /** Whether each segment's publisher knew exactly those stored blocks that begin by its end. */
   private boolean begins(Ranks all, List<BlockInfo> blocks) {
     Set<BlockInfo> stored = Set.copyOf(blocks);
-    Ranks.Slice last = slices.getLast();
-    OrderKey highest =
-        last.blocks().stream().map(BlockInfo::highest).max(Comparator.naturalOrder()).orElseThrow();
-    long upToHighest = last.skipped() + last.blocks().stream().mapToLong(BlockInfo::requests).sum();
-    return slices.stream().allMatch(slice -> stored.containsAll(slice.blocks()))
-        && (upToHighest > last.last() || all.possiblyUpTo(highest) == upToHighest);
+    return read.stream()
+        .filter(segment -> !segment.isEmpty())
+        .allMatch(
+            it ->
+                stored.containsAll(it.blocks())
+                    && all.possiblyUpTo(it.through()) == it.requestsInBlocksSoFar());
   }
 
   /** Adds the requests up to {@code last}. The ranks count from {@code skipped}. */
@@ -130,7 +127,7 @@ final class SegmentChunks {
 
   /** The time in production up to which the order has been published. */
   Instant until() {
-    return until;
+    return read.isEmpty() ? Instant.EPOCH : read.getLast().until();
   }
 
   Task task(String folder, int chunk, boolean again) {

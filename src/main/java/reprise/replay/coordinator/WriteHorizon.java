@@ -71,7 +71,8 @@ final class WriteHorizon {
         .thenCompose(
             bytes -> {
               writeAhead = bytes;
-              return bytes == Long.MAX_VALUE
+              // Only seals tell the commits' sizes, and a following run began without them.
+              return bytes == Long.MAX_VALUE || job.info().plan().growing()
                   ? Futures.done()
                   : changes
                       .sizes(job.capture())

@@ -2,6 +2,7 @@ package reprise.store.backend;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import reprise.capture.CaptureSource;
@@ -22,6 +23,7 @@ import reprise.runtime.RpcServer;
 import reprise.store.backend.record.Clock;
 import reprise.store.backend.record.CrossLoopSink;
 import reprise.store.backend.record.RequestSink;
+import reprise.store.backend.record.StoreSegments;
 import reprise.store.backend.record.StoreSource;
 import reprise.store.backend.replay.BesideSequencer;
 import reprise.store.backend.replay.TestStore;
@@ -120,6 +122,16 @@ public final class StoreBackend {
     Vault vault = Vaults.connect(env, cluster);
     return new StoreSource(
         env, store, vault, Clock.of(env), new RemoteGateways(env, cluster, vault));
+  }
+
+  /** Publishes a recording capture's segments from this process, for as long as it can. */
+  public static CompletableFuture<Done> publishSegments(
+      Env env, Cluster cluster, String folder, Duration interval) {
+    Vault vault = Vaults.connect(env, cluster);
+    var store = new StoreClient(env, cluster, Node.Side.PRODUCTION, "");
+    return new StoreSegments(
+            env, store, vault, folder, new RemoteGateways(env, cluster, vault)::flush)
+        .run(interval);
   }
 
   public static TestDatabase testDatabase(Env env, Cluster cluster) {

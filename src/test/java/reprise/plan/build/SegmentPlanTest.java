@@ -129,6 +129,16 @@ class SegmentPlanTest {
         .containsExactly(plan.folder());
   }
 
+  @Test
+  void segmentsThatMissedABlockAreNotUsed() {
+    List<Request> history = Histories.of(3, Style.EVERY_MODE, 1000);
+    var rig = new PlanRig(1, new MemoryVault());
+    StagedCapture staged = staged(rig, history, 3);
+    staged.overlookABlock();
+    staged.publishThrough(20);
+    assertThat(rig.plan(staged.stop(), 0).bySegment()).isFalse();
+  }
+
   /** A step that waited for a join which no chunk has would wait for ever. */
   private static void checkEverySourceIsAStep(Map<Integer, List<Step>> lanes) {
     List<Step> steps = lanes.values().stream().flatMap(List::stream).toList();

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import reprise.capture.BlockInfo;
 import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
 import reprise.model.Request;
@@ -54,6 +55,13 @@ public final class CrossLoopSink implements RequestSink {
   public void markGap(Instant since, Cause code, String cause) {
     handOver();
     writer.execute(() -> sink.join().markGap(since, code, cause));
+  }
+
+  @Override
+  public CompletableFuture<List<BlockInfo>> flush(int known) {
+    handOver();
+    return Futures.back(
+        env, Futures.done().thenComposeAsync(_ -> sink.join().flush(known), writer));
   }
 
   @Override

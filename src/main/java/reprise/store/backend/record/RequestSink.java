@@ -2,8 +2,10 @@ package reprise.store.backend.record;
 
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import reprise.capture.BlockInfo;
 import reprise.capture.StreamWriter;
 import reprise.capture.Uncertainty.Cause;
 import reprise.model.Done;
@@ -21,6 +23,9 @@ public interface RequestSink {
   void changed(long timestamp, WriteSet writes);
 
   void markGap(Instant since, Cause code, String cause);
+
+  /** As {@link StreamWriter#flush}. */
+  CompletableFuture<List<BlockInfo>> flush(int known);
 
   /** Nothing is appended after this. */
   CompletableFuture<Done> seal();
@@ -55,6 +60,11 @@ public interface RequestSink {
       @Override
       public void markGap(Instant since, Cause code, String cause) {
         stream.markGap(since, code, cause);
+      }
+
+      @Override
+      public CompletableFuture<List<BlockInfo>> flush(int known) {
+        return stream.flush(known);
       }
 
       @Override

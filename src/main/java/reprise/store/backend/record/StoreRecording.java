@@ -3,6 +3,7 @@ package reprise.store.backend.record;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import reprise.gateway.Seat;
 import reprise.gateway.TieBreaks;
 import reprise.model.ByteWriter;
@@ -28,8 +29,20 @@ public final class StoreRecording {
   private final Clock clock;
   private final long origin;
   private final List<TransactionStamper> open = new ArrayList<>();
+  private final List<Unstamped> unstamped = new ArrayList<>(List.of(new Unstamped()));
   private long latest;
   private boolean cutOff;
+
+  /** Counts snapshots whose first statements still run, of those taken between two seams. */
+  public static final class Unstamped {
+    private long lowest = Long.MAX_VALUE;
+    private int count;
+
+    /** Called once the transaction has its stamper, or has ended. */
+    public void release() {
+      count--;
+    }
+  }
 
   /** {@code origin} is when the window opened, on the steady clock. */
   StoreRecording(Window window, RequestSink sink, Clock clock, long origin) {
@@ -49,6 +62,29 @@ public final class StoreRecording {
 
   public long latest() {
     return latest;
+  }
+
+  /** Keeps the {@link #horizon} at or below a snapshot, until it is released. */
+  public Unstamped hold(long snapshotTimestamp) {
+    Unstamped newest = unstamped.getLast();
+    newest.lowest = Math.min(newest.lowest, snapshotTimestamp);
+    newest.count++;
+    return newest;
+  }
+
+  /** Has what begins from now on come after that commit. */
+  void beginSeam(long timestamp) {
+    saw(timestamp);
+    unstamped.removeIf(it -> it.count == 0);
+    unstamped.add(new Unstamped());
+  }
+
+  /** No open transaction's request comes before the commit with this timestamp. */
+  long horizon() {
+    return LongStream.concat(
+            open.stream().mapToLong(stamper -> stamper.snapshotTimestamp),
+            unstamped.stream().filter(it -> it.count > 0).mapToLong(it -> it.lowest))
+        .reduce(latest, Math::min);
   }
 
   /** The next key after the commit with this timestamp. */

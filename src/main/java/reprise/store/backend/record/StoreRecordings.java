@@ -103,6 +103,35 @@ public final class StoreRecordings {
         .thenApply(_ -> Done.DONE);
   }
 
+  /**
+   * The first step of a seam at a commit of the folder's window. It completes once the snapshots
+   * and commits that may be older have been answered.
+   */
+  public CompletableFuture<Done> beginSeam(String folder, long timestamp) {
+    StoreRecording recording = find(folder);
+    if (recording != null) {
+      recording.beginSeam(timestamp);
+    }
+    return callsSoFar();
+  }
+
+  /** The second step. It keeps a gateway that has served nothing off the window's roster. */
+  public CompletableFuture<StoreSegments.Flushed> flush(StoreSegments.Seam seam, String stream) {
+    StoreRecording recording = find(seam.folder());
+    if (seals.containsKey(seam.folder())) {
+      throw Failure.refused("its stream is sealed");
+    } else if (recording == null) {
+      return CompletableFuture.completedFuture(
+          new StoreSegments.Flushed(stream, seam.timestamp(), List.of()));
+    }
+    recording.saw(seam.timestamp());
+    long horizon = Math.min(seam.timestamp(), recording.horizon());
+    return recording
+        .sink
+        .flush(seam.known().getOrDefault(stream, 0))
+        .thenApply(blocks -> new StoreSegments.Flushed(stream, horizon, blocks));
+  }
+
   public boolean anyUnsealed() {
     return !active.isEmpty() || !seals.values().stream().allMatch(CompletableFuture::isDone);
   }

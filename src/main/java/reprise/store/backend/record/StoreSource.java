@@ -21,6 +21,7 @@ import reprise.capture.Gap;
 import reprise.capture.IntactPrefix;
 import reprise.capture.Manifest;
 import reprise.capture.Salvaged;
+import reprise.capture.Segments;
 import reprise.capture.Uncertainty.Cause;
 import reprise.model.Codec;
 import reprise.model.Done;
@@ -134,7 +135,9 @@ public final class StoreSource implements CaptureSource {
         .thenCompose(
             saved ->
                 saved.isPresent() ? completedFuture(CLOSING.decode(saved.get())) : close(folder))
-        .thenCompose(closing -> admin.unpin(folder).thenApply(_ -> closing));
+        .thenCompose(closing -> admin.unpin(folder).thenApply(_ -> closing))
+        .thenCompose(
+            closing -> new Segments(env, vault, folder).endProposing(0).thenApply(_ -> closing));
   }
 
   @Override

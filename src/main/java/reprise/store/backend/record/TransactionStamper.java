@@ -31,7 +31,7 @@ public final class TransactionStamper {
   int place;
 
   private final long session;
-  private final long snapshotTimestamp;
+  final long snapshotTimestamp;
   private final StoreFootprint footprint = new StoreFootprint();
   private @Nullable Request opener;
 

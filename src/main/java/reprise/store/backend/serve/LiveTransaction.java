@@ -40,7 +40,9 @@ final class LiveTransaction {
 
   private final long nowMicros;
   private @Nullable StoreRecording snapshotsRecording;
+  private StoreRecording.@Nullable Unstamped unstamped;
   private boolean placed;
+  private boolean ended;
 
   /**
    * Whether it was placed with no snapshot. That capture may have been aborted, and the next begun.
@@ -121,6 +123,8 @@ final class LiveTransaction {
   }
 
   void rollback(boolean afterImplicitFailure) {
+    ended = true;
+    releaseHorizon();
     open.end();
     stampRollback(afterImplicitFailure);
     if (waited) {
@@ -138,6 +142,8 @@ final class LiveTransaction {
 
   /** Ends the transaction, whatever the answer. Nothing can interrupt it. */
   CompletableFuture<Done> commit(boolean implicit) {
+    ended = true;
+    releaseHorizon();
     if (!open.hasWrites()) {
       open.end();
       if (stamper != null) {
@@ -149,7 +155,20 @@ final class LiveTransaction {
   }
 
   private CompletableFuture<StoreSnapshot> takeSnapshot() {
-    return gateway.snapshot(recording -> snapshotsRecording = recording);
+    return gateway.snapshot(
+        (recording, taken) -> {
+          snapshotsRecording = recording;
+          if (recording != null && !placed && !ended) {
+            unstamped = recording.hold(taken.timestamp());
+          }
+        });
+  }
+
+  private void releaseHorizon() {
+    if (unstamped != null) {
+      unstamped.release();
+      unstamped = null;
+    }
   }
 
   private NotedInputs inputs(SessionSettings settings) {
@@ -164,6 +183,7 @@ final class LiveTransaction {
     if (placed) {
       return;
     }
+    releaseHorizon();
     StoreSnapshot snapshot = open.snapshot();
     if (snapshot != null) {
       placed = true;

@@ -19,6 +19,7 @@ import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.RpcClient;
+import reprise.store.backend.record.StoreSegments;
 import reprise.store.backend.record.StoreSource;
 import reprise.vault.Vault;
 
@@ -53,6 +54,19 @@ public final class RemoteGateways implements StoreSource.Gateways {
                 .map(it -> hasEnded(it).thenApply(yes -> yes && ended.add(it)))
                 .toList())
         .thenApply(_ -> ended);
+  }
+
+  /** Fails unless every production gateway answers. */
+  public CompletableFuture<List<StoreSegments.Flushed>> flush(StoreSegments.Seam seam) {
+    return Futures.all(
+        cluster.nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION).stream()
+            .map(node -> new RpcClient(env, node.control()))
+            .map(
+                gateway ->
+                    gateway
+                        .call(StoreGateway.SEAM, seam, StoreSource.PATIENCE)
+                        .whenComplete((_, _) -> gateway.close()))
+            .toList());
   }
 
   private CompletableFuture<Boolean> hasEnded(String incarnation) {

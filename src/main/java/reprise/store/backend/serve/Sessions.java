@@ -1,6 +1,7 @@
 package reprise.store.backend.serve;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
@@ -38,7 +39,8 @@ public final class Sessions {
   }
 
   /** Takes a snapshot, and tells {@code placed} which recording it belongs to. */
-  CompletableFuture<StoreSnapshot> snapshot(Consumer<@Nullable StoreRecording> placed) {
+  CompletableFuture<StoreSnapshot> snapshot(
+      BiConsumer<@Nullable StoreRecording, StoreSnapshot> placed) {
     long asked = clock.micros();
     StoreRecordings.Calls unsettled = recordings.callSent();
     return storage
@@ -46,7 +48,7 @@ public final class Sessions {
         .whenComplete(
             (taken, error) -> {
               if (error == null) {
-                placed.accept(recordings.ofSnapshot(taken, asked));
+                placed.accept(recordings.ofSnapshot(taken, asked), taken);
               }
               unsettled.settle();
             });
@@ -63,7 +65,7 @@ public final class Sessions {
       return;
     }
     probing = true;
-    snapshot(_ -> {})
+    snapshot((_, _) -> {})
         .whenComplete(
             (taken, error) -> {
               probing = false;

@@ -24,6 +24,7 @@ import reprise.runtime.RpcServer;
 import reprise.store.backend.record.Clock;
 import reprise.store.backend.record.RequestSink;
 import reprise.store.backend.record.StoreRecordings;
+import reprise.store.backend.record.StoreSegments;
 import reprise.store.kv.Storage;
 import reprise.store.sql.SessionSettings;
 import reprise.store.sql.SqlEngine;
@@ -35,6 +36,15 @@ public final class StoreGateway implements FrontDoor.Service {
   /** Answers within a second whether the stream is sealed yet. Refused by any other incarnation. */
   static final Method<Seal, Boolean> SEAL =
       Method.of("store.gateway.seal", Codec.json(Seal.class), Codec.json(Boolean.class));
+
+  static final Method<StoreSegments.Seam, StoreSegments.Flushed> SEAM =
+      Method.of(
+          "store.gateway.seam",
+          Codec.json(StoreSegments.Seam.class),
+          Codec.json(StoreSegments.Flushed.class));
+
+  /** Most transactions from before a seam end within this, and so do not hold it back. */
+  private static final Duration SEAM_GRACE = Duration.ofMillis(100);
 
   private static final int SECRET_BYTES = 4;
 
@@ -83,7 +93,7 @@ public final class StoreGateway implements FrontDoor.Service {
       int maxSessions,
       Supplier<CompletableFuture<List<String>>> open) {
     openCaptures = open;
-    control.on(SEAL, this::seal);
+    control.on(SEAL, this::seal).on(SEAM, this::seam);
     return new FrontDoor(env, this, maxSessions).open(node, control);
   }
 
@@ -136,6 +146,13 @@ public final class StoreGateway implements FrontDoor.Service {
       process = env.random().nextInt(1, Integer.MAX_VALUE);
     } while (cancellable.containsKey(process));
     return process;
+  }
+
+  private CompletableFuture<StoreSegments.Flushed> seam(StoreSegments.Seam seam) {
+    return recordings
+        .beginSeam(seam.folder(), seam.timestamp())
+        .thenCompose(_ -> Futures.sleep(env, SEAM_GRACE))
+        .thenCompose(_ -> recordings.flush(seam, incarnation.name()));
   }
 
   private CompletableFuture<Boolean> seal(Seal request) {
