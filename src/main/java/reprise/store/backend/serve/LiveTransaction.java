@@ -158,6 +158,7 @@ final class LiveTransaction {
     return gateway.snapshot(
         (recording, taken) -> {
           snapshotsRecording = recording;
+          releaseHorizon();
           if (recording != null && !placed && !ended) {
             unstamped = recording.hold(taken.timestamp());
           }
