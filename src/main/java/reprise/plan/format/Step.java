@@ -23,7 +23,7 @@ public record Step(long position, long session, long[] predecessors, @Nullable W
   public static final long FENCE = -1;
 
   public static final long SCHEMA_FENCE = -2;
-  static final long PLACEHOLDERS = -3;
+  public static final long PLACEHOLDERS = -3;
 
   /**
    * A request without its stamps, and an expected outcome without its sample.

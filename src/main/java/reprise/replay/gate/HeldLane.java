@@ -38,6 +38,9 @@ final class HeldLane {
   /** Whether its agent has a large page that waits for room. */
   private boolean largeWaits;
 
+  /** Whether its last step was a growing plan's placeholder. Most such lanes have nothing to run. */
+  private boolean atSeam;
+
   private long idleSince;
   private boolean refillDue;
 
@@ -62,7 +65,7 @@ final class HeldLane {
       return GateExchange.Answer.FENCED;
     }
     epoch = offer.epoch();
-    if (isStarved() && !offer.pages().isEmpty()) {
+    if (isStarved() && !atSeam && !offer.pages().isEmpty()) {
       scheduler.countStarvation(idleSince);
     }
     report();
@@ -167,6 +170,7 @@ final class HeldLane {
         held.finished = true;
       } else {
         admittedThrough = step.position();
+        atSeam = step.session() == Step.PLACEHOLDERS;
         unfinished++;
         scheduler.admit(held);
       }
