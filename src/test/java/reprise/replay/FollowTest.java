@@ -133,6 +133,22 @@ class FollowTest {
     assertThat(replay.database.starts).hasSize(500);
   }
 
+  @Test
+  void aRunThatLosesItsSessionsStartsOverUnlessItHasFoundAMismatch() {
+    var clean = new SimulatedReplay(1, 1000, false, 90);
+    clean.start(FLAT_OUT, false, ALL);
+    clean.runUntilStarted(90);
+    clean.gateways.forEach(Machine::restart);
+    assertThat(endOf(clean).code).isEqualTo(Failure.Code.START_OVER);
+
+    var differing = following();
+    differing.sim.runFor(Duration.ofSeconds(2));
+    differing.gateways.forEach(Machine::restart);
+    RunResult result = differing.await();
+    assertThat(result.verdict()).isEqualTo(RunResult.Verdict.INCONCLUSIVE);
+    assertThat(result.counts().mismatches()).isEqualTo(500 / 97);
+  }
+
   private static SimulatedReplay following() {
     var replay = new SimulatedReplay(1, 1000, false, 500);
     replay.start(FLAT_OUT, false, ALL);

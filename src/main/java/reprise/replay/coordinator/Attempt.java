@@ -107,7 +107,7 @@ final class Attempt {
     confirmations = new Confirmations(job, ledger, name);
     confirmations.refused.thenAccept(error -> ended.complete(Ending.Lost.by(error)));
     boolean runsAgainAfterALoss =
-        job.resumesAtCuts()
+        job.restoresAfterALoss()
             || (job.cluster().usesPostgres() && job.info().triesASlice() && sliceEnd != null);
     quarantine =
         new Quarantine(env, runsAgainAfterALoss ? ledger.standing().gateways() : List.of());
@@ -234,7 +234,7 @@ final class Attempt {
       ended.completeExceptionally(error);
     } else {
       link.refusals = timedOut ? 0 : link.refusals + 1;
-      if (job.resumesAtCuts()
+      if (job.restoresAfterALoss()
           && link.refusals > 1
           && env.nanoTime() - link.healthyNanos > SILENT_PATIENCE.toNanos()) {
         ended.complete(new Ending.Lost(link.gateway + " does not answer", List.of(link.gateway)));
@@ -344,7 +344,7 @@ final class Attempt {
 
   /** A crash ends every gateway's connections, and only the first has said so yet. */
   private CompletableFuture<Ending> askWhatWasLost(Ending ending) {
-    if (!(ending instanceof Ending.CutShort cut) || !job.resumesAtCuts()) {
+    if (!(ending instanceof Ending.CutShort cut) || !job.restoresAfterALoss()) {
       return completedFuture(ending);
     }
     pacer.hold();

@@ -259,9 +259,12 @@ final class Coordinator {
       advancedNanos = env.nanoTime();
     }
     if (!job.database().canRepeat()) {
+      // A run that starts over is deleted, which must hide no mismatch.
+      boolean again = job.restoresAfterALoss() && ledger.standing().counts().mismatches() == 0;
       return completedFuture(
           new Ending.Stopped(
               lost.why() + ", and this database cannot take up its open transactions again",
+              again ? Failure.Code.START_OVER : Failure.Code.NONE,
               false));
     }
     if (job.database().isLasting(lost.cause())) {

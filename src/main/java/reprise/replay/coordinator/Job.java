@@ -79,6 +79,11 @@ record Job(
         : intake.isWhole() ? capture().requests() : intake.horizon();
   }
 
+  /** Whether a lost attempt is followed by one in a new database: from a cut, or in a new run. */
+  boolean restoresAfterALoss() {
+    return resumesAtCuts || (info.plan().growing() && info.restore() && !database.canRepeat());
+  }
+
   /** What the database should hold at the finish. */
   TableDigests finalDigests() {
     return end == null ? Objects.requireNonNull(capture().closing()).digests() : end.cut.digests();

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.Sensitive;
 import reprise.plan.read.PlanRepair;
 import reprise.replay.Cut;
 import reprise.replay.RowChanges;
@@ -44,6 +45,9 @@ public final class Replays {
 
   private static final Duration WIND_DOWN = Duration.ofSeconds(3);
 
+  /** A request that crashes the test server would have a following run start over for ever. */
+  private static final int MOST_LOST_RUNS = 2;
+
   private final Env env;
   private final Cluster cluster;
   private final PlanRepair repair;
@@ -55,6 +59,7 @@ public final class Replays {
   private final Progress progress;
   private CompletableFuture<Done> interrupted = new CompletableFuture<>();
   private @Nullable List<StatementName> toAccept;
+  private int lostRuns;
   private TestDatabase.@Nullable FinalState finalState;
 
   /** Those of the slice that is being run, if it is one, and any others that are known. */
@@ -400,7 +405,7 @@ public final class Replays {
         result ->
             job.intake()
                 .close()
-                .thenApply(_ -> result)
+                .thenApply(_ -> unlessLost(result))
                 .exceptionallyCompose(
                     error -> {
                       toAccept = List.copyOf(job.accepted());
@@ -409,6 +414,13 @@ public final class Replays {
                           .thenCompose(_ -> runs.delete(job.info().run()))
                           .thenCompose(_ -> failedFuture(error));
                     }));
+  }
+
+  private RunResult unlessLost(RunResult result) {
+    if (starter.stopCause() == Failure.Code.START_OVER && ++lostRuns <= MOST_LOST_RUNS) {
+      throw Failure.failed(Failure.Code.START_OVER, Sensitive.hidden(result.reason()));
+    }
+    return result;
   }
 
   /** A run whose requests can no longer be repeated starts over, under a new claim. */

@@ -142,7 +142,7 @@ final class Starter {
                 ? requireNonNull(holdings.get(gateway)).attempt().equals(standing.attempt())
                 : !database.canRepeat();
     boolean held = standing.gateways().stream().allMatch(holds);
-    if (job.resumesAtCuts() && (!held || standing.gateways().isEmpty())) {
+    if (job.restoresAfterALoss() && (!held || standing.gateways().isEmpty())) {
       return coordinator(job, last)
           .thenCompose(it -> it.endWith(new Ending.Lost("its sessions are gone", List.of())));
     }
