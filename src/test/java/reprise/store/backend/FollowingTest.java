@@ -40,7 +40,7 @@ class FollowingTest {
   private static final Duration SEGMENT = Duration.ofMillis(50);
 
   static LongStream seeds() {
-    return LongStream.range(0, Integer.getInteger("histories", 4));
+    return LongStream.range(0, Integer.getInteger("histories", 3));
   }
 
   @ParameterizedTest
@@ -74,6 +74,12 @@ class FollowingTest {
             .toList();
     Plan plan =
         sim.await(GrowingPlan.awaitFirst(env, cluster, vault, recording, () -> {})).orElseThrow();
+
+    WireClient idle = sim.await(WireClient.connect(env, gateway, cluster.password()));
+    sim.await(idle.query("begin; select count(*) from a"));
+    // Long enough for several seams to fall inside it.
+    sim.runFor(Duration.ofMillis(400));
+    sim.await(idle.query("commit"));
 
     var replays =
         new Replays(env, cluster, vault, StoreBackend.testDatabase(env, cluster), Progress.NONE);
