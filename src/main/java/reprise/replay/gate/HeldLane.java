@@ -38,7 +38,9 @@ final class HeldLane {
   /** Whether its agent has a large page that waits for room. */
   private boolean largeWaits;
 
-  /** Whether its last step was a growing plan's placeholder. Most such lanes have nothing to run. */
+  /**
+   * Whether its last step was a growing plan's placeholder. Most such lanes have nothing to run.
+   */
   private boolean atSeam;
 
   private long idleSince;
