@@ -64,6 +64,23 @@ final class MadeUpChain {
     return chain.manifests();
   }
 
+  static SegmentManifest with(SegmentManifest it, RowLog.Seal rows) {
+    return new SegmentManifest(
+        it.number(),
+        it.seam(),
+        it.after(),
+        it.bound(),
+        it.nextXid(),
+        it.streams(),
+        rows,
+        it.walParts(),
+        it.jumps(),
+        it.definitions(),
+        it.mends(),
+        it.obstacle(),
+        it.last());
+  }
+
   private void read(Stretch stream, long segmentMicros, int blockRecords) {
     var blocks = new ArrayList<RawBlock>();
     var began = new HashMap<Long, Long>();
@@ -77,7 +94,7 @@ final class MadeUpChain {
         part.forEach(block::add);
         String name = key + "." + blocks.size();
         start.loop.put(start.vault, raw, name, block.finish().bytes());
-        List<Exchange> records = Exchange.allOf(part);
+        List<Exchange> records = Exchange.splitReaders(Exchange.allOf(part));
         long highest = 0;
         for (Exchange it : records) {
           xids.merge(

@@ -29,6 +29,7 @@ import reprise.model.OrderKey;
 import reprise.model.Request;
 import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.logical.RowLog;
+import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.redact.KnownPasswords;
 import reprise.postgres.order.merge.Ordering;
@@ -100,6 +101,11 @@ public final class OrderingInput {
                 bytes,
                 (one, other) -> one.length > other.length ? one : other);
     var start = new CaptureStart(loop, new TappedVault(vault, keep), capture);
+    // Only an order in segments reads all of the WAL.
+    var _ =
+        new WalCommits(loop, start.vault, GatewayControl.rawFolder(start.folder))
+            .setBacks(new WalCommits.SequenceTrail())
+            .count();
     pass(start, _ -> {}).finish(whole(start), ending(start), Progress.NONE);
     return input;
   }
@@ -134,6 +140,13 @@ public final class OrderingInput {
     loop.call(() -> vault.keys(raw, ""))
         .forEach(key -> input.blobs.put(raw + "@" + key, loop.require(vault, raw, key)));
     return input;
+  }
+
+  /** Gives each manifest all row changes, so that look-ups find what they do in one. */
+  public OrderingInput withRowsAtOnce() {
+    RowLog.Seal rows = chain.getLast().rows();
+    chain = chain.stream().map(it -> MadeUpChain.with(it, rows)).toList();
+    return this;
   }
 
   public boolean hasRowChanges() {

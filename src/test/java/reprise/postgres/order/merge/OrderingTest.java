@@ -28,6 +28,7 @@ import reprise.host.TestHosts;
 import reprise.model.Json;
 import reprise.model.Request;
 import reprise.model.Statement;
+import reprise.model.Touch;
 import reprise.postgres.capture.lifecycle.OrderingInput;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.directions.Directions;
@@ -142,8 +143,22 @@ class OrderingTest {
     var chain = new StepGraph(inSegments(sample).order(loop).requests());
 
     assertThat(chain.checks()).isEqualTo(whole.checks());
-    assertThat(whole.conflictsLeftOpenBy(chain)).isEmpty();
     assertThat(chain.criticalPath()).isLessThan(whole.criticalPath() * 11 / 10);
+    assertThat(
+            whole.conflictsLeftOpenBy(
+                new StepGraph(inSegments(sample).withRowsAtOnce().order(loop).requests())))
+        .isEmpty();
+  }
+
+  /** Its sessions take turns, and so are idle in their transactions for many segments. */
+  @Test
+  void aLongReadersSnapshotReadsEveryTable() throws IOException {
+    List<Request> parts = inSegments(SAMPLES.resolve("long-readers.zip")).order(loop).requests();
+    Predicate<Request> readsAll =
+        it -> it.touches().contains(Touch.wholeTable(Touch.Mode.READ, Touch.EVERY_TABLE));
+
+    assertThat(parts.stream().filter(readsAll).count())
+        .isGreaterThan(requests("long-readers.zip").stream().filter(readsAll).count());
   }
 
   @Test

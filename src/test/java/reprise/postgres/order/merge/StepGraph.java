@@ -71,10 +71,6 @@ final class StepGraph {
     return open;
   }
 
-  Request request(int place) {
-    return requests.get(place);
-  }
-
   boolean conflict(int one, int other) {
     return TouchSet.conflict(requests.get(one).touches(), requests.get(other).touches());
   }
