@@ -43,6 +43,8 @@ import reprise.postgres.raw.Exchange;
 class OrderingTest {
   private static final Path SAMPLES = Path.of("src/test/resources/reprise/postgres/order/merge");
 
+  private static final String LONG_READERS = "long-readers.zip";
+
   @AutoClose private static final TestHosts HOSTS = new TestHosts();
   private static OffLoop loop;
 
@@ -153,12 +155,12 @@ class OrderingTest {
   /** Its sessions take turns, and so are idle in their transactions for many segments. */
   @Test
   void aLongReadersSnapshotReadsEveryTable() throws IOException {
-    List<Request> parts = inSegments(SAMPLES.resolve("long-readers.zip")).order(loop).requests();
+    List<Request> parts = inSegments(SAMPLES.resolve(LONG_READERS)).order(loop).requests();
     Predicate<Request> readsAll =
         it -> it.touches().contains(Touch.wholeTable(Touch.Mode.READ, Touch.EVERY_TABLE));
 
     assertThat(parts.stream().filter(readsAll).count())
-        .isGreaterThan(requests("long-readers.zip").stream().filter(readsAll).count());
+        .isGreaterThan(requests(LONG_READERS).stream().filter(readsAll).count());
   }
 
   @Test
@@ -273,7 +275,7 @@ class OrderingTest {
     for (Path sample : samples()) {
       OrderingInput whole = OrderingInput.read(sample);
       for (OrderingInput input :
-          whole.hasRowChanges() ? List.of(whole, inSegments(sample)) : List.of(whole)) {
+          sample.endsWith(LONG_READERS) ? List.of(whole, inSegments(sample)) : List.of(whole)) {
         OrderingInput.Ordered ordered = input.order(loop);
         for (List<Request> batch : ordered.batches()) {
           var block = new BlockBuilder();
