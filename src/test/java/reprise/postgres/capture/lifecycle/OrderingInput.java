@@ -22,6 +22,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import reprise.capture.CaptureSource.Opening;
+import reprise.capture.Captures;
 import reprise.capture.Manifest;
 import reprise.capture.SealedStream;
 import reprise.model.Codec;
@@ -52,6 +53,7 @@ import reprise.vault.Vault;
  */
 public final class OrderingInput {
   private static final String FOLDER = "capture";
+  private static final int SMALL_BASE = 64;
   private static final String OPENING = FOLDER + "@opening";
   private static final Codec<Opening> OPENING_CODEC = Codec.json(Opening.class);
 
@@ -101,6 +103,10 @@ public final class OrderingInput {
                 bytes,
                 (one, other) -> one.length > other.length ? one : other);
     var start = new CaptureStart(loop, new TappedVault(vault, keep), capture);
+    // A later build may look up more than this one does.
+    for (int part = 0; part < Math.min(SMALL_BASE, start.opening.baseParts()); part++) {
+      var _ = loop.require(start.vault, start.folder, Captures.baseKey(part));
+    }
     // Only an order in segments reads all of the WAL.
     var _ =
         new WalCommits(loop, start.vault, GatewayControl.rawFolder(start.folder))
