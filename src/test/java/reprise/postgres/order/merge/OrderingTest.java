@@ -164,6 +164,18 @@ class OrderingTest {
   }
 
   @Test
+  void objectsThatComeIntoUseLaterGetAFence() throws IOException {
+    Predicate<Request> fences =
+        it ->
+            it.touches().stream()
+                .anyMatch(
+                    touch -> touch.table().contains("#by ") && touch.mode() == Touch.Mode.WRITE);
+
+    assertThat(requests("shop.zip")).noneMatch(fences);
+    assertThat(inSegments(SAMPLES.resolve("shop.zip")).order(loop).requests()).anyMatch(fences);
+  }
+
+  @Test
   void aQueryFollowsJustTheCommitsThatItsSnapshotSees() throws IOException {
     OrderingInput input = OrderingInput.read(SAMPLES.resolve("commit-behind-a-rollback.zip"));
     List<Request> requests = input.order(loop).requests();
