@@ -48,8 +48,10 @@ final class Sealer {
   private static final Duration FOR_A_GATEWAY = Duration.ofSeconds(15);
   private static final Duration NOTICEABLE = Duration.ofSeconds(5);
 
-  /** Between rounds, it rests this many times as long as it took to read the catalog. */
-  private static final int RESTS_PER_READING = 20;
+  /** After reading the catalog it rests this many times as long, up to a limit. */
+  private static final int RESTS_PER_READING = 10;
+
+  private static final Duration LONGEST_REST = Duration.ofSeconds(15);
 
   /** {@code after} and {@code nextXid} are as in a manifest. {@code lsn} is behind its commits. */
   private record Moment(Snapshot snapshot, long after, long nextXid, long lsn) {}
@@ -115,7 +117,8 @@ final class Sealer {
           forget();
         } else if (System.nanoTime() - due >= 0) {
           due = System.nanoTime() + Duration.ofMillis(terms.millis()).toNanos();
-          due += RESTS_PER_READING * round(start, terms).toNanos();
+          Duration reading = round(start, terms);
+          due += Math.min(RESTS_PER_READING * reading.toNanos(), LONGEST_REST.toNanos());
           delay = null;
           complaint = "";
         }

@@ -62,6 +62,15 @@ public final class OrderHost {
             "How far a recording's published order is behind the present, on the planner that makes"
                 + " it",
             host::lagSeconds);
+    env.metrics()
+        .gauge(
+            "capture_ordered_segments",
+            "How many of a recording's segments this planner has ordered",
+            () ->
+                host.jobs.values().stream()
+                    .filter(job -> job.running)
+                    .mapToLong(job -> job.manifests)
+                    .sum());
   }
 
   private long lagSeconds() {
