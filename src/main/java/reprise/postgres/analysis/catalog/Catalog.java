@@ -26,6 +26,7 @@ import reprise.postgres.sql.text.Tokens;
  * @param tableCode none in a capture before format 11, which has no {@code routineTypes} either
  * @param exactFields the names that some row types with floats have for fields, and none for a
  *     field that holds floats. None in a capture before format 13.
+ * @param comparesTextExactly whether it has no nondeterministic collation, which a routine's variables might get from its arguments. False in a capture before format 13.
  */
 public record Catalog(
     String user,
@@ -42,7 +43,7 @@ public record Catalog(
     List<String> stableBuiltins,
     List<TableCode> tableCode,
     List<RoutineTypes> routineTypes,
-    List<String> exactFields) {
+    List<String> exactFields, Boolean comparesTextExactly) {
   /** Lower OIDs are the same on every server. */
   public static final int FIRST_USER_OID = 16_384;
 
@@ -53,6 +54,7 @@ public record Catalog(
     tableCode = Objects.requireNonNullElse(tableCode, List.of());
     routineTypes = Objects.requireNonNullElse(routineTypes, List.of());
     exactFields = Objects.requireNonNullElse(exactFields, List.of());
+ comparesTextExactly = Objects.requireNonNullElse(comparesTextExactly, false);
   }
 
   /**
@@ -257,8 +259,6 @@ public record Catalog(
    * @param settings the names in its SET clauses, and {@code lock_timeout=VALUE}. Captures before
    *     format 6 have none.
    * @param signature null unless it is in SQL or PL/pgSQL and a catalog of format 13 shows it
-   * @param comparesTextExactly whether its database has no nondeterministic collation, which its
-   *     variables might get from a call's arguments
    */
   public record Routine(
       String name,
@@ -268,14 +268,13 @@ public record Catalog(
       String body,
       List<String> parameters,
       List<String> settings,
-      @Nullable List<Parameter> signature,
-      Boolean comparesTextExactly) {
+      @Nullable List<Parameter> signature) {
     private static final Pattern RETURNS_ROWS = Pattern.compile("(?i)return\\s+(query|next)");
 
     public Routine {
       body = isCutOff(language) ? PasswordMask.mask(body) : PasswordMask.maskIfOutgoing(body);
       parameters = Objects.requireNonNullElse(parameters, List.of());
-      comparesTextExactly = Objects.requireNonNullElse(comparesTextExactly, false);
+      
       // Any other value may be a secret.
       settings =
           Objects.requireNonNullElse(settings, List.<String>of()).stream()
@@ -291,7 +290,7 @@ public record Catalog(
         boolean firstRow,
         String body,
         List<String> parameters) {
-      this(name, language, volatility, firstRow, body, parameters, List.of(), null, false);
+      this(name, language, volatility, firstRow, body, parameters, List.of(), null);
     }
 
     /** Those that stay defined after a call, with an empty value. */
@@ -432,7 +431,7 @@ public record Catalog(
         stableBuiltins,
         union(tableCode, later.tableCode),
         union(routineTypes, later.routineTypes),
-        exactFields.stream().filter(Set.copyOf(later.exactFields)::contains).toList());
+        exactFields.stream().filter(Set.copyOf(later.exactFields)::contains).toList(), comparesTextExactly && later.comparesTextExactly);
   }
 
   /** Its routines, and its relations that have no parent. */
@@ -463,8 +462,7 @@ public record Catalog(
             List.of(),
             List.of(),
             moreCode,
-            moreTypes,
-            exactFields));
+            moreTypes, exactFields, comparesTextExactly));
   }
 
   /**

@@ -69,7 +69,7 @@ public final class Variables {
         || (labelled && isVariable(name.getFirst()))
         || (routine != null && routine.signature() == null)
         || (wanted.family() == Family.TEXT
-            && (routine == null || !routine.comparesTextExactly()))) {
+            && !analysis.schema.catalog().comparesTextExactly())) {
       return null;
     }
     var question =

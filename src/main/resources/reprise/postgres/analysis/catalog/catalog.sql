@@ -210,13 +210,12 @@ WITH RECURSIVE spaces AS (
           (SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE oid END FROM pg_type WHERE oid = type) AS base
         FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames, proargmodes)
             WITH ORDINALITY AS listed (type, parameter, given_mode, among_all),
-          coalesce(given_mode::text, 'i') AS mode, LATERAL (SELECT mode NOT IN ('o', 't') AS is_input) i) numbered) END AS signature,
-    NOT EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic) AS compares_text_exactly
+          coalesce(given_mode::text, 'i') AS mode, LATERAL (SELECT mode NOT IN ('o', 't') AS is_input) i) numbered) END AS signature
   FROM pg_proc p JOIN spaces s ON s.oid = pronamespace JOIN pg_language l ON l.oid = prolang,
   LATERAL (SELECT proname UNION SELECT oprname FROM pg_operator
            WHERE oprcode = p.oid AND lanname NOT IN ('c', 'internal')) AS names (name)
   UNION ALL
-  SELECT '::' || name, 'sql', 's', false, concat_ws(';', casts, checks), '{}', '{}', NULL, false
+  SELECT '::' || name, 'sql', 's', false, concat_ws(';', casts, checks), '{}', '{}', NULL
   FROM type_code JOIN pg_type t ON t.oid = type,
     LATERAL (SELECT typname::text UNION SELECT format_type(type, NULL)) AS names (name)
 ), sequences AS (
@@ -301,6 +300,7 @@ SELECT json_build_object(
   'table_code', (SELECT coalesce(json_agg(table_code ORDER BY table_code), '[]') FROM table_code),
   'routine_types', (SELECT coalesce(json_agg(routine_types ORDER BY routine_types), '[]') FROM routine_types),
   'exact_fields', ARRAY(SELECT field FROM fields WHERE beside_float GROUP BY 1 HAVING NOT bool_or(is_float) ORDER BY 1),
+  'compares_text_exactly', NOT EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic),
   'types', (SELECT coalesce(json_agg(types ORDER BY oid), '[]') FROM types),
   'event_triggers', ARRAY(SELECT proname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
     WHERE evtname !~ '^reprise_(cut_off|commands|drops|tables)$'),
