@@ -347,7 +347,11 @@ class FootprintIT {
                 plain.majorVersion(),
                 List.of(),
                 plain.signatures(),
-                plain.stableBuiltins(), List.of(), List.of(), List.of(), true));
+                plain.stableBuiltins(),
+                List.of(),
+                List.of(),
+                List.of(),
+                true));
     var call = new Exchange(Exchange.Type.STATEMENT, 1);
     call.statement = Statement.plain("SELECT FROM part WHERE sku = 'a'");
     var writer = new WritingTransaction(SurvivingRows.none(own), 0, false, List.of());

@@ -26,7 +26,8 @@ import reprise.postgres.sql.text.Tokens;
  * @param tableCode none in a capture before format 11, which has no {@code routineTypes} either
  * @param exactFields the names that some row types with floats have for fields, and none for a
  *     field that holds floats. None in a capture before format 13.
- * @param comparesTextExactly whether it has no nondeterministic collation, which a routine's variables might get from its arguments. False in a capture before format 13.
+ * @param comparesTextExactly whether it has no nondeterministic collation, which a routine's
+ *     variables might get from its arguments. False in a capture before format 13.
  */
 public record Catalog(
     String user,
@@ -43,7 +44,8 @@ public record Catalog(
     List<String> stableBuiltins,
     List<TableCode> tableCode,
     List<RoutineTypes> routineTypes,
-    List<String> exactFields, Boolean comparesTextExactly) {
+    List<String> exactFields,
+    Boolean comparesTextExactly) {
   /** Lower OIDs are the same on every server. */
   public static final int FIRST_USER_OID = 16_384;
 
@@ -54,7 +56,7 @@ public record Catalog(
     tableCode = Objects.requireNonNullElse(tableCode, List.of());
     routineTypes = Objects.requireNonNullElse(routineTypes, List.of());
     exactFields = Objects.requireNonNullElse(exactFields, List.of());
- comparesTextExactly = Objects.requireNonNullElse(comparesTextExactly, false);
+    comparesTextExactly = Objects.requireNonNullElse(comparesTextExactly, false);
   }
 
   /**
@@ -274,7 +276,7 @@ public record Catalog(
     public Routine {
       body = isCutOff(language) ? PasswordMask.mask(body) : PasswordMask.maskIfOutgoing(body);
       parameters = Objects.requireNonNullElse(parameters, List.of());
-      
+
       // Any other value may be a secret.
       settings =
           Objects.requireNonNullElse(settings, List.<String>of()).stream()
@@ -431,7 +433,8 @@ public record Catalog(
         stableBuiltins,
         union(tableCode, later.tableCode),
         union(routineTypes, later.routineTypes),
-        exactFields.stream().filter(Set.copyOf(later.exactFields)::contains).toList(), comparesTextExactly && later.comparesTextExactly);
+        exactFields.stream().filter(Set.copyOf(later.exactFields)::contains).toList(),
+        comparesTextExactly && later.comparesTextExactly);
   }
 
   /** Its routines, and its relations that have no parent. */
@@ -462,7 +465,9 @@ public record Catalog(
             List.of(),
             List.of(),
             moreCode,
-            moreTypes, exactFields, comparesTextExactly));
+            moreTypes,
+            exactFields,
+            comparesTextExactly));
   }
 
   /**

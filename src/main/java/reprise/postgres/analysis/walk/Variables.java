@@ -68,8 +68,7 @@ public final class Variables {
     if (name.size() > 2
         || (labelled && isVariable(name.getFirst()))
         || (routine != null && routine.signature() == null)
-        || (wanted.family() == Family.TEXT
-            && !analysis.schema.catalog().comparesTextExactly())) {
+        || (wanted.family() == Family.TEXT && !analysis.schema.catalog().comparesTextExactly())) {
       return null;
     }
     var question =
