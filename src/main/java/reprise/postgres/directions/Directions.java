@@ -141,7 +141,9 @@ public final class Directions {
      * If it stays, so does its savepoint, and its transaction's later writes have the ID that its
      * locks have. A row with two IDs has a multixact, which keeps scans from marking it dead.
      */
-    KEEPS_SAVEPOINT
+    KEEPS_SAVEPOINT,
+    /** It is all of its transaction and leaves nothing, so no later step misses it. */
+    DISPENSABLE
   }
 
   /** What a step has to do with writes that raced with commits in production. */
@@ -171,6 +173,7 @@ public final class Directions {
 
   private static final Set<Flag> OF_SIMPLE_QUERIES =
       EnumSet.of(
+          Flag.DISPENSABLE,
           Flag.MAY_DEALLOCATE,
           Flag.FOREIGN_TEXT,
           Flag.REPEATABLE,

@@ -1,5 +1,6 @@
 package reprise.postgres.order.output;
 
+import reprise.postgres.sql.text.Verb;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Collections;
@@ -37,6 +38,9 @@ record StatementDescription(Action action, Exchange call, Footprint footprint) {
     }
     if (freesSequences()) {
       directions.flags.add(Directions.Flag.FREES_SEQUENCES);
+    }
+    if (isDispensable()) {
+      directions.flags.add(Directions.Flag.DISPENSABLE);
     }
     if (hasAgedTypes()) {
       directions.flags.add(Directions.Flag.AGED_TYPES);
@@ -92,6 +96,15 @@ record StatementDescription(Action action, Exchange call, Footprint footprint) {
                     it.isOpaque()
                         || it.generation.peeksAtSequences
                         || it.generation.values.stream().anyMatch(v -> !v.sequence().isEmpty()));
+  }
+
+  private boolean isDispensable() {
+    return action.transaction.actions.size() == 1
+        && action.verb == Verb.QUERY
+        && action.isAlikeUnderASavepoint()
+        && footprint.releases.isEmpty()
+        && footprint.changesNothing()
+        && !footprint.effects.notifies();
   }
 
   private boolean hasAgedTypes() {

@@ -89,7 +89,7 @@ public final class ClientTimeouts {
     long own = batch.owner.capturedMillis();
     // The server turns a statement's timeout off before it commits.
     if (!batch.owner.commits() && isFarPast(STATEMENT, batch.runningMillis, own)) {
-      return describe(batch.owner.toString(), STATEMENT, batch.runningMillis, own);
+      return describe(batch.owner.named(), STATEMENT, batch.runningMillis, own);
     }
     long start = batch.owner.work().startMicros();
     long before = (start - began.orElse(start)) / 1000;

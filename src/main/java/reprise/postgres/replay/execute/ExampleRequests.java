@@ -108,20 +108,21 @@ final class ExampleRequests {
       RoundTrip.Owner step,
       ReplayShape shape,
       Directions directions,
-      Outcome outcome,
+      boolean succeeded,
+      long micros,
       SessionTrail trail,
       boolean idle) {
     boolean ran =
-        !outcome.failed()
+        succeeded
             && (directions.action == Directions.Action.RUN
                 || directions.action == Directions.Action.LAST_TRY);
     if (ran) {
-      offer(step, shape, outcome.micros(), trail);
+      offer(step, shape, micros, trail);
       trail.follow(step.work(), shape);
     }
     if (idle) {
       trail.endTransaction(
-          ran || (directions.action == Directions.Action.COMMIT && !outcome.failed()));
+          ran || (directions.action == Directions.Action.COMMIT && succeeded));
     }
   }
 

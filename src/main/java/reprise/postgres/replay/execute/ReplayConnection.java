@@ -347,6 +347,11 @@ public final class ReplayConnection implements Wire.Handler {
     close();
   }
 
+  /** Whether another batch follows the one that the server is on. */
+  boolean hasSentAhead() {
+    return unanswered.size() > 1;
+  }
+
   /** The batch that the server is on. */
   @Nullable RoundTrip current() {
     return closed.isDone() ? null : unanswered.peek();

@@ -278,6 +278,8 @@ final class ReplaySession implements ReplayBackend.Session {
     Step.Work work = link.owner.work();
     Mending mending = answer.mending;
     RoundTrip batch = sender.send(work, shape, answer, matched != null);
+    Runaway runaway = Runaway.of(directions, shape, answer);
+    batch.runaway = runaway;
     return batch
         .answered
         .thenApply(
@@ -288,7 +290,9 @@ final class ReplaySession implements ReplayBackend.Session {
               link.timeouts.follow(batch, directions, shape, link.isIdle());
               Outcome outcome =
                   answer.outcome(work.expected(), shape.sampling.latency(micros, answer.alone));
-              attempt.examples.offer(batch.owner, shape, directions, outcome, trail, link.isIdle());
+              boolean ran = !outcome.failed() || (runaway != null && runaway.isStopped());
+              attempt.examples.offer(
+                  batch.owner, shape, directions, ran, outcome.micros(), trail, link.isIdle());
               return outcome;
             })
         .thenCompose(new Waits(attempt, link, batch, directions, shape, answer, text)::judge)

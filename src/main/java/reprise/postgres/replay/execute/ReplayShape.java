@@ -1,5 +1,6 @@
 package reprise.postgres.replay.execute;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +58,9 @@ public final class ReplayShape {
 
   /** How many of its latest {@link SnapshotSearch}es in a row have found nothing. */
   int misfits;
+
+  /** How many of its executions have been {@link Runaway}s. */
+  final AtomicInteger runaways = new AtomicInteger();
 
   /** As its attempt has found. */
   boolean usesChangedTypes;

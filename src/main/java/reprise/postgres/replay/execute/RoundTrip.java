@@ -1,5 +1,6 @@
 package reprise.postgres.replay.execute;
 
+import reprise.run.StatementName;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
@@ -16,6 +17,11 @@ public final class RoundTrip {
 
     boolean commits() {
       return work.call().statement().equals(Statement.COMMIT);
+    }
+
+    /** With its statement's name, which reports give too. */
+    String named() {
+      return this + " (" + StatementName.of(work.call().statement().label()) + ")";
     }
 
     @Override
@@ -63,6 +69,9 @@ public final class RoundTrip {
 
   /** Which client's timeout it has run far past, in words, or empty. */
   String overrun = "";
+
+  /** Set if the run can go on without its statement. */
+  @Nullable Runaway runaway;
 
   RoundTrip(Owner owner, boolean brief) {
     this.owner = owner;

@@ -1,5 +1,6 @@
 package reprise.postgres.replay.execute;
 
+import reprise.runtime.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
@@ -63,9 +64,18 @@ record Waits(
     }
     CompletableFuture<Boolean> cancelled = batch.cancelled;
     return cancelled == null
-        ? judgeLock(unlessCancelled(outcome))
-        : cancelled.thenCompose(
-            ours -> judgeLock(ours ? asLockTimeout(outcome) : unlessCancelled(outcome)));
+        ? judge(outcome, false)
+        : cancelled.thenCompose(ours -> judge(outcome, ours));
+  }
+
+  private CompletableFuture<Outcome> judge(Outcome outcome, boolean lockWaitWasCancelled) {
+    Runaway runaway = batch.runaway;
+    if (runaway != null && !batch.overrun.isEmpty()) {
+      runaway.stop(link, batch, batch.overrun, Futures::done);
+    }
+    return runaway != null && runaway.isStopped()
+        ? runaway.conclude(attempt, link, outcome)
+        : judgeLock(lockWaitWasCancelled ? asLockTimeout(outcome) : unlessCancelled(outcome));
   }
 
   private CompletableFuture<Outcome> judgeLock(Outcome outcome) {

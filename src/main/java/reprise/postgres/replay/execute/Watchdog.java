@@ -18,8 +18,8 @@ import reprise.runtime.Env;
  * Times what the test server is working on, and asks over one more connection why something takes
  * long. It counts its own ticks, so that a stall of the gateway is not blamed on a statement.
  *
- * <p>A statement that runs far past its client's timeout, or seems never to end, ends the run. So
- * does a wait for another of the replay's sessions that outlasts the replay's own timeout, which
+ * <p>A statement that runs far past its client's timeout, or seems never to end, ends the run,
+ * unless it can be stopped as a {@link Runaway}. So does a wait for another of the replay's sessions that outlasts the replay's own timeout, which
  * the database's code can lift. Anyone else's lock may yet be freed.
  *
  * <p>The server keeps its timeouts and sleeps by its wall clock, so one that is under way lasts
@@ -58,6 +58,8 @@ final class Watchdog implements AutoCloseable {
       SELECT pg_terminate_backend(pid) FROM pg_stat_activity
       WHERE pid = ANY (?) AND datname = current_database()
       """;
+
+  private static final String CANCEL = TERMINATE.replace("terminate", "cancel");
 
   private enum State {
     FREE,
@@ -143,11 +145,12 @@ final class Watchdog implements AutoCloseable {
     batch.ageMillis += TICK_MILLIS;
     batch.runningMillis += TICK_MILLIS;
     if (!batch.own && link.timeouts.seemsEndless(batch)) {
-      abandon(
+      stop(
           link,
+          batch,
           "%s had not ended after %d s, and took %d ms in production%s"
               .formatted(
-                  batch.owner,
+                  batch.owner.named(),
                   batch.ageMillis / 1000,
                   batch.owner.capturedMillis(),
                   batch.lockWait == null ? "" : ". It waited for " + batch.lockWait));
@@ -219,7 +222,7 @@ final class Watchdog implements AutoCloseable {
         batch.overrun = it.link.timeouts.overrun(batch);
       }
       if (!batch.overrun.isEmpty()) {
-        abandon(it.link, batch.overrun);
+        stop(it.link, batch, batch.overrun);
       }
     }
     return state == State.CANCELLED;
@@ -240,6 +243,13 @@ final class Watchdog implements AutoCloseable {
     }
   }
 
+  private void stop(ReplayConnection link, RoundTrip batch, String why) {
+    if (batch.runaway == null
+        || !batch.runaway.stop(link, batch, why, () -> signal(CANCEL, new int[] {link.process}))) {
+      abandon(link, why);
+    }
+  }
+
   private void abandon(ReplayConnection link, String why) {
     terminate(List.of(link));
     link.abandon(why);
@@ -248,10 +258,15 @@ final class Watchdog implements AutoCloseable {
   private void terminate(List<ReplayConnection> links) {
     int[] processes = links.stream().mapToInt(link -> link.process).toArray();
     if (processes.length > 0) {
-      env.offload(
+      var _ = signal(TERMINATE, processes);
+    }
+  }
+
+  private CompletableFuture<?> signal(String query, int[] processes) {
+    return env.offload(
               () -> {
                 try (var server = new Database(url)) {
-                  return server.rows(TERMINATE, (Object) processes);
+                  return server.rows(query, (Object) processes);
                 }
               })
           .exceptionally(
@@ -259,6 +274,5 @@ final class Watchdog implements AutoCloseable {
                 LOG.warn("could not end the run's statements: {}", Failure.describe(error));
                 return List.of();
               });
-    }
   }
 }
