@@ -227,7 +227,9 @@ class TriesIT {
                   Connection beforeSnapshot = RIG.production.connect();
                   Connection afterSnapshot = RIG.production.connect()) {
                 Rig.execute(slow, "BEGIN; INSERT INTO item VALUES (3, 0)");
-                String writer = "SELECT pid FROM pg_locks WHERE relation = 'item'::regclass AND mode = 'RowExclusiveLock'";
+                String writer =
+                    "SELECT pid FROM pg_locks WHERE relation = 'item'::regclass AND mode ="
+                        + " 'RowExclusiveLock'";
                 int process = (int) Rig.run(beforeSnapshot, writer).getFirst();
                 Rig.execute(quick, "BEGIN; INSERT INTO item VALUES (4, 0)");
                 Rig.execute(beforeSnapshot, "BEGIN; LOCK second_gate");

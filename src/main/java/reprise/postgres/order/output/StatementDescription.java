@@ -1,6 +1,5 @@
 package reprise.postgres.order.output;
 
-import reprise.postgres.sql.text.Verb;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Collections;
@@ -14,6 +13,7 @@ import reprise.postgres.order.model.Action;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.result.NoticeDigest;
 import reprise.postgres.result.RowOrder;
+import reprise.postgres.sql.text.Verb;
 
 /** What each step that runs a statement has of that statement, wherever it is in the order. */
 record StatementDescription(Action action, Exchange call, Footprint footprint) {

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Call;
-import reprise.model.Outcome;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
 import reprise.postgres.directions.Directions;
@@ -121,8 +120,7 @@ final class ExampleRequests {
       trail.follow(step.work(), shape);
     }
     if (idle) {
-      trail.endTransaction(
-          ran || (directions.action == Directions.Action.COMMIT && succeeded));
+      trail.endTransaction(ran || (directions.action == Directions.Action.COMMIT && succeeded));
     }
   }
 

@@ -1,11 +1,11 @@
 package reprise.postgres.replay.execute;
 
-import reprise.run.StatementName;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Statement;
 import reprise.plan.format.Step;
 import reprise.postgres.replay.compare.Notices;
+import reprise.run.StatementName;
 
 /** The messages of one round trip, and what {@link Watchdog} has found out about their delay. */
 public final class RoundTrip {

@@ -49,7 +49,10 @@ final class Runaway {
 
   /** Returns whether the run may go on. A commit that was sent ahead would fail. */
   boolean stop(
-      ReplayConnection link, RoundTrip batch, String reason, Supplier<CompletableFuture<?>> cancel) {
+      ReplayConnection link,
+      RoundTrip batch,
+      String reason,
+      Supplier<CompletableFuture<?>> cancel) {
     if (isStopped()) {
       return batch.ageMillis - stoppedAtMillis < PATIENCE_MILLIS;
     } else if ((inBlock && link.hasSentAhead()) || shape.runaways.incrementAndGet() > MOST) {

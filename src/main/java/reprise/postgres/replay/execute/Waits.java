@@ -1,6 +1,5 @@
 package reprise.postgres.replay.execute;
 
-import reprise.runtime.Futures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
@@ -22,6 +21,7 @@ import reprise.postgres.replay.change.Errors;
 import reprise.postgres.replay.compare.Answer;
 import reprise.postgres.result.NoticeDigest;
 import reprise.postgres.sql.text.Verb;
+import reprise.runtime.Futures;
 
 /**
  * Keeps a lock wait, a cancel, a delay or a server's fault from passing for one step's result.

@@ -19,8 +19,9 @@ import reprise.runtime.Env;
  * long. It counts its own ticks, so that a stall of the gateway is not blamed on a statement.
  *
  * <p>A statement that runs far past its client's timeout, or seems never to end, ends the run,
- * unless it can be stopped as a {@link Runaway}. So does a wait for another of the replay's sessions that outlasts the replay's own timeout, which
- * the database's code can lift. Anyone else's lock may yet be freed.
+ * unless it can be stopped as a {@link Runaway}. So does a wait for another of the replay's
+ * sessions that outlasts the replay's own timeout, which the database's code can lift. Anyone
+ * else's lock may yet be freed.
  *
  * <p>The server keeps its timeouts and sleeps by its wall clock, so one that is under way lasts
  * longer if that is set back. Such a lock wait is cancelled. Nothing can end a sleep without an
@@ -264,15 +265,15 @@ final class Watchdog implements AutoCloseable {
 
   private CompletableFuture<?> signal(String query, int[] processes) {
     return env.offload(
-              () -> {
-                try (var server = new Database(url)) {
-                  return server.rows(query, (Object) processes);
-                }
-              })
-          .exceptionally(
-              error -> {
-                LOG.warn("could not end the run's statements: {}", Failure.describe(error));
-                return List.of();
-              });
+            () -> {
+              try (var server = new Database(url)) {
+                return server.rows(query, (Object) processes);
+              }
+            })
+        .exceptionally(
+            error -> {
+              LOG.warn("could not end the run's statements: {}", Failure.describe(error));
+              return List.of();
+            });
   }
 }
