@@ -17,10 +17,10 @@ SELECT sum(price) FROM picked
 SEAMS
 ALTER TABLE items ADD COLUMN stock int DEFAULT 5
 CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (100) TO (200)
-CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(price * stock) FROM items'
+CREATE FUNCTION total() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT sum(price * stock) FROM items'
 @direct CREATE TABLE events_2 PARTITION OF events FOR VALUES FROM (200) TO (300)
 SEAMS
-\clients 2 10
+\clients 1 20
 UPDATE items SET stock = stock + 1, kind = 1 WHERE id = :any
 SELECT sum(price) FROM items WHERE kind = 1
 INSERT INTO events VALUES (100 + :round, :client), (200 + :round, :client)
