@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import reprise.harness.Ran;
 import reprise.model.Failure;
 import reprise.postgres.Script.Section;
@@ -22,7 +23,7 @@ final class ScriptRun {
   }
 
   private static final String SHORT_SEGMENT = "0.05";
-  private static final String WITHDRAWN = "ordered anew";
+  private static final Pattern WITHDRAWN = Pattern.compile("ordered (anew|again), as");
 
   private final ScriptRig servers;
   private final Rig rig;
@@ -60,7 +61,7 @@ final class ScriptRun {
       stop = rig.cluster.run("capture", "stop", capture);
     }
     expectUnlessRefused(stop);
-    List<String> withdrawn = stop.err().lines().filter(it -> it.contains(WITHDRAWN)).toList();
+    List<String> withdrawn = stop.err().lines().filter(WITHDRAWN.asPredicate()).toList();
     withdrawn.forEach(why -> System.out.println(script.name() + ": " + why));
     if (inSegments) {
       assertThat(withdrawn).as(script.name()).hasSameSizeAs(script.lines("withdrawn"));

@@ -7,6 +7,7 @@ CREATE TABLE loaded (at int PRIMARY KEY);
 INSERT INTO loaded VALUES (1)
 SEAMS
 ALTER TABLE events ATTACH PARTITION loaded FOR VALUES FROM (0) TO (100)
+ORDERED
 SELECT count(*) FROM events
 \withdrawn
 loaded got another parent
