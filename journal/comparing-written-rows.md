@@ -33,7 +33,32 @@ Other captures stop as before.
 
 The early verdict is printed and not stored. A run has one stored verdict, which has had both scans.
 
-@@FIG@@
+## Figures
+
+`bench/postgres-verdict`, with `--follow` for the new build and a restore during the window for 25fca91e. It is one run of each, so small differences mean nothing.
+The three loads ran side by side on one machine with one disk, on 8, 8 and 16 of its 32 cores. Every run that ended was `consistent`.
+
+| | pgbench, 157 MB | pgbench, 2,251 MB | `orders`, 180 MB |
+|---|---|---|---|
+| Options | `--scale 10 --rate 300 --seconds 80` | `--scale 150`, otherwise the same | `--workload orders --scale 50 --clients 200 --rate 8000 --seconds 90` |
+| Requests | 145,000 | 144,000 | 743,000 |
+| 25fca91e: from the stop to the verdict | 21.1 s | 21.5 s | cut off, after about 90 s |
+| The follower's lag: median, and range | 10 s (5 to 13) | 9 s (5 to 13) | 13 s (9 to 15) |
+| **From the stop to the verdict before the scans** | **6.0 s** | **6.2 s** | **11.6 s** |
+| To the end of `capture stop`, with production's scan | 5.0 s | 7.5 s | 9.5 s |
+| To the end of the replay, with both scans and the report | 7.8 s | 10.6 s | 21.6 s |
+| Production's median latency: before, and with a follower | 2.6, 3.4 ms | 2.5, 3.3 ms | 0.7, 1.6 ms |
+| Its slowest 1% | 9, 21 ms | 8, 28 ms | 33, 30 ms |
+
+A database 14 times larger left the early verdict where it was. What grew was the scans, by 2.5 s for the stop and 2.8 s in all, and the start and the restore, which come before.
+At these sizes nearly all of the gain is following's, and the early verdict's own is 2 to 4 s. Both databases fitted in memory, so what it gains on a larger one is only inferred.
+With `orders` the last 10 s are too long for a scan of 180 MB. They include a second reading of 400 tables' definitions, the query plans and the report, and were not broken down.
+
+Production was slower with a follower. The benchmark puts all nodes on production's cores, and they now order, plan and replay during the window. Separate machines were not tried.
+
+Ten generated workloads were followed with segments of 0.2 s: seeds 1000 to 1004 and 210000 to 210004, the odd ones with the planted trigger.
+All ended as their stored captures did. Six had an early verdict, and the scans changed none.
+
 ## What is left
 
 - A stored capture's replay still ends with its scan. It has no use for an early verdict that the scan follows at once, but slices would: each reads every table twice.

@@ -31,5 +31,5 @@ Notifications are the one thing that grows in place. Gateways store what they ha
 ## What is left
 
 - Functions and triggers that speed up mending are made only for the tables known at the first segment. Adding a trigger waits for open transactions, and those may wait for the next segment.
-- A follower cannot go on from a cut, since the cut index is written at the stop.
+- A follower that loses its sessions starts over. It cannot go on from a cut, since the cut index is written at the stop.
 - Two premises need not cost a restore. Deallocation could be told to the gateways, and so could a new user's deviations.

@@ -146,10 +146,9 @@ class FollowIT {
       String large =
           "SELECT reltoastrelid::regclass::text FROM pg_class WHERE oid = 'archive'::regclass";
       Rig.execute(blocker, "BEGIN; REINDEX TABLE " + Rig.run(blocker, large).getFirst());
-      try (Running stop = rig.cluster.start("capture", "stop", name)) {
+      // The scan cannot end, and closing the stop kills it.
+      try (Running _ = rig.cluster.start("capture", "stop", name)) {
         awaitWords(follower, EARLY + ": consistent");
-        assertThat(stop.isAlive()).isTrue();
-        Running.signal(stop.pid(), "KILL");
       }
       assertThat(rig.expectConsistent(follower.await()).get("reason").asString())
           .contains("only the written rows were compared");

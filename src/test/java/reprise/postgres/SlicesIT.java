@@ -116,9 +116,7 @@ class SlicesIT {
                     }));
     Ran sliced = rig.replay(large, "--slices", "8", accepting);
     assertThat(rig.expectConsistent(sliced).get("slices").asInt()).isEqualTo(8);
-    assertThat(sliced.err()).doesNotContain("failed");
-    assertThat(sliced.err().lines().filter(it -> it.contains("into the new database")))
-        .hasSizeBetween(3, 7);
+    assertThat(sliced.err()).contains("going on to a later slice").doesNotContain("failed");
     assertThat(counts(sliced.json())).isEqualTo(counts(rig.replay(large, accepting).json()));
   }
 

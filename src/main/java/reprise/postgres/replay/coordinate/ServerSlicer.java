@@ -382,7 +382,7 @@ final class ServerSlicer implements Slicer.Resuming {
     if (!database.url().database().equals(held.database)) {
       throw Failure.failed("another restore has replaced " + held.database);
     }
-    LOG.info("going on in {}", held.database);
+    LOG.warn("going on to a later slice in {}", database.url());
     database.muteEventTriggers();
     database.execute("DROP TABLE reprise.crossing, reprise.expected");
     return held.approach;
