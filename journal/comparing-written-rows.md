@@ -63,4 +63,5 @@ All ended as their stored captures did. Six had an early verdict, and the scans 
 
 - A stored capture's replay still ends with its scan. It has no use for an early verdict that the scan follows at once, but slices would: each reads every table twice.
 - One table that is updated with no replica identity, or one that differs by a doubt, forfeits the early verdict for all.
+- The slot ends with its command, so a resumed follower has no early verdict.
 - One thread decodes and hashes. Its limit was not measured.
