@@ -36,6 +36,8 @@ Four workers beside 24 producers gave 4 undecidable takes in 28,000 requests. Th
 | Have another connection lock the jobs that it did not see | Its rivals would skip those too. |
 | Put the commits whose rows it took first | Chosen. The others wait for the next snapshot, as those with deferred checks do. |
 
+One run of 25,000 requests then had none. No run of an hour has been made since.
+
 ## A refused lock
 
 A refused `pg_try_advisory_xact_lock` counted as holding and freeing the lock, which moved the true holder behind it. Now it holds nothing, and runs just before a holder ends.
