@@ -44,6 +44,11 @@ On PostgreSQL, `pgbench` at 150 transactions a second for 36 s, in segments of 5
 |---|---|---|---|
 | 3 s each, without a pause, so that one crosses nearly every seam | by segment | 4.0 ms, 20 ms | 34.3 s |
 | | whole | 5.6 ms, 23 ms | 33.5 s |
+| one of 16 s | by segment | 15.9 ms, 56 ms | 19.6 s |
+| | whole | 3.6 ms, 56 ms | 16.6 s |
+
+We expected the write of 16 s to stall the paced run for seconds. It did not: the order is not published past an open writer, so its segment grew to hold all of it.
+Flat out, later segments wait for it, where the whole plan runs them beside it. The plan by segment ran first each time, on colder nodes. Its higher p99 is not explained.
 
 ## Waiting for a segment
 
@@ -73,7 +78,7 @@ The first horizon never moved. A description outside a transaction takes a snaps
 
 ## Open
 
-- A write that outlasts the next segment stalls other sessions. The task could carry such requests along as sources, and leave them out of the fence.
+- A write that outlasts the next chunk stalls other sessions: flat out, on a slower test server, or where its segment has several chunks. The task could carry such requests along as sources, and leave them out of the fence.
 - The critical path is still one pass over the whole graph after the stop: [reckoned at 5 to 14 s](planning-across-machines.md) for 180 million requests.
 - A dead planner's share waits for a command.
 - One test server follows. Several cannot take stretches in turn.
