@@ -108,6 +108,19 @@ class FollowTest {
   }
 
   @Test
+  void plansLostPagesAgainWhileTheCaptureRecords() {
+    var replay = new SimulatedReplay(1, 1000, false, 500);
+    int pages = replay.pagesOfFirstChunk();
+    replay.recorders.forEach(recorder -> recorder.losePowerFor(Duration.ofMillis(10)));
+    replay.sim.runFor(Duration.ofSeconds(3));
+    assertThat(replay.pagesOfFirstChunk()).isLessThan(pages);
+    replay.start(FLAT_OUT, false, ALL);
+    replay.runUntilStarted(500);
+    replay.staged.stop();
+    replay.awaitExactVerdict();
+  }
+
+  @Test
   void aLaterGapRefusesTheRun() {
     var replay = following();
     replay.staged.stopWithAGap();

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import reprise.capture.CaptureSource;
@@ -22,6 +23,7 @@ import reprise.model.TableDigests;
 import reprise.plan.build.GrowingPlan;
 import reprise.plan.build.Planning;
 import reprise.plan.format.Plan;
+import reprise.plan.format.PlanFolders;
 import reprise.plan.read.Plans;
 import reprise.replay.coordinator.Replays;
 import reprise.replay.coordinator.TestGateways;
@@ -41,6 +43,7 @@ import reprise.runtime.Shape;
 import reprise.sim.Machine;
 import reprise.sim.SimCluster;
 import reprise.sim.Simulation;
+import reprise.vault.Refusals;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
@@ -141,6 +144,19 @@ final class SimulatedReplay {
         resuming
             .resumable(capture)
             .thenCompose(info -> resuming.resume(capture, info, Long.MAX_VALUE));
+  }
+
+  /** How many of the lanes' first pages can be read. */
+  int pagesOfFirstChunk() {
+    int found = 0;
+    for (int lane : plan.lanes()) {
+      String key = PlanFolders.pageKey(0, lane, 0);
+      found +=
+          sim.await(Refusals.orElse(vault.get(plan.folder(), key), Optional.empty())).isPresent()
+              ? 1
+              : 0;
+    }
+    return found;
   }
 
   List<Long> traced(long... ids) {
