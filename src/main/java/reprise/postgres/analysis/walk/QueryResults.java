@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import reprise.postgres.sql.parse.Expr;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -13,8 +14,15 @@ final class QueryResults {
   private final IdentityHashMap<Term, ResultFacts> ofSubqueries = new IdentityHashMap<>(0);
   private final IdentityHashMap<Term, Term> aggregated = new IdentityHashMap<>(0);
 
-  void note(ResultFacts rows, QueryResult result) {
-    ofRows.put(rows, List.of(result));
+  void note(ResultFacts rows, QueryResult result) { ofRows.put(rows, List.of(result)); }
+
+  /** For VALUES, each row of which counts as a query. */
+  ResultFacts noteListed(ResultFacts rows, Scope scope, List<List<Term>> cells) {
+    List<String> names = List.copyOf(rows.columns().keySet());
+    if (cells.stream().allMatch(row -> row.size() == names.size() && row.stream().map(Term::expr).noneMatch(Expr::spreads))) {
+      ofRows.put(rows, cells.stream().map(row -> new QueryResult(scope, row, names)).toList());
+    }
+    return rows;
   }
 
   /** For the rows of a view, or of a UNION or the like, which have their columns in one order. */

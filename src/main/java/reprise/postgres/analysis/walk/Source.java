@@ -59,7 +59,10 @@ public final class Source {
   /** The results that its rows come from, if it is a view, a WITH query or a subquery. */
   List<QueryResult> origins = List.of();
 
-  private boolean keepsNames = true;
+  /** The arguments of the {@code unnest} that it is, if it names its first columns. */
+ List<Term> arrays = List.of();
+
+ private boolean keepsNames = true;
 
   /** Whether an outer join may show nulls in its place. */
   boolean mayBeAbsent;
@@ -94,6 +97,7 @@ public final class Source {
     if (!join.columns().isEmpty()) {
       query = null;
       keepsNames = false;
+ arrays = List.of();
       useAnyPlace();
     }
   }

@@ -194,7 +194,11 @@ public record Sources(Analysis analysis) {
             order == null ? List.of() : null,
             analysis.schema.routines(name).isEmpty(),
             correlated);
-    return add(name, item.alias(), null, rows, false, scope);
+    Source source = add(name, item.alias(), null, rows, false, scope);
+    if (name.equals("unnest") && analysis.schema.routines(name).isEmpty() && calls.size() == 1 && item.columns().isEmpty() && !item.alias().columns().isEmpty()) {
+      source.arrays = calls.getFirst().operands();
+    }
+    return source;
   }
 
   /** Those that the item defines, behind one with no name that stands for any other. */

@@ -1,5 +1,6 @@
 package reprise.postgres.analysis.walk;
 
+import reprise.postgres.analysis.tables.ValueType;
 import static reprise.postgres.analysis.walk.ChoiceFinder.either;
 import static reprise.postgres.analysis.walk.ChoiceFinder.like;
 
@@ -199,6 +200,8 @@ final class ValueFinder {
       return null;
     } else if (PICK_AN_ARGUMENT.contains(name) && !call.operands().isEmpty()) {
       return either(call.operands(), it -> of(it, scope, wanted));
+    } else if (name.equals("unnest") && call.operands().size() == 1 && !wanted.elements) {
+      return of(call.operands().getFirst(), scope, wanted.ofElements(true));
     } else if (HASHES.contains(name) && wanted.family() == Family.INTEGER && !wanted.elements) {
       List<Term> operands = call.operands();
       Choice text = operands.isEmpty() ? null : spelled(operands.getFirst(), scope, wanted);
@@ -243,6 +246,12 @@ final class ValueFinder {
             .orElse(null);
     if (level == null) {
       return null;
+    } else if (!other.arrays.isEmpty()) {
+      int place = other.placeOf(name);
+      // An array of rows gives several columns.
+      return place < other.arrays.size() && other.arrays.stream().limit(place).allMatch(ValueFinder::holdsNoRows)
+          ? of(other.arrays.get(place), level, wanted.ofElements(true))
+          : null;
     } else if (other.showsItsOrigins()) {
       return either(other.origins, it -> shownBy(it, other.placeOf(name), wanted));
     }
@@ -254,5 +263,9 @@ final class ValueFinder {
     return known.isEmpty() || known.containsKey(theirs)
         ? known.get(theirs)
         : ChoiceFinder.lookUp(Objects.requireNonNull(other.table), known, theirs);
+  }
+
+  private static boolean holdsNoRows(Term array) {
+    return array.expr() instanceof Expr.Cast cast && ValueType.isNamedIn(Tokens.of(cast.type()));
   }
 }
