@@ -162,7 +162,10 @@ public record Queries(Analysis analysis) {
   }
 
   private ResultFacts values(Command.Values values, Scope scope) {
-    var cells = new ArrayList<List<ValueType>>(); List<List<Term>> rows = values.rows().stream().map(it -> analysis.terms.all(it, scope)).toList(); for (List<Term> terms : rows) {
+    var cells = new ArrayList<List<ValueType>>();
+    List<List<Term>> rows =
+        values.rows().stream().map(it -> analysis.terms.all(it, scope)).toList();
+    for (List<Term> terms : rows) {
       for (int i = 0; i < terms.size(); i++) {
         if (i == cells.size()) {
           cells.add(new ArrayList<>());
@@ -174,7 +177,10 @@ public record Queries(Analysis analysis) {
     List<String> names =
         IntStream.rangeClosed(1, types.size()).mapToObj(i -> "column" + i).toList();
     List<String> key = values.rows().size() == 1 ? List.of() : null;
-    return analysis.results.noteListed(new ResultFacts(ResultFacts.columns(names, types), true, Order.FIXED, key, true, 0), scope, rows);
+    return analysis.results.noteListed(
+        new ResultFacts(ResultFacts.columns(names, types), true, Order.FIXED, key, true, 0),
+        scope,
+        rows);
   }
 
   private ResultFacts combine(Command.Combination both, Scope scope, Locking locking) {

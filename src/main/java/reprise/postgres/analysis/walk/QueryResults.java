@@ -1,12 +1,12 @@
 package reprise.postgres.analysis.walk;
 
-import reprise.postgres.sql.parse.Expr;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.analysis.effects.ResultFacts;
+import reprise.postgres.sql.parse.Expr;
 
 /** Links a statement's sources and terms to the {@link QueryResult}s that they come from. */
 final class QueryResults {
@@ -14,12 +14,18 @@ final class QueryResults {
   private final IdentityHashMap<Term, ResultFacts> ofSubqueries = new IdentityHashMap<>(0);
   private final IdentityHashMap<Term, Term> aggregated = new IdentityHashMap<>(0);
 
-  void note(ResultFacts rows, QueryResult result) { ofRows.put(rows, List.of(result)); }
+  void note(ResultFacts rows, QueryResult result) {
+    ofRows.put(rows, List.of(result));
+  }
 
   /** For VALUES, each row of which counts as a query. */
   ResultFacts noteListed(ResultFacts rows, Scope scope, List<List<Term>> cells) {
     List<String> names = List.copyOf(rows.columns().keySet());
-    if (cells.stream().allMatch(row -> row.size() == names.size() && row.stream().map(Term::expr).noneMatch(Expr::spreads))) {
+    if (cells.stream()
+        .allMatch(
+            row ->
+                row.size() == names.size()
+                    && row.stream().map(Term::expr).noneMatch(Expr::spreads))) {
       ofRows.put(rows, cells.stream().map(row -> new QueryResult(scope, row, names)).toList());
     }
     return rows;

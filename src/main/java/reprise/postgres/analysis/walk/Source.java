@@ -60,9 +60,9 @@ public final class Source {
   List<QueryResult> origins = List.of();
 
   /** The arguments of the {@code unnest} that it is, if it names its first columns. */
- List<Term> arrays = List.of();
+  List<Term> arrays = List.of();
 
- private boolean keepsNames = true;
+  private boolean keepsNames = true;
 
   /** Whether an outer join may show nulls in its place. */
   boolean mayBeAbsent;
@@ -97,7 +97,7 @@ public final class Source {
     if (!join.columns().isEmpty()) {
       query = null;
       keepsNames = false;
- arrays = List.of();
+      arrays = List.of();
       useAnyPlace();
     }
   }

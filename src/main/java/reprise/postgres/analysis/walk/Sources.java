@@ -195,7 +195,11 @@ public record Sources(Analysis analysis) {
             analysis.schema.routines(name).isEmpty(),
             correlated);
     Source source = add(name, item.alias(), null, rows, false, scope);
-    if (name.equals("unnest") && analysis.schema.routines(name).isEmpty() && calls.size() == 1 && item.columns().isEmpty() && !item.alias().columns().isEmpty()) {
+    if (name.equals("unnest")
+        && analysis.schema.routines(name).isEmpty()
+        && calls.size() == 1
+        && item.columns().isEmpty()
+        && !item.alias().columns().isEmpty()) {
       source.arrays = calls.getFirst().operands();
     }
     return source;

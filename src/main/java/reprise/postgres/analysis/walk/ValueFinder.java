@@ -1,6 +1,5 @@
 package reprise.postgres.analysis.walk;
 
-import reprise.postgres.analysis.tables.ValueType;
 import static reprise.postgres.analysis.walk.ChoiceFinder.either;
 import static reprise.postgres.analysis.walk.ChoiceFinder.like;
 
@@ -16,6 +15,7 @@ import reprise.postgres.analysis.keys.RowReach;
 import reprise.postgres.analysis.tables.Selection;
 import reprise.postgres.analysis.tables.Selection.Choice;
 import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.ValueType;
 import reprise.postgres.sql.parse.Expr;
 import reprise.postgres.sql.text.Tokens;
 
@@ -249,7 +249,8 @@ final class ValueFinder {
     } else if (!other.arrays.isEmpty()) {
       int place = other.placeOf(name);
       // An array of rows gives several columns.
-      return place < other.arrays.size() && other.arrays.stream().limit(place).allMatch(ValueFinder::holdsNoRows)
+      return place < other.arrays.size()
+              && other.arrays.stream().limit(place).allMatch(ValueFinder::holdsNoRows)
           ? of(other.arrays.get(place), level, wanted.ofElements(true))
           : null;
     } else if (other.showsItsOrigins()) {
