@@ -21,23 +21,39 @@ A variable may have any value that any step gives it, whatever the control flow.
 
 Each load was recorded once, with 64 sessions flat out for 8 s on four busy cores. The same streams were then ordered by each build. The figures are the longest chains of conflicting stamps, in steps.
 
-| Load | Requests | Rule | Before | After | True chains |
-|---|---|---|---|---|---|
-| TPC-C in PL/pgSQL | 20,709 | Arguments and variables | 8,399 | 593 | 556 |
-| `orders` | 12,565 | Those, and views | 628 | 468 | 216 |
-| | | A write that deviates only by itself, a default that was never reached, and ranges | 468 | 411 | |
-| Feeds | 24,495 | Views and `WITH` | 5,792 | FEEDS_VIEWS | 475 |
-| | | Ranges, and the last row of a `LIMIT` | FEEDS_VIEWS | 2,393 | |
-| Backfill | 32,707 | Over 1,000 rows | 1,883 | 792 | BACKFILL |
-| Locks by name | 50,011 | `hashtext` | 4,909 | 920 | 906 |
-| Temporary tables | 57,896 | An object for each session | 3,310 | 987 | 985 |
+| Load | Requests | Rule | Before | After |
+|---|---|---|---|---|
+| TPC-C in PL/pgSQL | 20,709 | Arguments and variables | 8,399 | 593 |
+| `orders` | 12,565 | Those, and views | 628 | 468 |
+| | | Together: a write that deviates only by itself, a default that was never reached, and ranges | 468 | 411 |
+| Feeds | 24,495 | Views and `WITH` | 5,792 | 3,062 |
+| | | Ranges, and the last row of a `LIMIT` | 3,062 | 2,393 |
+| Backfill | 32,707 | Over 1,000 rows | 1,883 | 792 |
+| Locks by name | 50,011 | `hashtext` | 4,909 | 920 |
+| Temporary tables | 57,896 | An object for each session | 3,310 | 987 |
 
-JOBS
+Ordering that TPC-C capture took 0.4 s on the stamping thread both before and after, and about 4.0 and 4.3 s on all threads.
+
+## Whole jobs
+
+These are new captures of 6 s, or 8 s for the first. The path is `reprise plan`'s. Each is one run, on four cores that other tests used too, so **the windows say little.** The planted change was to a routine, a view or a trigger.
+
+| Load | Requests | Path | True chains | Windows | Unchanged | With a planted change |
+|---|---|---|---|---|---|---|
+| TPC-C in PL/pgSQL | 13,155 | 383 | 363 | 1.57 | `consistent` | not run |
+| The same | 23,215 | 608 | 569 | 1.57 | `inconclusive`: 2 undecidable, after writes that raced | `regressions` |
+| `orders` | 10,186 | 340 | 191 | 1.17 | `consistent` | `inconclusive` |
+| Feeds | 22,237 | 1,556 | 403 | 1.25 | `consistent` | `regressions` |
+| Backfill | 31,073 | 703 | 698 | 0.72 | `consistent` | `regressions` |
+| Locks by name | 36,210 | 652 | 632 | 0.52 | `consistent` | `regressions` |
+| Temporary tables | 11,529 | 253 | 251 | 1.01 | `consistent` | `regressions` |
+
+Only for the feeds did the report name the graph as the limit. The change in `orders` was to the amount that `reserve_stock` takes. That routine is in doubt for the order of its loop, so its differences are no mismatches.
 
 ## What is left
 
-- **Feeds stay at five times their true chains, and no object can help.** 98% of the path is "the newest 20" and the inserts that it shows, in turn. Each such list depends on the insert before it, which the true chains leave out.
-  Only replaying such reads under kept snapshots would shorten it.
+- **Feeds stay at four times their true chains, and narrower objects cannot help.** In the first table, 98% of the path is "the newest 20" and the inserts that it shows, in turn. Each such list depends on the insert before it, which the true chains leave out.
+  Replaying such reads under kept snapshots might shorten it.
 - **A queue's take still follows every commit of its table.** That is most of what remains in `orders`, whose workers poll at a fixed rate. Takes of one queue do depend on each other, so a narrower object gains at most the number of queues.
   It needs each locker's old values in the take's columns, enum labels as values, and `Queues` keyed by those. We did not build it.
 - A look-up gives up beyond 32 values. TPC-C's stock level then reads its warehouse's whole stock, and is in doubt if an order commits there meanwhile.
