@@ -67,3 +67,4 @@ Only for the feeds did the report name the graph as the limit. The change in `or
 - We first noted in each routine whether the database has a nondeterministic collation. Making one would then have looked like a change to every routine.
 - Checking the types of a `UNION`'s parts took exponential time in a chain of `WITH` queries. One budget of steps now bounds all the work for an access.
 - For advisory keys we thought of taking different names for different locks, with no hashing. But 100,000 names probably have a collision in 32 bits, and a client may take the hash modulo a small number.
+- We took only a bare name as an argument in which a `CALL` can return a value. The server also takes `(k)` and `CAST(k AS int)`, and a script with one had 46 false mismatches. Now any name in such a call may get any value.

@@ -162,3 +162,4 @@ INSERT INTO post SELECT n, timestamptz '2020-01-01 00:00Z' + n * interval '1 hou
 INSERT INTO post VALUES (100, now() - interval '2 hours', NULL, 0);
 CREATE FUNCTION sweep(t int) RETURNS int LANGUAGE plpgsql AS 'DECLARE r record; BEGIN FOR r IN SELECT bin FROM pick WHERE tour = t LOOP PERFORM fill(r.bin); END LOOP; RETURN 1; END';
 INSERT INTO pick VALUES (300, 142, 143);
+CREATE FUNCTION by_casts(k int) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN CALL bump((k)); CALL bump(CAST(k AS int)); CALL bump(k => ($1)); RETURN peek(k); END';

@@ -114,6 +114,7 @@ public final class Variables {
     }
     if (types.size() != 1
         || !Collections.disjoint(names, locals.setUnseen)
+        || mayBeReturnedIn(names)
         || names.stream().anyMatch(SET_BY_SERVER.asMatchPredicate())
         || !holds(types.iterator().next(), question.field, wanted)) {
       return null;
@@ -145,10 +146,17 @@ public final class Variables {
     return (names.contains(target.getFirst())
             || (isLabel(target.getFirst()) && names.contains(target.getLast())))
         && locals.bindings.get(step) != Binding.NONE
-        && !callsWithoutOutputs(code.steps().get(step).command());
+        && !locals.passed.containsKey(step);
   }
 
-  /** The arguments of a CALL are its targets, since it may return values in them. */
+  private boolean mayBeReturnedIn(Set<String> names) {
+    return locals.passed.entrySet().stream()
+        .anyMatch(
+            it ->
+                !Collections.disjoint(names, it.getValue())
+                    && !callsWithoutOutputs(code.steps().get(it.getKey()).command()));
+  }
+
   private boolean callsWithoutOutputs(Command command) {
     return command instanceof Command.Wrapped(Command.Query query)
         && query.body() instanceof Command.Select select

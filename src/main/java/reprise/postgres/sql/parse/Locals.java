@@ -27,6 +27,9 @@ public final class Locals {
   /** By the index of a step. The targets of any other step may get any value. */
   public final Map<Integer, Binding> bindings = new HashMap<>(0);
 
+  /** By the index of a CALL, all its names. It may return a value even in one that is cast. */
+  public final Map<Integer, Set<String>> passed = new HashMap<>(0);
+
   public final List<Counter> counters = new ArrayList<>(0);
 
   /** Pairs of names that may mean one variable. */

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.postgres.sql.parse.Code.Step;
@@ -316,6 +317,11 @@ final class PlPgSql {
                 .flatMap(it -> variables(it).stream())
                 .toList();
         steps.add(new Step(statements.statement(sql), Use.NONE, targets));
+        locals.passed.put(
+            steps.size() - 1,
+            IntStream.range(2, sql.size())
+                .mapToObj(i -> variable(sql.slice(i, i + 1)))
+                .collect(Collectors.toSet()));
       }
       default -> withInto(sql);
     }
