@@ -110,5 +110,5 @@ class User:
                 process.kill()
                 output, errors = process.communicate()
         self.log.add("returned", words=words, invoked=invoked["at"], code=process.returncode,
-                     output=output[:20_000], errors=errors[-1000:], **about)
+                     output=output[:20_000], errors=errors[-20_000:], **about)
         return process.returncode, output

@@ -12,7 +12,7 @@ PROMISES = [BOUNDED, HARMLESS, REPLACED]
 
 
 def statements(run, it, name):
-    return record.entries(run.folder / "statements" / f"{it['case']}-{name}.jsonl")
+    return run.statements(f"{it['case']}-{name}")
 
 
 def counters_add_up(run, it):

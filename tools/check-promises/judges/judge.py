@@ -4,7 +4,7 @@ import functools
 import json
 
 import record
-from judges import captures, gaps, graphs, history, isolation, modes, replays, scenes, sql, staged
+from judges import captures, follow, gaps, graphs, history, isolation, modes, replays, scenes, sql, staged
 
 CODES = "exit codes are as documented"
 RECOVERS = "nodes stay up, and every job ends"
@@ -12,7 +12,7 @@ PROMISES = [isolation.DURABLE, isolation.ISOLATED, isolation.EDGES, captures.EXA
             captures.UNHINDERED, captures.PLANS, graphs.SUFFICIENT, replays.ORDERED, replays.ONCE,
             replays.NO_NOISE, replays.REPORTED, replays.STALLS, replays.STRANGERS, replays.NEWEST, scenes.STEERED,
             scenes.DAMAGE, scenes.CLOCKS, scenes.CAUSES, sql.HONEST, modes.AS_ASKED, *staged.PROMISES, *gaps.PROMISES,
-            CODES, RECOVERS]
+            *follow.PROMISES, CODES, RECOVERS]
 # Seconds for a node to start and catch up after a fault.
 RECOVERY = 15
 VERDICT_CODES = {"consistent": 0, "regressions": 1, "refused": 3, "inconclusive": 4}
@@ -20,7 +20,7 @@ REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3,
                 "cancelled": {4}, "after cancel": {0, 2, 3, 4}, "stopped early": {4}, "from its plan": {0, 3}}
 JUDGES = {"lists": [captures, graphs, replays, isolation], "scenes": [captures, graphs, replays, isolation, scenes],
           "modes": [captures, graphs, modes, isolation],
-          "sql": [captures, sql], "gaps": [staged, gaps],
+          "sql": [captures, sql], "gaps": [staged, gaps], "follow": [staged, follow],
           **dict.fromkeys(["cases", "jumps", "memory", "locks", "outages", "states"], [staged])}
 
 
@@ -35,6 +35,7 @@ class Run:
         self.captures = [captures.Capture(self, it) for it in self.having("stopped")]
         self.answers = [it for path in folder.glob("shop/*") for it in record.entries(path)]
         self.mismatch_lists = {}
+        self.statements = functools.cache(lambda name: record.entries(folder / "statements" / f"{name}.jsonl"))
 
     @functools.cached_property
     def final(self):

@@ -3,7 +3,7 @@ import json
 import multiprocessing
 import os
 
-from judges import captures, gaps, graphs, isolation, judge, modes, replays, scenes, sql, staged
+from judges import captures, follow, gaps, graphs, harm, isolation, judge, modes, replays, scenes, sql, staged
 
 
 def middle(items):
@@ -261,6 +261,53 @@ def read_another_value(run):
     salvaged_case(run).calm["reads"][0][1] += 1
 
 
+def followed(run):
+    return next(it for it in run.having("followed") if "graph" in it)
+
+
+def follow_to_another_value(run):
+    followed(run)["databases"][-1][0][1] += 1
+
+
+def lose_a_followed_commit(run):
+    del followed(run)["done"][::50]
+
+
+def follow_twice(run):
+    reads = followed(run)["databases"][-1]
+    reads.append(reads[0])
+
+
+def follow_beyond_the_capture(run):
+    followed(run)["databases"][-1].append([1, 0])
+
+
+def skip_a_segment(run):
+    del followed(run)["databases"][-1][2000:2100]
+
+
+def follow_another_graph(run):
+    followed(run)["graph"] = "another"
+
+
+def renumber_mismatches(run):
+    followed(run)["mismatches"].append(1)
+
+
+def add_a_transaction(run, **facts):
+    """In the first case, long before its faults."""
+    harm.statements(run, run.having("recorded")[0], "orders").append(
+        {"op": 0, "sent": 0, "at": 0, "reads": [], "outcome": "none", "direct": False} | facts)
+
+
+def fail_a_client(run):
+    add_a_transaction(run, error="lost")
+
+
+def hold_a_client(run):
+    add_a_transaction(run, at=2)
+
+
 LISTS = {
     lose_a_commit: isolation.DURABLE,
     read_an_old_value: isolation.ISOLATED,
@@ -317,7 +364,18 @@ GAPS = {
     lose_a_bridged_commit: gaps.BRIDGED,
     read_another_value: replays.ORDERED,
 }
-PLANTS = {"gaps": GAPS, "lists": LISTS, "modes": MODES, "scenes": SCENES, "sql": SQL}
+FOLLOW = {
+    follow_to_another_value: replays.ORDERED,
+    lose_a_followed_commit: gaps.BRIDGED,
+    follow_twice: replays.ONCE,
+    follow_beyond_the_capture: follow.AS_PLAIN,
+    skip_a_segment: captures.EXACT,
+    follow_another_graph: captures.PLANS,
+    renumber_mismatches: follow.AS_PLAIN,
+    fail_a_client: follow.AS_DIRECT,
+    hold_a_client: follow.AS_DIRECT,
+}
+PLANTS = {"follow": FOLLOW, "gaps": GAPS, "lists": LISTS, "modes": MODES, "scenes": SCENES, "sql": SQL}
 
 # For each rule of the staged jobs, facts that must break it.
 WRONG_FACTS = {
@@ -344,6 +402,7 @@ WRONG_FACTS = {
     "complete": {"verdict": {"code": 3}},
     "aborted": {"shown": {"code": 0}},
     "left nothing": {"sessions": ["COPY"]},
+    "stopped follower": {"run": {"code": 0}},
     "stopped": {"run": {"code": 1}},
 }
 

@@ -82,6 +82,7 @@ RULES = {
     # The abort that was killed may have succeeded, and then there is no such capture.
     "aborted": (harm.HARMLESS, lambda _, it: it["abort"]["code"] in (0, 2) and it["shown"]["code"] == 2),
     "left nothing": (harm.HARMLESS, lambda _, it: not it["sessions"]),
+    "stopped follower": (OUTLASTED, lambda _, it: it["run"]["code"] == 4),
     "stopped": (RESUMED, lambda _, it: it["run"]["code"] == 4 and it["run"].get("mismatches") == 0
                 and it["run"]["final_state"] == "unknown"),
 }
