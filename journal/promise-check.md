@@ -581,3 +581,30 @@ Both look like mistakes of the check. That is the reading of one of the product'
 | A lost part is refused: `restore` succeeded with a part of the base lost | An earlier restore had left a template, which needs no base. The next `replay` was refused, and named the lost block in place of that part. |
 
 `jumps` did not run, since it sets the machine's clock.
+
+## Followed captures
+
+A model that wrote none of the product added the job `follow`. It ran on four shared cores, with PostgreSQL 15 on both sides, about 550 requests a second and segments of 0.5 to 2 s.
+The first three cases ran on 3ed398c0, and the others on 92b91e46. All but `kills` ran without the optimising compiler. Each counted case ran once, and none broke a promise.
+
+| Case | Faults | Requests | The follower, and the plain replay after it |
+|---|---|---|---|
+| `kills` | Planners, agents, the follower and five stops are killed. A recorder loses its disk, the sender and the guard are ended, and the schema changes five times. | 109,100 | The same 1,900 mismatches of a planted setting |
+| `withdrawal` | A table gets a parent, both gateways are drained, and test gateways and two recorders are killed. The stop has no planner. | 75,967 | The same 3,749 |
+| `rows` | The follower is interrupted, and is dead at the stop. A `TRUNCATE` bypasses the gateways. | 19,207 | `regressions`, from a planted trigger that only final rows show |
+| `early` | A recorder loses its disk. | 39,804 | The same, with no early verdict |
+| `pauses` | Each role, the follower and the stop are paused. | 65,716 | `consistent` |
+| `scans` | The stop is killed in its late scan. | 15,820 | `consistent` |
+| `gap` | The sealing gateway is killed. | 30,050 salvaged | `refused`, and the salvage `consistent` |
+| `deadline` | `--for 30s`, and the test gateways are killed. The planner's kill came too late to meet its stop. | 14,650 | `consistent`, after the follower had started over |
+
+`check plant` caught all nine of the job's plants, in each of three records. Nobody else has read these corrections.
+
+| Mistake of the check | Correction |
+|---|---|
+| It took three reads for doubled. The replay had tried each under a savepoint and rolled it back, also in the plain replay. | A read that the server's log shows undone in that way may run again. |
+| The first trigger of `rows` spoilt nothing, and bypassing writes to its table made both runs `inconclusive`. | It is aimed later, nothing bypasses to that table, and the judge demands a spoilt row. The case ran again. |
+| It asked a refused capture for its graph, which cut the first `gap` short. | It does not. The case ran again. |
+
+Live and later plans are compared by their edges, since no command that was used prints the live one's digest.
+Not covered: the store's follower, long transactions, `--speed`, a gateway that is added, a lost slot, the loss of the test server, power loss, cut links, full disks and jumps of the clock.
