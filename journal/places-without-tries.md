@@ -36,7 +36,7 @@ Four workers beside 24 producers gave 4 undecidable takes in 28,000 requests. Th
 | Have another connection lock the jobs that it did not see | Its rivals would skip those too. |
 | Put the commits whose rows it took first | Chosen. The others wait for the next snapshot, as those with deferred checks do. |
 
-One run of 25,000 requests then had none. No run of an hour has been made since.
+One run of 25,000 requests then had none. No run of an hour has been made since. The staged test in `TriesIT` passes without this rule too, probably because its take waits in its Parse, ahead of its probe. So the rule has no mutant yet.
 
 ## A refused lock
 
