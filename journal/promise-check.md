@@ -606,5 +606,8 @@ The first three cases ran on 3ed398c0, and the others on 92b91e46. All but `kill
 | The first trigger of `rows` spoilt nothing, and bypassing writes to its table made both runs `inconclusive`. | It is aimed later, nothing bypasses to that table, and the judge demands a spoilt row. The case ran again. |
 | It asked a refused capture for its graph, which cut the first `gap` short. | It does not. The case ran again. |
 
+A variant of `scans` by hand found one fault. If a table with no replica identity was updated, that killed stop loses its last rows for good. The follower is `inconclusive` and says to replay again,
+but that replay is `consistent`, and names the table as not compared. With a trigger planted on the table it is `inconclusive`.
+
 Live and later plans are compared by their edges, since no command that was used prints the live one's digest.
 Not covered: the store's follower, long transactions, `--speed`, a gateway that is added, a lost slot, the loss of the test server, power loss, cut links, full disks and jumps of the clock.
