@@ -27,6 +27,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Gateways that join a recording](gateways-join-a-recording.md)
 - [Reads in one round trip](reads-in-one-round-trip.md)
 - [Clients' logins, and a start beside a migration](logins-and-locks.md)
+- [A recording that can be left running](recording-left-running.md)
 
 ### Ordering on PostgreSQL
 
@@ -45,6 +46,9 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A stop keeps its finished order](saved-order.md)
 - [The orderer's facts, and the stamper's state](orderer-facts-and-state.md)
 - [The stamping thread reads no rows](stamping-without-rows.md)
+- [Ordering by segment](ordering-by-segment.md)
+- [Narrower than a table](narrower-than-a-table.md)
+- [Finding a place beforehand](places-without-tries.md)
 
 ### Captures and recorders
 
@@ -59,6 +63,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Salvaging a capture](salvage.md)
 - [Where a gap begins and ends](bounds-of-a-gap.md)
 - [Statements that are too long to read](unread-statements.md)
+- [Sealing a recording](sealing.md)
 
 ### Planning
 
@@ -68,6 +73,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [An exact critical path in flat memory](critical-path.md)
 - [Redundant edges: the literature, and a third class](redundant-edges.md)
 - [Slow reads must not hold up writers](snapshot-nodes.md)
+- [Planning by segment, and following a capture](following.md)
 
 ### The test database, cuts and slices
 
@@ -83,6 +89,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [One run on many test databases](many-test-databases.md)
 - [Resuming at a cut](resuming-at-a-cut.md)
 - [Restoring while a capture records](restoring-while-recording.md)
+- [Preparing PostgreSQL for a capture that still records](following-on-postgres.md)
+- [A PostgreSQL database that goes on to a later slice](going-on-between-slices.md)
 
 ### Replay on PostgreSQL
 
@@ -99,6 +107,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [PostgreSQL across machines](postgres-across-machines.md)
 - [Loading a slice's rows beside its server](loading-beside-the-server.md)
 - [Replayed steps that cost far too much](costly-steps.md)
+- [What a replayed request costs](cost-of-a-replayed-request.md)
+- [A query that runs away](runaway-queries.md)
 
 ### Replay on the store
 
@@ -135,6 +145,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Timings that survive the command](saving-timings.md)
 - [Headroom](headroom.md)
 - [A true limit in the report](a-true-limit.md)
+- [A verdict from the written rows](comparing-written-rows.md)
+- [Trials](trials.md)
 
 ### The store
 
@@ -174,6 +186,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [PostgreSQL figures of earlier builds](earlier-postgres-figures.md)
 - [Where the time goes](where-the-time-goes.md)
 - [PostgreSQL figures up to 48cd55a3](postgres-figures-up-to-48cd55a3.md)
+- [A job's fixed time on 2,000 tables](thousands-of-tables.md)
 
 ### Testing
 

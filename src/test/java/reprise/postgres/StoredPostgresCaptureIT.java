@@ -34,6 +34,10 @@ class StoredPostgresCaptureIT {
     return formats().stream().filter(format -> versionOf(format) >= 5).toList();
   }
 
+  static List<String> formatsWithSegments() {
+    return formats().stream().filter(format -> versionOf(format) >= 13).toList();
+  }
+
   private static int versionOf(String format) {
     return Integer.parseInt(format.substring("postgres-".length()));
   }
@@ -122,6 +126,15 @@ class StoredPostgresCaptureIT {
     JsonNode stretch = rig.expectConsistent(rig.replay(format + "-rows", "--from", "8"));
     assertThat(stretch.get("requests").asLong()).isOne();
     assertThat(stretch.get("reads_compared").asLong()).isOne();
+  }
+
+  @ParameterizedTest
+  @MethodSource("formatsWithSegments")
+  void segmentsArePlannedApartAndReplay(String format) {
+    String capture = format + "-segments";
+    rig.cluster.json("capture", "verify", capture);
+    assertThat(rig.cluster.json("plan", capture).get("chunks").asInt()).isGreaterThan(1);
+    assertThat(rig.expectConsistent(capture).get("reads_compared").asLong()).isEqualTo(4);
   }
 
   @ParameterizedTest
