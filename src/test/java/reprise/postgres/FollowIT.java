@@ -34,6 +34,8 @@ class FollowIT {
       ALTER TABLE archive ALTER body SET STORAGE external;
       INSERT INTO archive VALUES (1, 'calm', repeat('x', 9000));
       CREATE TABLE mark (id int PRIMARY KEY);
+      CREATE TABLE keyless AS SELECT 1 AS n;
+      CREATE TABLE unparted (id int) PARTITION BY LIST (id);
       CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1';
       GRANT USAGE ON SCHEMA public TO PUBLIC; GRANT SELECT ON account TO PUBLIC;
       """;
@@ -142,6 +144,9 @@ class FollowIT {
     try (Running follower = follow();
         Connection blocker = rig.production.connect()) {
       work();
+      client("UPDATE keyless SET n = 2");
+      String updates = "SELECT pg_stat_get_tuples_updated('keyless'::regclass)::int";
+      await(follower, () -> isPositive(blocker, updates));
       awaitReplayOfAll(follower);
       String large =
           "SELECT reltoastrelid::regclass::text FROM pg_class WHERE oid = 'archive'::regclass";
@@ -168,6 +173,14 @@ class FollowIT {
       assertThat(result.get("reason").asString()).contains("extra_float_digits of clerk is -10");
     } finally {
       ScriptRig.execute(rig.test, "ALTER ROLE clerk RESET ALL");
+    }
+  }
+
+  private static boolean isPositive(Connection connection, String query) {
+    try {
+      return (Integer) Rig.run(connection, query).getFirst() > 0;
+    } catch (SQLException error) {
+      throw new AssertionError(error);
     }
   }
 

@@ -178,7 +178,11 @@ final class ValueFinder {
   private @Nullable Choice spelled(Term term, Scope scope, Wanted wanted) {
     Choice text = of(term, scope, new Wanted(TEXT, false, wanted.path));
     if (text != null) {
-      return text.isGiven() ? text : null;
+      // Alternatives get a common type, which need not be text: coalesce('07', 1) is 7.
+      boolean several =
+          text instanceof Selection.Either
+              || (text instanceof Selection.Listed(var values) && values.size() > 1);
+      return text.isGiven() && !several ? text : null;
     }
     Term bare =
         term.expr() instanceof Expr.Cast cast && cast.isPlain() && cast.type().equals("text")

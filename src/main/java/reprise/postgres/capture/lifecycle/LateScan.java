@@ -2,6 +2,7 @@ package reprise.postgres.capture.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import reprise.postgres.capture.production.SnapshotReader;
 import reprise.postgres.capture.production.TableScans;
 import reprise.postgres.capture.production.TableScans.Inventory;
 import reprise.postgres.capture.production.WrittenRows;
+import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Snapshot;
@@ -31,6 +33,14 @@ import reprise.vault.Agreement;
 final class LateScan {
   private static final Logger LOG = LoggerFactory.getLogger(LateScan.class);
 
+  /** The tables that have had an update or a delete. A session reports those seconds later. */
+  private static final String EVER_CHANGED =
+      """
+      SELECT %s FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relkind = 'r' AND pg_stat_get_tuples_updated(c.oid) + pg_stat_get_tuples_deleted(c.oid) > 0
+      """
+          .formatted(ContentDigests.NAME);
+
   private final CaptureStart capture;
   private final LateDigests digests;
   private final Snapshot snapshot;
@@ -44,7 +54,7 @@ final class LateScan {
     digests = new LateDigests(capture, snapshot);
   }
 
-  /** Takes on the decoded tables whose rows only writes have changed in the capture. */
+  /** Takes on the tables whose last rows follow from their row changes, in case it is killed. */
   static LateScan of(
       CaptureStart capture, SnapshotReader reader, Snapshot snapshot, Inventory all) {
     long first = capture.moment().snapshot().lowestUnseen();
@@ -52,9 +62,17 @@ final class LateScan {
         reader.read(
             database -> {
               long window = database.number("SELECT age('%d'::xid8::xid)".formatted(first));
-              Map<String, TableFiles> decoded =
-                  TableFiles.decodedIn(database, RowKeys.read(database));
-              decoded.values().removeIf(it -> it.age() <= window);
+              RowKeys keys = RowKeys.read(database);
+              var unrepeatable = new HashSet<>(database.column(EVER_CHANGED));
+              unrepeatable.removeIf(it -> keys.obstacle(it, RowChange.Kind.UPDATE).isEmpty());
+              Map<String, TableFiles> decoded = TableFiles.decodedIn(database, keys);
+              decoded
+                  .values()
+                  .removeIf(
+                      it ->
+                          it.age() <= window
+                              || it.leaves().isEmpty()
+                              || !Collections.disjoint(it.leaves(), unrepeatable));
               return decoded;
             });
     List<ContentDigests.Source> sources =
