@@ -624,6 +624,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A server that stood still held a replay for good](bug-frozen-server-holds-a-restore.md)
 - [A full disk on production was not named](bug-full-production-disk-is-not-named.md)
 - [A restore ran one program for each change of search path](bug-one-restore-for-each-search-path.md)
+- [A resumed run did not say that its gateway was lost](bug-slow-gateway-hides-its-loss.md)
 
 ### False regressions and needless doubts
 

@@ -62,6 +62,9 @@ The server pays nothing that shows. **Latency is worse in every pair.** The like
 - **A salvage would have copied the live order's indexes,** and then written its own under the same keys. This was found by reading.
 - **A planner could withdraw a capture's order after the stop had completed it,** when the raw folder vanished under it. A withdrawal is now first agreed in that folder.
 
+On separate machines with 400 tables, the sealer often waited for the WAL's reader. Each round's decoder asked the server about every file that it met for the first time, one after another.
+It now lists the users' files in one query. That was not timed again.
+
 ## Faults
 
 `segments-survive-lost-nodes` drains the sealer's gateway, kills the orderer's planner, and pauses the next. Each successor orders from the first manifest, and compares its segments with the published ones, whose blocks are named for their bytes.

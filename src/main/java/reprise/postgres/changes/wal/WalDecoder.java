@@ -131,6 +131,12 @@ final class WalDecoder {
     imageIsCompressed = version < 15 ? 0x02 : 0x1C;
     statisticsBytes = version < 18 ? 12 : 16;
     checkpointTimeAt = version < 19 ? 64 : 72;
+    // Each file that is not known costs a query.
+    database
+        .column(
+            "SELECT relfilenode FROM pg_class"
+                + " WHERE oid >= 16384 AND relkind IN ('r', 't', 'm') AND relpersistence = 'p'")
+        .forEach(file -> catalogs.put(Integer.parseUnsignedInt(file), ""));
     findCatalogs();
   }
 
