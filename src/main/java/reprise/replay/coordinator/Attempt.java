@@ -228,8 +228,7 @@ final class Attempt {
 
   private void missed(Heartbeat link, Throwable error, boolean timedOut) {
     if (Failure.is(Failure.Kind.REFUSED, error)) {
-      ended.complete(
-          new Ending.Lost(link.gateway + " has lost the run's sessions", List.of()));
+      ended.complete(new Ending.Lost(link.gateway + " has lost the run's sessions", List.of()));
     } else if (!Failure.is(Failure.Kind.UNREACHABLE, error)) {
       ended.completeExceptionally(error);
     } else {
