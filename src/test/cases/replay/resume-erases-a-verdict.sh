@@ -5,7 +5,8 @@
 . "$CASES_LIB"
 servers
 setup -c "CREATE FUNCTION price() RETURNS int LANGUAGE sql AS 'SELECT 1'" -c "CREATE FUNCTION stock() RETURNS int LANGUAGE sql AS 'SELECT 1'"
-capture -c 'SELECT price()' -c "SET statement_timeout = '3s'" -c 'SELECT stock()'
+# A query that is all of its transaction would be cancelled, and the run would go on.
+capture -c 'SELECT price()' -c "SET statement_timeout = '3s'" -c BEGIN -c 'SELECT 1' -c 'SELECT stock()' -c COMMIT
 change -c "CREATE OR REPLACE FUNCTION price() RETURNS int LANGUAGE sql AS 'SELECT 2'" \
   -c "CREATE OR REPLACE FUNCTION stock() RETURNS int LANGUAGE sql AS 'SELECT 1 FROM pg_sleep(600)'"
 expect regressions
