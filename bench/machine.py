@@ -2,7 +2,7 @@
 """Samples where this machine's time goes, and appends a line of JSON for each interval to FILE.
 
 A line has seconds of processor time by state and by program, each JVM's busiest thread, resident memory, the disk's and the network's
-use, and what the sessions of each server on the given ports were doing.
+use, and what the sessions of each server on the given ports were doing. Once a minute it has the planners' live heap, which costs them a full collection.
 """
 import collections
 import contextlib
@@ -15,7 +15,9 @@ import subprocess
 import sys
 import time
 
-INTERVAL = 2
+from heaps import live_mib
+
+INTERVAL, HEAP_INTERVAL = 2, 60
 TICK, PAGE = os.sysconf("SC_CLK_TCK"), os.sysconf("SC_PAGE_SIZE")
 ROLE = re.compile(r"(load|capture|plan|restore|replay|report|production-gateway|test-gateway|recorder|planner|agent)(-[0-9]+)?")
 WAITS = """SELECT coalesce(wait_event_type || ':' || wait_event, 'running'), count(*) FROM pg_stat_activity
@@ -63,6 +65,19 @@ def waits(ports):
 class Sampler:
     def __init__(self):
         self.used, self.totals, self.time = {}, totals(), time.time()
+        self.planners, self.weighed = set(), time.time()
+
+    def heaps(self):
+        """Of the planners that ran a minute ago too, since a JVM that has only just begun would die of jcmd's signal."""
+        if self.time - self.weighed < HEAP_INTERVAL:
+            return {}
+        earlier, self.planners, self.weighed = self.planners, set(), self.time
+        for process, name, _, _ in tasks("/proc"):
+            with contextlib.suppress(OSError):
+                if name == "java" and role(process) == "planner":
+                    self.planners.add(process)
+        live = max(map(live_mib, earlier & self.planners), default=0)
+        return {"planner_live_mib": live} if live else {}
 
     def sample(self):
         earlier, self.used = self.used, {}
@@ -94,7 +109,7 @@ def main(file, *ports):
     with open(file, "a", buffering=1) as out:
         while True:
             time.sleep(max(0, sampler.time + INTERVAL - time.time()))
-            line = {**sampler.sample(), "free_gib": round(shutil.disk_usage(file).free / 2**30, 1), "waits": waits(ports)}
+            line = {**sampler.sample(), **sampler.heaps(), "free_gib": round(shutil.disk_usage(file).free / 2**30, 1), "waits": waits(ports)}
             print(json.dumps(line, separators=(",", ":")), file=out)
 
 

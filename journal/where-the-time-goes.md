@@ -135,3 +135,12 @@ Each is a stretch on one test server, from a cold start. That of 6d25d60b was an
 | 4 | Recording takes half of production | 51% kept, against a target of 80% | About 1.7 times the server's time, and 6 times its bytes |
 | 5 | An hour of ordinary SQL is `inconclusive` | 16 requests | A race inside a procedure is mended and not placed. A `SKIP LOCKED` fetch stays in doubt. |
 | 6 | A slow machine decides a short run | 100 s of 218 | A second try loads and replays its slice from the beginning. |
+
+## Following a capture
+
+### The question
+
+Captures are now sealed, ordered and planned while they record, and `replay --follow` runs behind production. That has been timed for 90 s on one machine, where all roles share their cores.
+
+On `orders` with 6,000 clients, at the highest rate that production holds while it is recorded, does the follower stay under a minute behind for 30 minutes, with flat memory in the ordering planner?
+And how long after the stop do the stop, the plan and the verdict come?
