@@ -11,6 +11,10 @@ RESTORED = re.compile(r"restored \S+ into the new database \S+@([^:/]+:\d+)")
 BEGUN = re.compile(r"slice (\d+) begins on test database")
 FINISHED = re.compile(r"slice (\d+) is finished on test database (\d+): ([0-9.]+) s of replay")
 PROGRESS = re.compile(r"([a-z][a-z' ]+)(:|;|$)")
+BEHIND = re.compile(r"(\d+) s behind production")
+SENT = re.compile(r"running seconds: .*; (\d+) requests")
+WHOLE, EARLY = re.compile(r"replay: \S+ of "), re.compile("before the full scans")
+STRETCHES, SEGMENT_SECONDS = 10, 10
 STATES = {"computing": "Computing", "network": "Network interrupts", "disk": "On disk", "stolen": "Taken by the host", "idle": "Idle"}
 SERVERS = ("postgres", "pgbouncer", "pg_dump", "pg_restore")
 LOADS = {"direct": "Direct", "unrecorded": "Through gateways that do not record", "recording": "Recording"}
@@ -31,12 +35,33 @@ def marks(times):
     return [times[math.ceil(share * len(times)) - 1] for share in (0.5, 0.9, 1)]
 
 
+def figures_in(step, pattern):
+    """The time of each line that matches, and its number."""
+    return [(time, int(found[1])) for time, line in step["lines"] if (found := pattern.search(line))]
+
+
+def typical(values):
+    return f"{statistics.median(values):,.0f} ({max(values):,})" if values else ""
+
+
 def programs(sample):
     """Their seconds, with those that are no part of the job as one."""
     used = collections.Counter()
     for name, seconds in sample["programs"].items():
         used[name if name in SERVERS or ROLE.fullmatch(name) else "others"] += seconds
     return used
+
+
+def outcome(report):
+    return f"`{report['verdict']}`, with {report['mismatches']:,} mismatches and {report['undecidable']:,} of {report['requests']:,} undecidable"
+
+
+def waiting(report):
+    speed, path = report["speed"], report["path"]
+    waits = ", ".join(f"{speed[what + '_micros'] / 1e6:,.0f} s {where}" for what, where in
+                      (("database", "in the database"), ("graph", "on the graph"), ("replayer", "in the replayer")))
+    return (f"Requests spent {waits}. The report's limit is `{speed['limit']}`. The critical path has {path['requests']:,} steps"
+            + "".join(f", {each['share']:.0%} wait for {each['table']} ({each['extent']})" for each in path["objects"][:3]) + ".")
 
 
 class Use:
@@ -143,8 +168,7 @@ class Job:
         return [*([row("Base restored", restored.values())] if restored else []),
                 row("Planned, and loaded to the cut", [each.loaded for each in slices]),
                 row("Replayed", [each.ended for each in slices], why),
-                ["Verdict", "", "", f"{replay['to'] - began:,.0f}", f"`{report['verdict']}`, with {report['mismatches']:,} mismatches and"
-                 f" {report['undecidable']:,} of {report['requests']:,} undecidable"]]
+                ["Verdict", "", "", f"{replay['to'] - began:,.0f}", outcome(report)]]
 
     def why_last(self, last, slices):
         def figures(one):
@@ -165,15 +189,48 @@ class Job:
             limit = micros * report["requests"] / 1e6 / cores
             rows.append(["**The limit**", "", "", f"**{limit:,.0f}**",
                          f"The direct {micros:.0f} µs a request, on {cores} cores. The job took {took / limit:.1f} times that."])
-        speed, path = report["speed"], report["path"]
-        waits = ", ".join(f"{speed[what + '_micros'] / 1e6:,.0f} s {where}" for what, where in
-                          (("database", "in the database"), ("graph", "on the graph"), ("replayer", "in the replayer")))
-        return [table(["Seconds from its command's start", "Half", "90%", "Last", ""], rows),
-                f"Requests spent {waits}. The report's limit is `{speed['limit']}`. The critical path has {path['requests']:,} steps"
-                + "".join(f", {each['share']:.0%} wait for {each['table']} ({each['extent']})" for each in path["objects"][:3]) + "."]
+        return [table(["Seconds from its command's start", "Half", "90%", "Last", ""], rows), waiting(report)]
+
+    def lags(self, load, follow, stop):
+        """By stretches of the load, up to the stop."""
+        sent, planners = figures_in(load, SENT), self.roles["planners"]
+        series = [*([(lag["time"], lag[stage + "_seconds"]) for lag in follow["lags"]] for stage in ("sealing", "ordering")),
+                  figures_in(follow, BEHIND),
+                  [(sample["to"], sample["planner_live_mib"]) for host in set(planners) for sample in self.samples[host] if "planner_live_mib" in sample]]
+        first, last = sent[0][0], min(sent[-1][0], stop["from"])
+        step, rows = (last - first) / STRETCHES, []
+        for began in (first + number * step for number in range(STRETCHES)):
+            def within(points):
+                return [(time, value) for time, value in points if began <= time <= began + step]
+
+            counts = within(sent)
+            rate = f"{(counts[-1][1] - counts[0][1]) / (counts[-1][0] - counts[0][0]):,.0f}" if len(counts) > 1 else ""
+            cores = self.use(planners, began, began + step).rate(lambda sample: sample["programs"].get("planner", 0))
+            rows.append([f"{began + step - first:,.0f}", rate, *(typical([value for _, value in within(each)]) for each in series), f"{cores:.1f}"])
+        self.note("Following", first, last, **{"test server": self.tests[:1]}, planners=planners)
+        return table(["Until second", "Production's requests a second", "Sealed, s behind: median (most)", "Ordered", "Replayed",
+                      "Planner's live MiB", "Its cores"], rows)
+
+    def ending(self, load, follow, stop):
+        began, report = stop["from"], follow["report"]
+        _, _, _, stopped, phases = self.stop(stop)
+        rows = [["Stop", stopped, phases]]
+        whole, early = ([time for time, line in follow["lines"] if pattern.search(line)] for pattern in (WHOLE, EARLY))
+        for name, times in ("The follower has the last plan", whole[:1]), ("Replayed", whole[-1:]), ("The verdict before the scans", early):
+            rows += [[name, f"{time - began:,.0f}", ""] for time in times]
+        rows.append(["**The verdict**", f"**{follow['to'] - began:,.0f}**", outcome(report)])
+        if direct := self.named("direct"):
+            micros, cores = min(map(self.server_micros, direct)), self.cores(self.tests[:1])
+            limit = micros * load["result"]["requests_per_second"] * SEGMENT_SECONDS / 1e6 / cores
+            rows.append(["**The limit**", f"**{limit:,.0f}**", f"One segment at the direct {micros:.0f} µs a request, on {cores} cores, with no scan"])
+        self.note("From the stop to the verdict", began, follow["to"], production=self.roles["production"],
+                  **{"test server": self.tests[:1]}, planners=self.roles["planners"])
+        return table(["Seconds from the stop's start", "", ""], rows)
 
     def text(self):
         parts, replays = [self.loads()], self.named("replay")
+        for steps in zip(self.named("recording"), self.named("follow"), self.named("stop")):
+            parts += [self.lags(*steps), self.ending(*steps), waiting(steps[1]["report"])]
         flat_out = [replay for replay in replays if not replay["report"]["speed"]["behind_schedule"]["count"]]
         if flat_out and self.named("stop"):
             parts += self.verdict(self.named("stop")[0], flat_out[0])
