@@ -144,3 +144,101 @@ Captures are now sealed, ordered and planned while they record, and `replay --fo
 
 On `orders` with 6,000 clients, at the highest rate that production holds while it is recorded, does the follower stay under a minute behind for 30 minutes, with flat memory in the ordering planner?
 And how long after the stop do the stop, the plan and the verdict come?
+
+### The answer
+
+**The verdict was right, and the times were missed.** The follower kept up for 30 minutes, but was over a minute behind for 20% of them, mostly after the planner was killed. The planner's heap grew slowly.
+The verdict came 170 s after the stop, against a target of 60, and that time grows with the square of the capture's length.
+
+### The machines and the load
+
+The build is c86db076, on PostgreSQL 15. Production, the clients, the commands, the planner and the test server each had a virtual machine of 8 cores. The test gateway and the agent ran beside their server.
+Two gateways had 4 cores each, and three recorders 2. The study took 43 core-hours. **Every figure is one run.** The machine first meant for production lost cores to its host, so it ran the commands instead.
+
+6,000 clients of `orders --rows 100000` went through four PgBouncers. Each capture started on an idle server, in about 30 s.
+
+| Load | Connections | Seconds | Requests a second | Server's µs a request | Clients' p50 and p99, ms |
+|---|---|---|---|---|---|
+| Direct, flat out | 600 | 26 | 20,119 | 297 | 325; 564 |
+| Recorded, flat out | 600 | 91 | 11,551 | 412 | 551; 1,089 |
+| **Recorded, paced at 12,000** | 800 | 1,861 | 11,272 | 375 | 543; 1,331 |
+| Direct afterwards, as the host took 1.8 cores | 800 | 31 | 13,928 | 332 | 458; 740 |
+
+Production **did not hold 12,000,** so the long run was in effect flat out. That is 45% of the full rate, and a ninth of the full size. Its server had 2.2 cores idle, and sent 24 MB/s, against 5 directly.
+The machines were 3 ms apart when idle, but under the load a `SELECT 1` from a gateway's machine took about 25 ms. So the tunnels probably set the rate, and they lengthen every serial round trip below.
+
+### While it recorded
+
+A recorder was killed at second 480, and started again a minute later. The planner was killed at second 900, and started again 8 s later. Lags are in seconds: the median, with the most in brackets.
+
+| Until second | Production's requests a second | Sealed | Ordered | Replayed | Planner's live MiB | Its cores |
+|---|---|---|---|---|---|---|
+| 180 | 10,052 | 24 (46) | 25 (48) | 42 (67) | 135 (256) | 0.7 |
+| 360 | 11,970 | 23 (34) | 29 (37) | 36 (51) | 153 (173) | 0.8 |
+| 540 | 11,862 | 24 (39) | 30 (41) | 35 (51) | 170 (246) | 0.8 |
+| 720 | 10,311 | 27 (43) | 29 (45) | 40 (56) | 164 (173) | 0.7 |
+| 900 | 10,797 | 29 (43) | 32 (45) | 46 (56) | 168 (190) | 0.7 |
+| 1,080 | 11,222 | 28 (43) | 637 (954) | 127 (193) | 290 (323) | 3.4 |
+| 1,260 | 10,494 | 27 (41) | 31 (60) | 109 (173) | 182 (229) | 0.7 |
+| 1,440 | 11,500 | 26 (60) | 29 (74) | 44 (76) | 187 (202) | 0.7 |
+| 1,620 | 11,538 | 22 (34) | 26 (47) | 34 (61) | 191 (204) | 0.9 |
+| 1,800 | 11,109 | 22 (39) | 26 (41) | 40 (56) | 185 (197) | 0.9 |
+
+- Apart from its first line and the planner's outage, the follower was 39 s behind at the median, and 76 s at most. 15 of those 701 readings were over a minute. The worst came after the sealer lost a round.
+- **Sealing has most of that:** 26 s. Ordering adds 2 s, and the rest is the plan and the segment's own replay. There were 103 segments, where one each 10 s would make about 180.
+- The follower ran about 19,000 requests a second while it had a segment. A request cost its server about 250 µs, and its gateway 63. In the replay it took 3 to 4 ms typically, and the slowest 1% about 30 ms.
+- The lost recorder did not show in the lag, which stayed between 31 and 51 s.
+- The new planner began to order 25 s after the kill, from the first segment. It caught up 155 s later, at about 75,000 requests a second. The follower was over a minute behind for 312 s.
+- The heap, after a full collection each minute, grew by about 50 MiB in 19 million requests. That would be 0.6 GiB at the full size. Arrays of bytes and longs, and boxed longs, grew most. We did not trace their owners.
+- Raw streams are not freed before the stop. A recorder had 1.5 GiB of them, beside 1.3 of the capture, 0.8 of the plan and 0.3 of the run.
+
+### From the stop
+
+The load went on for a minute after the stop began. Each phase has one machine, so half, 90% and the last are the same moment.
+
+| Seconds from the stop's start | The long run | The trial, stopped when idle | Why it took that long |
+|---|---|---|---|
+| Requests | 20,038,271 | 1,081,290 | |
+| The stop reads the row changes | 16 | 6 | Not traced. It took 23 s in the planted run, so it follows the load, and not the length. |
+| The follower has the last plan | 33 | 9 | The last segment had 290,000 requests. |
+| `capture stop` ends | 51 | 16 | It waits for production's scan. |
+| Replayed | 51 | 9 | |
+| The verdict before the scans | 105 | 14 | One thread of the command, while the test server is idle |
+| **The verdict** | **170** | **28** | The same again, for about 48 s. Thread dumps paused it a little. |
+| **The limit** | **5** | **4** | One segment at the direct cost of a request, on 8 cores, with no scan |
+
+That is **about 35 times the limit.** Both runs were `consistent`, with no mismatch, no undecidable request and an equal final state. The long one compared 15,944,056 reads.
+Its critical path had 69,260 steps, which is 0.35% of the requests, against 5% in the hour's capture. 39% of them wait for all of `jobs`.
+
+| Mean cores | Machines × cores | Computing | Network interrupts | On disk | Taken by the host | Idle | By program | MB/s sent | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| Recording | production, 1 × 8 | 5.0 | 0.1 | 0.0 | 0.5 | 2.2 | server 4.2 | 24 | 380 sessions in a transaction, for their next message |
+| | gateways, 2 × 4 | 1.3 | 0.1 | 0.0 | 0.5 | 2.1 | gateway 0.8 | 7 | |
+| | recorders, 3 × 2 | 0.1 | 0.0 | 0.0 | 0.1 | 1.8 | | 3 | |
+| | planner, 1 × 8 | 1.1 | 0.0 | 0.0 | 0.0 | 6.8 | planner 1.0 | 5 | The next manifest |
+| | test, 1 × 8 | 3.6 | 0.3 | 0.0 | 0.2 | 3.9 | server 2.8, gateway 0.7, agent 0.1 | 1 | The next segment |
+| From the stop to the verdict | production, 1 × 8 | 2.0 | 0.0 | 0.0 | 0.1 | 5.8 | server 1.6, mostly for the load | 4 | |
+| | planner, 1 × 8 | 0.2 | 0.0 | 0.0 | 0.0 | 7.8 | planner 0.1 | 1 | |
+| | test, 1 × 8 | 1.3 | 0.1 | 0.0 | 0.1 | 6.5 | server 0.9, gateway 0.2 | 1 | The command |
+
+### A planted change
+
+In a third capture, at 9,000 requests a second, we restored while it recorded, and made `freight_for` add a cent for one customer in 500. Then we followed with `--no-restore`.
+The first mismatch was printed 59 s after its request ran in production, and **39 s before the stop.** The verdict was `regressions`, 71 s after the stop, with 75 mismatches in 900,324 requests.
+Each was a call for such a customer. We did not count the calls independently.
+
+### Wrong guesses
+
+- We expected the test server or the ordering to limit the lag. Both were idle for much of the time.
+- The sealer's lag looked as if it grew with the WAL, and we nearly gave the long run up. It is bounded by the number of tables.
+- The trial's 28 s suggested that the verdict's target was met. It was too short to show the first gap, and its load had ended, which hid the fourth.
+
+### The worst gaps, in order
+
+| | Gap | Its size | What stands in the way |
+|---|---|---|---|
+| 1 | The final check reads all row changes, again and again | About 100 s of 170. By the model below, over an hour at the full size. | `Overwrites.differences` parses the whole row log for each 200,000 overwritten rows, and once more to filter them. There were 581,148, nearly all of `stock`, so that is four passes. It runs for each of the two verdicts. A thread dump showed it there in the second, and the rest is read from the code. Nine times the length means 28 passes of nine times the size. The follower could check each segment as it ends. |
+| 2 | The sealer waits for the WAL | 26 s of the lag's 39, and its spikes | Each round of 5 s makes a new `WalDecoder`, which lists the catalog's files again for every user's table that it meets. That is up to 400 queries in series, at 25 ms each. Thread dumps showed it in that query, and 85 of 142 readings named the WAL as the delay. After 10 s the other gateway steps in, and the sealer loses its round, which happened at least eight times. One query could list both kinds of file. |
+| 3 | A new planner orders from the first segment | 193 s of lag after 15 minutes, and by extrapolation an hour after two hours at the full rate | It saves no state. At 75,000 a second it gains only 50,000 on the full rate. |
+| 4 | The stop takes 33 s to the last plan, under load | 16 s pass before it reads the row changes | Not traced. It may share the second gap's cause. |
+| 5 | Recording takes 43% of production's rate | 57% kept in one pair of runs, against 80% | About 2,000 bytes a request from the server, against 260. A read's median at the gateway was 63 ms and an insert's 31, so most reads may have taken two round trips here. |
