@@ -40,7 +40,10 @@ final class SecondSpare {
     } catch (Failure failure) {
       LOG.info("the slot has no second spare for now: {}", Failure.describe(failure));
       copied = holder == null ? copied : "";
-      drop();
+      // If the sender has just ended, the old copy may be the only one.
+      if (server.isRead()) {
+        drop();
+      }
     }
   }
 

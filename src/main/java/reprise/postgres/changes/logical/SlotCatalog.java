@@ -158,15 +158,16 @@ record SlotCatalog(Database database, String folder) implements AutoCloseable {
         .isEmpty();
   }
 
-  /** A new session, which holds a spare until it is closed or stays idle. */
+  /** A new session, which holds a spare until it is closed or stays idle. Fails without a slot. */
   Database holdCopy() {
     var holder =
         new Database(database.url().withApplication(database.url().application() + " spare"));
     try {
       new SlotCatalog(holder, folder).endIfIdle();
       holder.rows(
-          "SELECT pg_copy_logical_replication_slot(slot_name, concat(slot_name, '_',"
-              + " pg_backend_pid()), true) FROM pg_replication_slots WHERE slot_name = ?",
+          "SELECT pg_copy_logical_replication_slot(?::name, concat(?::text, '_',"
+              + " pg_backend_pid())::name, true)",
+          name(),
           name());
       return holder;
     } catch (Failure failure) {
