@@ -242,3 +242,10 @@ Each was a call for such a customer. We did not count the calls independently.
 | 3 | A new planner orders from the first segment | 193 s of lag after 15 minutes, and by extrapolation an hour after two hours at the full rate | It saves no state. At 75,000 a second it gains only 50,000 on the full rate. |
 | 4 | The stop takes 33 s to the last plan, under load | 16 s pass before it reads the row changes | Not traced. It may share the second gap's cause. |
 | 5 | Recording takes 43% of production's rate | 57% kept in one pair of runs, against 80% | About 2,000 bytes a request from the server, against 260. A read's median at the gateway was 63 ms and an insert's 31, so most reads may have taken two round trips here. |
+
+## Eight servers, with narrow objects
+
+### The questions
+
+Slices were last timed on separate machines before objects were narrow, and before a database could go on from one slice to the next. Where does their time go now, and what is their tail?
+The last study also recorded only 11,500 requests a second, with idle cores on every machine. What sets that rate, and can these machines record the full 25,000?
