@@ -25,7 +25,7 @@ public record Beginning(
     @Nullable RecoveryPoint recovery,
     @Nullable Integer minorVersion) {
   public static final String BACKEND = "postgres";
-  public static final int VERSION = 13;
+  public static final int VERSION = 14;
   public static final Codec<Beginning> CODEC = Codec.json(Beginning.class);
 
   /** If not, the base has only the rows of unlogged tables, and a clone must give the others. */
