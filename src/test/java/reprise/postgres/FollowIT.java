@@ -127,6 +127,24 @@ class FollowIT {
   }
 
   @Test
+  void overwrittenRowsAreCheckedBeforeTheStopAndADifferenceLasts() throws Exception {
+    try (Running follower =
+        followAfter("CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'")) {
+      client("UPDATE account SET cents = cents + fee() WHERE id IN (5, 6)");
+      for (String cents : List.of("9", "id")) {
+        ScriptRig.execute(rig.production, "UPDATE account SET cents = " + cents);
+        client("SELECT sum(cents) FROM account");
+        awaitReplayOfAll(follower);
+        await(follower, () -> onFollowed("TABLE reprise.overwritten").size() == 1);
+      }
+      Ran ran = stopAndAwait(follower).expect(1);
+      assertThat(ran.err()).contains(EARLY + ": regressions");
+      assertThat(ran.json().get("mismatches").asLong()).isZero();
+      assertThat(differingTables(ran)).isEqualTo("[\"public.account before it was overwritten\"]");
+    }
+  }
+
+  @Test
   void theFullScansFindWhatNoWriteHasChanged() {
     try (Running follower = follow()) {
       work();

@@ -62,16 +62,29 @@ public final class RowLog {
     void visit(long xid, RowChange change);
   }
 
-  /** The changes between a capture's two ends, of the transactions that a run has. */
+  /**
+   * The changes between two snapshots, of the transactions that a run has.
+   *
+   * @param has several threads ask it at once
+   */
   public record Window(RowLog log, Snapshot first, Snapshot last, LongPredicate has) {
     public RowKeys keys() {
       return log.keys;
     }
 
-    public void forEach(Visitor visitor) {
-      log.between(first, last, has, visitor);
+    /** Visits those of some tables or partitions, and each TRUNCATE that may reach one. */
+    public void forEach(Set<String> tables, Visitor visitor) {
+      forEach(0, log.parts, tables, visitor);
+    }
+
+    void forEach(int fromPart, int toPart, Set<String> tables, Visitor visitor) {
+      if (!tables.isEmpty()) {
+        log.visit(this, fromPart, toPart, it -> tables.contains(it) || it.contains(", "), visitor);
+      }
     }
   }
+
+  private record Authored(long xid, RowChange change) {}
 
   public final RowKeys keys;
 
@@ -120,28 +133,34 @@ public final class RowLog {
 
   /** Visits the changes that lead from the state under one snapshot to that under a later one. */
   public void between(Snapshot from, Snapshot to, Visitor visitor) {
-    between(from, to, _ -> true, visitor);
+    visit(new Window(this, from, to, _ -> true), 0, parts, _ -> true, visitor);
   }
 
-  private void between(Snapshot from, Snapshot to, LongPredicate wanted, Visitor visitor) {
-    PartIndex index = PartIndex.shared(this, from);
+  /** Several threads read parts and parse them. The visitor runs on the caller's. */
+  private void visit(Window window, int from, int to, Predicate<String> tables, Visitor visitor) {
+    PartIndex index = PartIndex.shared(this, window.first);
+    IntStream.range(from, to)
+        .filter(part -> index.mayHave(part, window.has))
+        .boxed()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, part -> within(window, blob(part), tables)))
+        .forEachOrdered(changes -> changes.forEach(it -> visitor.visit(it.xid, it.change)));
+  }
+
+  private static List<Authored> within(Window window, byte[] blob, Predicate<String> tables) {
+    Snapshot first = window.first;
+    LongPredicate wanted = xid -> window.last.sees(xid) && !first.sees(xid) && window.has.test(xid);
+    var changes = new ArrayList<Authored>();
     var parser = new ChangeParser();
-    blobs(IntStream.range(0, parts).filter(part -> index.mayHave(part, wanted)))
-        .filter(
-            blob ->
-                Part.xids(new ByteReader(blob)).intStream().mapToLong(from::widen).anyMatch(wanted))
-        .forEachOrdered(
-            blob ->
-                Part.split(blob)
-                    .forEach(
-                        (low, lines) -> {
-                          long xid = from.widen(low);
-                          if (to.sees(xid) && !from.sees(xid) && wanted.test(xid)) {
-                            Part.piece(lines, parser)
-                                .changes()
-                                .forEach(it -> visitor.visit(xid, it));
-                          }
-                        }));
+    if (Part.xids(new ByteReader(blob)).intStream().mapToLong(first::widen).anyMatch(wanted)) {
+      Part.forEachChange(
+          blob,
+          (low, position, line) -> {
+            if (wanted.test(first.widen(low)) && tables.test(parser.tableOf(line))) {
+              changes.add(new Authored(first.widen(low), parser.parse(position, line)));
+            }
+          });
+    }
+    return changes;
   }
 
   /** The IDs of all its transactions, in the order of their commits. */

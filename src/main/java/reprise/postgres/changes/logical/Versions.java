@@ -37,20 +37,12 @@ public final class Versions {
    * @param position that change's
    */
   public record Version(@Nullable Map<String, @Nullable String> values, long xid, long position) {
-    /** The columns in which another row differs, in words, or empty. */
     public String contrast(Map<String, @Nullable String> other) {
-      Map<String, @Nullable String> own = Objects.requireNonNull(values);
-      return own.keySet().stream()
-          .filter(it -> other.containsKey(it) && !Objects.equals(own.get(it), other.get(it)))
-          .map(
-              it ->
-                  "%s = %s for production's %s"
-                      .formatted(it, show(other.get(it)), show(own.get(it))))
-          .collect(Collectors.joining(", "));
+      return Versions.contrast(Objects.requireNonNull(values), other);
     }
   }
 
-  private static final int SHOWN_CHARACTERS = 40;
+  static final int SHOWN_CHARACTERS = 40;
 
   public final Map<Row, Version> latest = new LinkedHashMap<>();
 
@@ -89,6 +81,17 @@ public final class Versions {
 
   private @Nullable Version put(Row row, Version version) {
     return latest.containsKey(row) || wanted.test(row) ? latest.put(row, version) : null;
+  }
+
+  /** The columns in which another row differs from production's own, in words, or empty. */
+  public static String contrast(Map<String, @Nullable String> own, Map<String, @Nullable String> other) {
+      return own.keySet().stream()
+          .filter(it -> other.containsKey(it) && !Objects.equals(own.get(it), other.get(it)))
+          .map(
+              it ->
+                  "%s = %s for production's %s"
+                      .formatted(it, show(other.get(it)), show(own.get(it))))
+          .collect(Collectors.joining(", "));
   }
 
   /** As in {@code (id = 1, name = NULL)}, with long values cut short. */

@@ -11,6 +11,8 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
@@ -30,7 +32,7 @@ import reprise.postgres.replay.profile.Profiler;
 import reprise.postgres.replay.verdict.CapturedRepeatability;
 import reprise.postgres.replay.verdict.Notifications;
 import reprise.postgres.replay.verdict.RunFinisher;
-import reprise.postgres.replay.verdict.WrittenRowsCheck;
+import reprise.postgres.replay.verdict.RowChecks;
 import reprise.postgres.state.base.Restore;
 import reprise.postgres.state.base.RestoredCode;
 import reprise.postgres.state.describe.HeldRoles;
@@ -48,6 +50,7 @@ import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
+import reprise.runtime.Futures;
 import reprise.runtime.Node;
 import reprise.runtime.Progress;
 import reprise.vault.Refusals;
@@ -55,6 +58,8 @@ import reprise.vault.Vault;
 
 /** The test server, as the coordinator sees it. Each restore makes a new database there. */
 public final class TestServer implements TestDatabase {
+  private static final Logger LOG = LoggerFactory.getLogger(TestServer.class);
+
   private final Env env;
   private final Cluster cluster;
   private final OffLoop loop;
@@ -70,7 +75,8 @@ public final class TestServer implements TestDatabase {
   private volatile @Nullable StoredCapture opened;
   private volatile @Nullable CaptureStart recording;
   private volatile @Nullable Admitted admitted;
-  private final Map<String, WrittenRowsCheck> checksByToken = new ConcurrentHashMap<>();
+  private final Map<String, RowChecks> checksByToken = new ConcurrentHashMap<>();
+  private CompletableFuture<?> round = Futures.done();
 
   /** What an attempt's sessions have been checked for. */
   private record Admitted(String attempt, List<Object> needs) {
@@ -228,8 +234,7 @@ public final class TestServer implements TestDatabase {
           notifications.listen(database.url());
           notificationsByRun.put(next.run(), notifications);
           if (ticket.premises() != null) {
-            WrittenRowsCheck.begin(database, startOf(capture))
-                .ifPresent(it -> checksByToken.put(token, it));
+            checksByToken.put(token, RowChecks.begin(database, startOf(capture)));
             followRows(capture, ticket, factsOf(capture));
           }
           profiler.begin(database, ticket, () -> factsOf(capture).needs().connections());
@@ -238,17 +243,43 @@ public final class TestServer implements TestDatabase {
   }
 
   private void followRows(Manifest capture, ReplayAttempt.Ticket ticket, SegmentFacts facts) {
-    WrittenRowsCheck check = checksByToken.get(ticket.token());
-    if (check != null && capture.state() == Manifest.State.RECORDING) {
-      check.follow(facts.snapshot());
-    } else if (check != null) {
-      check.follow(stored(capture));
+    RowChecks checks =
+        checksByToken.computeIfAbsent(ticket.token(), _ -> checksOf(capture, ticket));
+    if (capture.state() == Manifest.State.RECORDING) {
+      checks.follow(facts.snapshot());
+    } else {
+      checks.follow(stored(capture));
     }
+  }
+
+  /** For an attempt that follows no capture, or that another command began. */
+  private RowChecks checksOf(Manifest capture, ReplayAttempt.Ticket ticket) {
+    return new RowChecks(startOf(capture), url.withDatabase(ticket.database()));
+  }
+
+  /** It sets off a follower's next round of checks. One that fails leaves its work to the next. */
+  @Override
+  public CompletableFuture<Done> reportProgress(String attempt, long saved, long judged) {
+    if (round.isDone() && !checksByToken.isEmpty()) {
+      round =
+          offload(
+                  () -> {
+                    checksByToken.values().forEach(RowChecks::runRound);
+                    return Done.DONE;
+                  })
+              .exceptionally(
+                  error -> {
+                    LOG.info("overwritten rows are checked later: {}", Failure.describe(error));
+                    return Done.DONE;
+                  })
+              .thenCompose(_ -> Futures.sleep(env, RowChecks.BETWEEN_ROUNDS));
+    }
+    return Futures.done();
   }
 
   /** A slot would keep its database from being dropped. */
   private void endChecks() {
-    checksByToken.values().forEach(WrittenRowsCheck::close);
+    checksByToken.values().forEach(RowChecks::close);
     checksByToken.clear();
   }
 
@@ -372,7 +403,8 @@ public final class TestServer implements TestDatabase {
   public CompletableFuture<Optional<FinalState>> finishWrittenRows(
       Manifest capture, String attempt) {
     profiler.end();
-    return checksByToken.containsKey(ReplayAttempt.Ticket.parse(attempt).token())
+    RowChecks checks = checksByToken.get(ReplayAttempt.Ticket.parse(attempt).token());
+    return checks != null && checks.seesWrites()
         ? atEnd(capture, attempt, RunFinisher::beforeScans)
         : CompletableFuture.completedFuture(Optional.empty());
   }
@@ -405,11 +437,12 @@ public final class TestServer implements TestDatabase {
                 Objects.requireNonNullElseGet(
                     notificationsByRun.get(ticket.run()), () -> new Notifications(stored.start));
             notifications.expect(stored);
-            WrittenRowsCheck check = checksByToken.get(ticket.token());
-            Set<String> proved = check == null ? Set.of() : check.provedTables(database, stored);
+            RowChecks checks =
+                Objects.requireNonNullElseGet(
+                    checksByToken.get(ticket.token()), () -> checksOf(capture, ticket));
             ReplayAttempt.Ticket whole = forWhole(stored, ticket, database);
             return work.apply(
-                new RunFinisher(stored, whole, notifications, proved, true), database);
+                RunFinisher.of(stored, whole, notifications, checks, database), database);
           }
         });
   }

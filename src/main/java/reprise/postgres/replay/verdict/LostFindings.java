@@ -42,7 +42,7 @@ public record LostFindings(RunFinisher finish, Database database) {
     // A crash explains no mismatch, since no session of the attempt has run anything after one.
     database.execute("INSERT INTO reprise.no_crash DEFAULT VALUES");
     var rows = new RowFindings(finish.capture(), database, finish.ticket(), this::isTainted);
-    rows.compareRows(List.of(), commits);
+    rows.compareRows(finish.checks().overwrites, List.of(), commits);
     rows.untested.forEach(it -> remark("in an attempt that was lost, " + it));
     if (!rows.overwritten.isEmpty()) {
       remark(

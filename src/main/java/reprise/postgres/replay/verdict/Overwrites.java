@@ -1,33 +1,33 @@
 package reprise.postgres.replay.verdict;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Json;
-import reprise.postgres.changes.logical.RowChange;
+import reprise.postgres.changes.logical.RowHistory;
+import reprise.postgres.changes.logical.RowHistory.Replacement;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.Versions;
 import reprise.postgres.connection.Database;
 
 /**
- * Replacing or deleting the replay's row for production's sake could erase a regression. So what
- * each such edit found is compared with the row as production had it just before.
+ * Replacing or deleting the replay's row for production's sake could erase a regression. So each
+ * such edit notes what it found, and that is compared with the row as production had it just
+ * before. The notes may come in any order. See journal/checking-overwritten-rows.md.
+ *
+ * <p>One serves an attempt. It keeps nothing that a new one cannot read again.
  */
 final class Overwrites {
-  private static final int AT_ONCE = 200_000;
+  private static final int AT_ONCE = 10_000;
 
   /** {@code fresh} is true if the run had written the row. */
-  private record Found(
+  private record Note(
       long position,
       String relation,
       Map<String, @Nullable String> key,
@@ -38,88 +38,91 @@ final class Overwrites {
     }
   }
 
-  private Overwrites() {}
+  private record Difference(long order, String words) {}
 
-  /** The first difference in each table or partition. */
-  static SortedMap<String, String> differences(Database database, RowLog.Window window) {
-    var differences = new TreeMap<String, String>();
-    var batch = new ArrayList<Found>();
-    List<Found> page = page(database, 0);
-    // Each batch takes a pass over the row changes, and most of a purge's rows need none.
-    Predicate<Versions.Row> mayHaveValues = page.size() < AT_ONCE ? _ -> true : written(window);
-    while (!page.isEmpty()) {
-      page.stream().filter(it -> it.fresh || mayHaveValues.test(it.row())).forEach(batch::add);
-      page = page.size() < AT_ONCE ? List.of() : page(database, page.getLast().position);
-      if (batch.size() >= AT_ONCE || (page.isEmpty() && !batch.isEmpty())) {
-        compare(batch, window, differences);
-        batch.clear();
+  private @Nullable RowHistory history;
+
+  /** The first difference in each table or partition. The window has all that the run has run. */
+  SortedMap<String, String> differences(Database database, RowLog.Window window) {
+    var words = new TreeMap<String, String>();
+    check(database, window, false).forEach((table, first) -> words.put(table, first.words));
+    return words;
+  }
+
+  /**
+   * Deletes the notes that can add nothing to the {@link #differences}, while the run goes on. A
+   * table's first difference stays, and so does a note whose change the window lacks as yet.
+   */
+  void settle(Database database, RowLog.Window window) {
+    check(database, window, true);
+  }
+
+  private synchronized Map<String, Difference> check(
+      Database database, RowLog.Window window, boolean deleting) {
+    RowHistory known =
+        readOn(
+            window,
+            Set.copyOf(database.column("SELECT DISTINCT relation FROM reprise.overwritten")));
+    var firsts = new HashMap<String, Difference>();
+    // The cursor's snapshot keeps each place from going to another note.
+    database.execute(
+        "BEGIN READ WRITE; DECLARE notes CURSOR FOR SELECT ctid, to_json(o) FROM"
+            + " reprise.overwritten o");
+    for (List<List<String>> page; !(page = database.rows("FETCH " + AT_ONCE + " notes")).isEmpty(); ) {
+      var settled = new StringJoiner("\",\"", "{\"", "\"}").setEmptyValue("");
+      for (List<String> row : page) {
+        Note note = Json.MAPPER.readValue(row.getLast(), Note.class);
+        Optional<Replacement> production = known.at(note.position, note.row());
+        if (production.isPresent() && !keepIfFirst(note, production.get(), firsts)) {
+          settled.add(row.getFirst());
+        }
+      }
+      if (deleting && settled.length() > 0) {
+        database.execute(
+            "DELETE FROM reprise.overwritten WHERE ctid = ANY ('%s')".formatted(settled));
       }
     }
-    return differences;
+    database.execute("COMMIT");
+    return firsts;
   }
 
-  private static List<Found> page(Database database, long after) {
-    return database
-        .column(
-            "SELECT to_json(o) FROM (SELECT * FROM reprise.overwritten WHERE position > ?"
-                + " ORDER BY position LIMIT %d) AS o ORDER BY position".formatted(AT_ONCE),
-            after)
-        .stream()
-        .map(json -> Json.MAPPER.readValue(json, Found.class))
-        .toList();
+  private RowHistory readOn(RowLog.Window window, Set<String> tables) {
+    RowHistory known =
+        history != null && history.canReadOn(window.log(), tables)
+            ? history
+            : new RowHistory(window.keys());
+    // A failure leaves none that is half read.
+    history = null;
+    known.readOn(window, tables);
+    history = known;
+    return known;
   }
 
-  /** True of each row that production inserted or updated, and of a few others. */
-  private static Predicate<Versions.Row> written(RowLog.Window window) {
-    var hashes = new BitSet();
-    ToIntFunction<Versions.Row> bit = row -> HashCommon.mix(row.hashCode()) >>> 4;
-    var versions =
-        new Versions(
-            window.keys(),
-            row -> {
-              hashes.set(bit.applyAsInt(row));
-              return false;
-            });
-    window.forEach(
-        (xid, change) -> {
-          if (change.kind() != RowChange.Kind.DELETE) {
-            versions.take(xid, change);
-          }
-        });
-    return row -> hashes.get(bit.applyAsInt(row));
-  }
-
-  private static void compare(
-      List<Found> batch, RowLog.Window window, Map<String, String> differences) {
-    var byPosition = new HashMap<Long, Found>();
-    batch.forEach(it -> byPosition.put(it.position, it));
-    Set<Versions.Row> rows = batch.stream().map(Found::row).collect(Collectors.toSet());
-    var versions = new Versions(window.keys(), rows::contains);
-    window.forEach(
-        (xid, change) -> {
-          Found update = byPosition.get(change.position());
-          if (update != null) {
-            String difference = difference(update, versions.latest.get(update.row()));
-            if (!difference.isEmpty()) {
-              differences.putIfAbsent(
-                  update.relation,
-                  "Before transaction %d %s it, %s %s."
-                      .formatted(
-                          xid,
-                          change.kind() == RowChange.Kind.DELETE ? "deleted" : "overwrote",
-                          update.row(),
-                          difference));
-            }
-          }
-          versions.take(xid, change);
-        });
-  }
-
-  private static String difference(Found update, Versions.@Nullable Version production) {
-    if (production == null || production.values() == null) {
-      return update.fresh ? "had been written only in the replay" : "";
+  /** Returns whether the note shows its table's first difference so far. */
+  private static boolean keepIfFirst(
+      Note note, Replacement production, Map<String, Difference> firsts) {
+    Difference first = firsts.get(note.relation);
+    String difference =
+        first != null && first.order <= production.order() ? "" : difference(note, production);
+    if (!difference.isEmpty()) {
+      String words =
+          "Before transaction %d %s it, %s %s."
+              .formatted(
+                  production.xid(),
+                  production.deletes() ? "deleted" : "overwrote",
+                  note.row(),
+                  difference);
+      firsts.put(note.relation, new Difference(production.order(), words));
     }
-    String contrast = production.contrast(update.found);
+    return !difference.isEmpty();
+  }
+
+  private static String difference(Note note, Replacement production) {
+    Map<String, @Nullable String> values = production.values();
+    if (values == null) {
+      return note.fresh ? "had been written only in the replay" : "";
+    }
+    String contrast = Versions.contrast(values, RowHistory.abridged(note.found));
     return contrast.isEmpty() ? "" : "had " + contrast;
   }
 }

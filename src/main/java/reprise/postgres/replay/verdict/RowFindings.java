@@ -68,7 +68,7 @@ final class RowFindings {
   }
 
   /** For a run that has reached its end. {@code differing} are names in digests. */
-  void compareRows(List<String> differing, LongPredicate commits) {
+  void compareRows(Overwrites overwrites, List<String> differing, LongPredicate commits) {
     if (use.isEmpty()) {
       return;
     }
@@ -77,7 +77,7 @@ final class RowFindings {
     CaptureBoundary last = capture.end.moment();
     ticket.untested().anyUpgrade().ifPresent(_ -> noteUpgrade());
     var window = new RowLog.Window(log, first.snapshot(), last.snapshot(), commits);
-    Overwrites.differences(database, window).forEach(this::judgeOverwrite);
+    overwrites.differences(database, window).forEach(this::judgeOverwrite);
     List<List<String>> tables =
         differing.stream()
             .sorted(Comparator.comparing(inDoubt::test))
@@ -86,12 +86,13 @@ final class RowFindings {
             .limit(NAMED_TABLES)
             .toList();
     if (!tables.isEmpty()) {
+      Set<String> leaves = tables.stream().flatMap(List::stream).collect(Collectors.toSet());
       var rows =
           new FinalRows(
               database,
               window.keys(),
-              window::forEach,
-              tables.stream().flatMap(List::stream).collect(Collectors.toSet()),
+              visitor -> window.forEach(leaves, visitor),
+              leaves,
               use.get().schemaChanged());
       tables.forEach(it -> notes.addAll(rows.describe(it, capture.whole.authors())));
     }

@@ -66,9 +66,21 @@ public record RunFinisher(
     StoredCapture capture,
     ReplayAttempt.Ticket ticket,
     Notifications notifications,
+    RowChecks checks,
     Set<String> proved,
     boolean waits) {
   private static final Logger LOG = LoggerFactory.getLogger(RunFinisher.class);
+
+  /** Comes after the attempt's last request. */
+  public static RunFinisher of(
+      StoredCapture capture,
+      ReplayAttempt.Ticket ticket,
+      Notifications notifications,
+      RowChecks checks,
+      Database database) {
+    return new RunFinisher(
+        capture, ticket, notifications, checks, checks.provedTables(database, capture), true);
+  }
 
   public FinalState finalState(Database database) {
     var last = new TreeMap<>(base(database).last().tables());
@@ -94,7 +106,7 @@ public record RunFinisher(
     }
     return rest.isEmpty() && !proved.isEmpty()
         ? Optional.of(
-            new RunFinisher(capture, ticket, notifications, proved, false).finalState(database))
+            new RunFinisher(capture, ticket, notifications, checks, proved, false).finalState(database))
         : Optional.empty();
   }
 
@@ -182,7 +194,7 @@ public record RunFinisher(
                       + " would settle that."));
     }
     RowFindings rows = rowFindings(database, doubtful);
-    rows.compareRows(expected.differences(contents.digests()), commits);
+    rows.compareRows(checks.overwrites, expected.differences(contents.digests()), commits);
     rows.overwritten.forEach(table -> contents.addDifference(TableDigests.overwritten(table)));
     notes.addAll(rows.notes);
     if (rows.diverged) {

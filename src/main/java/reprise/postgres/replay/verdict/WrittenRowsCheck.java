@@ -20,7 +20,6 @@ import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowCursor;
 import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowLog;
-import reprise.postgres.changes.logical.RowPrefix;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Snapshot;
@@ -35,14 +34,13 @@ import reprise.postgres.state.stored.StoredCapture;
  *
  * <p>It can only prove tables equal. Any other outcome leaves them to the scans.
  */
-public final class WrittenRowsCheck implements AutoCloseable {
+final class WrittenRowsCheck implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WrittenRowsCheck.class);
   private static final int MOST_OPEN_ROWS = 1 << 20;
 
   /** Production's row changes so far, and a snapshot that is no later than its last. */
   private record Known(RowLog log, Snapshot seen) {}
 
-  private final CaptureStart capture;
   private final RowKeys keys;
   private final Map<String, TableFiles> tables;
   private final NetDifference difference;
@@ -55,7 +53,6 @@ public final class WrittenRowsCheck implements AutoCloseable {
   private @Nullable Set<String> proved;
 
   private WrittenRowsCheck(Database database, CaptureStart capture) {
-    this.capture = capture;
     keys = RowKeys.read(database);
     tables = TableFiles.decodedIn(database, keys);
     var columns = new HashMap<String, Set<String>>();
@@ -83,7 +80,7 @@ public final class WrittenRowsCheck implements AutoCloseable {
   }
 
   /** Comes once the rows are known to be the base's. Empty if the server does not allow it. */
-  public static Optional<WrittenRowsCheck> begin(Database database, CaptureStart capture) {
+  static Optional<WrittenRowsCheck> begin(Database database, CaptureStart capture) {
     try {
       var check = new WrittenRowsCheck(database, capture);
       LateDigests.ask(capture);
@@ -97,23 +94,12 @@ public final class WrittenRowsCheck implements AutoCloseable {
     }
   }
 
-  /** Lets it read production's changes up to a seam. */
-  public void follow(Snapshot seam) {
-    try {
-      RowPrefix.of(capture.loop, capture.vault, capture.folder)
-          .map(it -> it.asLog(capture.loop, capture.vault, capture.folder, keys))
-          .ifPresent(log -> known = new Known(log, seam));
-    } catch (Failure stopped) {
-      // The stop has freed the bookmarks, and the sealed log comes next.
-    }
-  }
-
-  public void follow(StoredCapture stopped) {
-    stopped.whole.rowLog().ifPresent(it -> known = new Known(it, stopped.end.moment().snapshot()));
+  void follow(RowLog log, Snapshot seen) {
+    known = new Known(log, seen);
   }
 
   /** Comes after the last request. It gives the late tables that have production's last rows. */
-  public synchronized Set<String> provedTables(Database database, StoredCapture stopped) {
+  synchronized Set<String> provedTables(Database database, StoredCapture stopped) {
     if (proved == null) {
       try {
         proved = prove(database, stopped);

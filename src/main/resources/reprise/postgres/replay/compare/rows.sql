@@ -4,8 +4,10 @@
 CREATE TABLE IF NOT EXISTS reprise.applied (origin text, relation text, state text, problem text);
 ALTER TABLE reprise.applied REPLICA IDENTITY FULL;
 -- What each update or delete found in the columns that it replaced, and whether this run had written that row.
+-- A follower deletes those that it has checked. To give space back, a vacuum would lock the replay out.
 CREATE TABLE IF NOT EXISTS reprise.overwritten (position bigint, relation text, key jsonb, found jsonb,
-  fresh boolean);
+  fresh boolean) WITH (vacuum_truncate = off);
+ALTER TABLE reprise.overwritten REPLICA IDENTITY FULL;
 -- The hash of what a replay shows to write any row, and the transaction before its first.
 CREATE TABLE IF NOT EXISTS reprise.rows_run (key bytea, began xid);
 TRUNCATE reprise.applied, reprise.overwritten, reprise.rows_run;
