@@ -84,14 +84,14 @@ public final class Versions {
   }
 
   /** The columns in which another row differs from production's own, in words, or empty. */
-  public static String contrast(Map<String, @Nullable String> own, Map<String, @Nullable String> other) {
-      return own.keySet().stream()
-          .filter(it -> other.containsKey(it) && !Objects.equals(own.get(it), other.get(it)))
-          .map(
-              it ->
-                  "%s = %s for production's %s"
-                      .formatted(it, show(other.get(it)), show(own.get(it))))
-          .collect(Collectors.joining(", "));
+  public static String contrast(
+      Map<String, @Nullable String> own, Map<String, @Nullable String> other) {
+    return own.keySet().stream()
+        .filter(it -> other.containsKey(it) && !Objects.equals(own.get(it), other.get(it)))
+        .map(
+            it ->
+                "%s = %s for production's %s".formatted(it, show(other.get(it)), show(own.get(it))))
+        .collect(Collectors.joining(", "));
   }
 
   /** As in {@code (id = 1, name = NULL)}, with long values cut short. */

@@ -68,7 +68,8 @@ final class Overwrites {
     database.execute(
         "BEGIN READ WRITE; DECLARE notes CURSOR FOR SELECT ctid, to_json(o) FROM"
             + " reprise.overwritten o");
-    for (List<List<String>> page; !(page = database.rows("FETCH " + AT_ONCE + " notes")).isEmpty(); ) {
+    for (List<List<String>> page;
+        !(page = database.rows("FETCH " + AT_ONCE + " notes")).isEmpty(); ) {
       var settled = new StringJoiner("\",\"", "{\"", "\"}").setEmptyValue("");
       for (List<String> row : page) {
         Note note = Json.MAPPER.readValue(row.getLast(), Note.class);

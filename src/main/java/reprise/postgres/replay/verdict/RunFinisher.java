@@ -106,7 +106,8 @@ public record RunFinisher(
     }
     return rest.isEmpty() && !proved.isEmpty()
         ? Optional.of(
-            new RunFinisher(capture, ticket, notifications, checks, proved, false).finalState(database))
+            new RunFinisher(capture, ticket, notifications, checks, proved, false)
+                .finalState(database))
         : Optional.empty();
   }
 
