@@ -20,6 +20,9 @@ public final class EmptyPlaces {
       ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int WORDS_A_COUNT = 64;
 
+  /** The bits of some places, from a word on. */
+  public record Piece(int firstWord, byte[] bits) {}
+
   private MemorySegment bits = SpillSpace.allocate(Long.BYTES);
   private int words;
 
@@ -37,6 +40,28 @@ public final class EmptyPlaces {
     int word = Math.toIntExact(place / Long.SIZE);
     grow(word + 1);
     bits.setAtIndex(WORD, word, word(word) | 1L << place);
+  }
+
+  /** At least those from one place up to another. */
+  public Piece piece(long from, long to) {
+    int first = (int) Math.min(words, from / Long.SIZE);
+    long count = Math.min(words, Math.ceilDiv(to, Long.SIZE)) - first;
+    return new Piece(
+        first,
+        bits.asSlice((long) first * Long.BYTES, count * Long.BYTES).toArray(ValueLayout.JAVA_BYTE));
+  }
+
+  /** Pieces must come in their order. */
+  public void add(Piece piece) {
+    grow(piece.firstWord + piece.bits.length / Long.BYTES);
+    bits.asSlice((long) piece.firstWord * Long.BYTES).copyFrom(MemorySegment.ofArray(piece.bits));
+  }
+
+  public EmptyPlaces copy() {
+    var copy = new EmptyPlaces();
+    copy.grow(words);
+    copy.bits.copyFrom(bits.asSlice(0, (long) words * Long.BYTES));
+    return copy;
   }
 
   /** Gives for each place the ID of the first request there or later. Add none afterwards. */

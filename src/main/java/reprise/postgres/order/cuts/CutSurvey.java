@@ -1,7 +1,9 @@
 package reprise.postgres.order.cuts;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,11 +36,13 @@ import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.output.PendingStep;
+import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.order.stamp.TwoPhaseSteps;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.SetCommand;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
+import reprise.postgres.state.cut.CutIndex;
 import reprise.postgres.state.cut.CutIndexWriter;
 import reprise.postgres.state.cut.Redefinition;
 import reprise.postgres.state.cut.SessionChange;
@@ -124,6 +128,30 @@ public final class CutSurvey {
                         && keys.of(it.qualified(), Map.of()).isEmpty())
             .map(it -> schema.table(it.name()).name())
             .collect(Collectors.toSet());
+  }
+
+  /** At a pause, it ends the transactions of idle sessions, which otherwise their next steps do. */
+  public CutIndexWriter.Seam pause(StepOutput output) {
+    long oldestOpen = NEVER;
+    var held = new ArrayList<CutIndex.Pin>();
+    for (Session session :
+        sessions.values().stream().sorted(Comparator.comparingLong(it -> it.client.id)).toList()) {
+      CapturedTransaction open = session.open;
+      if (open != null
+          && open.stamping.placed
+          && !open.continues
+          && output.isSettled(session.client)) {
+        session.end(open);
+        session.open = null;
+      } else if (open != null) {
+        oldestOpen = Math.min(oldestOpen, session.first);
+      }
+      session.oldestHold(output.next()).ifPresent(held::add);
+    }
+    return new CutIndexWriter.Seam(
+        output.settled().end(),
+        oldestOpen,
+        held.stream().min(Comparator.comparingLong(CutIndex.Pin::first)).stream().toList());
   }
 
   /** A session's steps must come in their order. */
@@ -250,6 +278,15 @@ public final class CutSurvey {
         }
         default -> {}
       }
+    }
+
+    Optional<CutIndex.Pin> oldestHold(long now) {
+      var all = new TreeMap<>(held);
+      all.put(ADVISORY_LOCK, lockedSince);
+      return all.entrySet().stream()
+          .filter(it -> it.getValue() != NEVER)
+          .min(Map.Entry.comparingByValue())
+          .map(it -> new CutIndex.Pin(it.getValue(), now, it.getKey()));
     }
 
     private void followStep(PendingStep step, long place) {

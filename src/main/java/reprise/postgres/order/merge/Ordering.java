@@ -254,6 +254,13 @@ public final class Ordering {
     if (indexing != null) {
       indexing.drain();
     }
+    if (rows != null && cuts != null) {
+      rows.cuts.saveSegment(
+          cuts.pause(output),
+          output.emptyPlaces,
+          rows.index.log,
+          doubts.taints.history(output.ids()));
+    }
     return new Interim(output.settled(), needs(), rowUse());
   }
 

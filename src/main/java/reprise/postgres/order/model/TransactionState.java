@@ -50,6 +50,9 @@ public final class TransactionState {
   /** Whether the order has come to its end. */
   public boolean ending;
 
+  /** Whether each of its steps has a place. */
+  public boolean placed;
+
   /** Whether a step of it has been settled, one that opens it, and one that closes it. */
   public boolean begun;
 

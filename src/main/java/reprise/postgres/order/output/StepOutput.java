@@ -163,6 +163,11 @@ public final class StepOutput {
     return place;
   }
 
+  /** Whether the listeners have heard of all its places. */
+  public boolean isSettled(CapturedSession client) {
+    return !lastUnsettled.containsKey(client);
+  }
+
   /** The place that the next step gets. */
   public long next() {
     return count + 1;

@@ -339,6 +339,7 @@ public final class Stamper {
         doubts.judge(second, EnumSet.of(Doubt.LOST_OBJECT), second.statement);
       }
       close(prepared, second);
+      transaction.stamping.placed = true;
     } else {
       close(transaction, null);
     }
@@ -380,6 +381,7 @@ public final class Stamper {
 
   void closeNow(CapturedTransaction transaction, @Nullable PendingStep secondPhase) {
     open.remove(transaction);
+    transaction.stamping.placed = true;
     places.beforeEnd(transaction);
     tries.beforeEnd(transaction);
     places.queues.closed(transaction);

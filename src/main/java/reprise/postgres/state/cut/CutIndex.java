@@ -3,12 +3,12 @@ package reprise.postgres.state.cut;
 import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,6 +30,7 @@ public final class CutIndex {
   public static final String KEYS = "postgres/cuts/";
   static final String HEAD = KEYS + "head";
   private static final long COMMITS_SORTED_AT_ONCE = 2_000_000;
+  private static final int READS_AT_ONCE = 8;
 
   /** The lowest and the highest place in a part's spans. */
   record Range(long first, long last) {}
@@ -50,13 +51,15 @@ public final class CutIndex {
   /**
    * @param firstObstacle by places
    * @param redefinitions null before version 8
+   * @param changeStarts the lowest place in each part of the sessions' changes, from version 14 on
    */
   record Head(
       @Nullable Uncertainty firstObstacle,
       List<Range> spanParts,
       int changeParts,
       List<Pin> pins,
-      @Nullable List<Redefinition> redefinitions) {}
+      @Nullable List<Redefinition> redefinitions,
+      @Nullable List<Long> changeStarts) {}
 
   /** Before version 8 an obstacle was a sentence, and no cuts were noted beside it. */
   private record EarlierHead(@Nullable String obstacle) {}
@@ -67,17 +70,26 @@ public final class CutIndex {
   private final String prefix;
   private final Head head;
   private final LongUnaryOperator ids;
+  private final SessionHistories histories;
 
   /** A slice asks about each of its cuts several times, and a part has many spans. */
   private final Cache<Long, List<Span>> openAt = Caches.ofSize(64);
 
-  private CutIndex(OffLoop loop, Vault vault, String folder, String prefix, Head head) {
+  CutIndex(
+      OffLoop loop,
+      Vault vault,
+      String folder,
+      String prefix,
+      Head head,
+      EmptyPlaces empty,
+      SessionHistories histories) {
     this.prefix = prefix;
     this.loop = loop;
     this.vault = vault;
     this.folder = folder;
     this.head = head;
-    ids = EmptyPlaces.read(loop, vault, folder, prefix).ids();
+    this.histories = histories;
+    ids = empty.ids();
   }
 
   /** Empty if the capture has no row changes, or is from an earlier release. */
@@ -89,7 +101,14 @@ public final class CutIndex {
               if (earlier != null && !earlier.isEmpty()) {
                 throw Cuts.none(earlier);
               }
-              return new CutIndex(loop, vault, folder, prefix, json(blob, Head.class));
+              return new CutIndex(
+                  loop,
+                  vault,
+                  folder,
+                  prefix,
+                  json(blob, Head.class),
+                  EmptyPlaces.read(loop, vault, folder, prefix),
+                  new SessionHistories());
             });
   }
 
@@ -113,6 +132,10 @@ public final class CutIndex {
               long first = across(own).stream().mapToLong(Span::first).reduce(own, Math::min);
               return Uncertainty.since(first, it.cause(), it.detail(), it.tables());
             });
+  }
+
+  long idOf(long place) {
+    return ids.applyAsLong(place);
   }
 
   /** In their order. */
@@ -160,22 +183,16 @@ public final class CutIndex {
 
   /** For each session that is connected at a cut, what brings a new one to its state. */
   public Map<Long, List<SessionChange>> sessionsAt(long cut) {
-    var histories = new HashMap<Long, SessionChange.History>();
-    IntStream.range(0, head.changeParts)
-        .mapToObj(part -> json(blob(changesKey(part)), SessionChange[].class))
-        .flatMap(Stream::of)
-        .filter(it -> ids.applyAsLong(it.place()) < cut)
-        .forEachOrdered(
-            it -> {
-              if (it.kind() == SessionChange.Kind.DISCONNECT) {
-                histories.remove(it.session());
-              } else {
-                histories.computeIfAbsent(it.session(), _ -> new SessionChange.History()).add(it);
-              }
-            });
-    var sessions = new HashMap<Long, List<SessionChange>>();
-    histories.forEach((session, history) -> sessions.put(session, List.copyOf(history.inOrder())));
-    return sessions;
+    List<Long> starts = head.changeStarts;
+    int parts = head.changeParts;
+    while (starts != null && parts > 0 && ids.applyAsLong(starts.get(parts - 1)) >= cut) {
+      parts--;
+    }
+    return histories.at(
+        cut,
+        parts,
+        it -> ids.applyAsLong(it.place()) < cut,
+        part -> List.of(json(blob(changesKey(part)), SessionChange[].class)));
   }
 
   /** At least those that overlap these requests. */
@@ -184,7 +201,8 @@ public final class CutIndex {
         .filter(part -> ids.applyAsLong(head.spanParts.get(part).first) <= high)
         .filter(part -> ids.applyAsLong(head.spanParts.get(part).last) >= low)
         .boxed()
-        .flatMap(part -> spansIn(part).stream());
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::spansIn))
+        .flatMap(List::stream);
   }
 
   private List<Span> spansIn(int part) {
@@ -201,7 +219,7 @@ public final class CutIndex {
     return loop.require(vault, folder, prefix + key);
   }
 
-  private static <T> T json(byte[] blob, Class<T> type) {
+  static <T> T json(byte[] blob, Class<T> type) {
     ByteReader in = Packing.unpack(new ByteReader(blob));
     return Json.MAPPER.readValue(in.raw(in.remaining()), type);
   }

@@ -3,14 +3,14 @@ package reprise.postgres.state.cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Uncertainty;
 import reprise.capture.block.Packing;
 import reprise.model.ByteWriter;
 import reprise.model.Json;
+import reprise.postgres.changes.logical.EmptyPlaces;
+import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.Generation;
@@ -24,6 +24,19 @@ public final class CutIndexWriter {
   /** Every later slice runs them one by one, which for so many takes about a minute. */
   private static final int MOST_REDEFINITIONS = 500;
 
+  /** How much of it the segments so far have. */
+  private record Saved(
+      int segments, int spanParts, int changeParts, int redefinitions, long places) {}
+
+  /**
+   * The order at a segment's end.
+   *
+   * @param settled the place after the segment
+   * @param oldestOpen the first place of any transaction that has not been added
+   * @param held the pins of what sessions still have
+   */
+  public record Seam(long settled, long oldestOpen, List<CutIndex.Pin> held) {}
+
   private final OffLoop loop;
   private final Vault vault;
   private final String folder;
@@ -32,10 +45,16 @@ public final class CutIndexWriter {
   private final List<CutIndex.Range> spanParts = new ArrayList<>();
   private final List<SessionChange> changes = new ArrayList<>();
   private final List<Redefinition> redefinitions = new ArrayList<>();
-  private final TreeMap<Long, CutIndex.Pin> pins = new TreeMap<>();
+  private final Pins pins = new Pins();
+  private final Pins pinsOfSegment = new Pins();
+
+  /** The lowest place in each part of the changes. */
+  private final List<Long> changeStarts = new ArrayList<>();
+
+  private Saved saved = new Saved(0, 0, 0, 0, 0);
   private LongSummaryStatistics places = new LongSummaryStatistics();
   private Span previous = Span.ORIGIN;
-  private int changeParts;
+
   private @Nullable Uncertainty obstacle;
 
   public CutIndexWriter(CaptureStart capture, Generation order) {
@@ -70,16 +89,11 @@ public final class CutIndexWriter {
 
   /** Keeps cuts from between two steps, while a session has {@code what}. */
   public void pin(long first, long last, String what) {
-    if (first >= last) {
-      return;
+    if (first < last) {
+      var pin = new CutIndex.Pin(first, last, what);
+      pins.add(pin);
+      pinsOfSegment.add(pin);
     }
-    var pin = new CutIndex.Pin(first, last, what);
-    for (Map.Entry<Long, CutIndex.Pin> other;
-        (other = pins.lowerEntry(pin.last())) != null && other.getValue().last() > pin.first(); ) {
-      pin = pin.and(other.getValue());
-      pins.remove(other.getKey());
-    }
-    pins.put(pin.first(), pin);
   }
 
   /** Keeps cuts from after this step. */
@@ -91,6 +105,38 @@ public final class CutIndexWriter {
     }
   }
 
+  /** Comes before the segment is published. */
+  public void saveSegment(Seam seam, EmptyPlaces empty, RowLog rows, List<Uncertainty> taints) {
+    flushSpans();
+    flushChanges();
+    var added =
+        new CutIndex.Head(
+            obstacle,
+            spanParts.subList(saved.spanParts, spanParts.size()),
+            changeStarts.size(),
+            pinsOfSegment.inOrder(),
+            redefinitions.subList(saved.redefinitions, redefinitions.size()),
+            changeStarts.subList(saved.changeParts, changeStarts.size()));
+    put(
+        CutSegment.key(saved.segments),
+        json(
+            new CutSegment(
+                added,
+                Math.min(seam.settled, seam.oldestOpen),
+                seam.held,
+                empty.piece(saved.places, seam.settled),
+                rows.seal,
+                taints)));
+    pinsOfSegment.clear();
+    saved =
+        new Saved(
+            saved.segments + 1,
+            spanParts.size(),
+            changeStarts.size(),
+            redefinitions.size(),
+            seam.settled);
+  }
+
   public void save() {
     flushSpans();
     flushChanges();
@@ -98,7 +144,12 @@ public final class CutIndexWriter {
         CutIndex.HEAD,
         json(
             new CutIndex.Head(
-                obstacle, spanParts, changeParts, List.copyOf(pins.values()), redefinitions)));
+                obstacle,
+                spanParts,
+                changeStarts.size(),
+                pins.inOrder(),
+                redefinitions,
+                changeStarts)));
   }
 
   private void flushSpans() {
@@ -112,8 +163,11 @@ public final class CutIndexWriter {
   }
 
   private void flushChanges() {
-    put(CutIndex.changesKey(changeParts++), json(changes));
-    changes.clear();
+    if (!changes.isEmpty()) {
+      put(CutIndex.changesKey(changeStarts.size()), json(changes));
+      changeStarts.add(changes.stream().mapToLong(SessionChange::place).min().orElseThrow());
+      changes.clear();
+    }
   }
 
   private static ByteWriter json(Object value) {
