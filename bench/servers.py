@@ -86,7 +86,8 @@ def proxy(stack, port, *command):
     process = stack.enter_context(subprocess.Popen(command))
     stack.callback(process.kill)
     own = f"postgresql://postgres@127.0.0.1:{port}/postgres"
-    while not run("psql", "-XAtc", "SELECT 1", own, exits=(0, 2)):
+    patient = time.monotonic() + 30
+    while not run("psql", "-XAtc", "SELECT 1", own, exits=(0, 2) if time.monotonic() < patient else (0,)):
         if process.poll() is not None:
             raise SystemExit(f"{command} does not start")
         time.sleep(0.1)

@@ -66,3 +66,8 @@ The run with a locked table twice never ended, which looked like a fault of the 
 
 Planners have both. A stop's ordering would slow a gateway, and no gateway knows of the gap that its own death leaves. A start tells the planners, and each looks at the recorders once when it starts, so an idle cluster polls nothing.
 The metrics are found out only while somebody scrapes them.
+
+## The second spare behind a pooler
+
+A session pooler that passes replication connections on keeps an ordinary session after its client has gone, and `DISCARD ALL` leaves its temporary slot but clears its idle timeout. So the second spare outlived the stop, with no guard: 32 MB of WAL after 20 s.
+Dropping the slot before the close would not help after a killed gateway. There is now no second spare behind a pooler. The case puts a small router before PgBouncer 1.18, which passes no replication itself.

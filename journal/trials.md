@@ -55,3 +55,16 @@ A waiver is applied when a report is made, so the stored verdict stays true. A r
 Without that note, as for a sliced run, waiving every mismatch gives `inconclusive`. Knock-on effects are not waived, since the rule that finds them errs both ways.
 
 Leaving a client out of a replay, with its writes applied as rows, was not built.
+
+## A slowdown outside the stretch
+
+A tester gave the candidate a lost index plan, for a statement that ran only after the busiest stretch. The trial said go, though its own two whole runs had that statement at 251 and 26,751 µs.
+
+| Option | Against it |
+|---|---|
+| Only name such statements | The exit code is what a gate reads. |
+| No go from the one pair | One stall on a noisy machine would fail a like server. |
+| Time a stretch around each | A run's timings do not say when each statement ran. |
+| **Time the whole capture, flat out, when one seems far slower** | Four pairs of whole runs. If they do not fit, the trial is inconclusive and names it. |
+
+"Far slower" is over twice as long and 0.1 s longer in all. Those two figures are guesses, and their rate of needless whole runs has not been measured.

@@ -38,9 +38,9 @@ record BusiestStretch(Manifest capture, Period period, Period all) {
     return period.equals(all);
   }
 
-  BusiestStretch wholeInstead(String refusal) {
+  BusiestStretch wholeInstead(String fault) {
     LoggerFactory.getLogger(BusiestStretch.class)
-        .warn("trying the whole capture, since its busiest stretch is refused: {}", refusal);
+        .warn("trying the whole capture, since its busiest stretch {}", fault);
     return new BusiestStretch(capture, all, all);
   }
 

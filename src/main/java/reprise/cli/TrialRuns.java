@@ -36,6 +36,7 @@ import reprise.trial.Answers;
 import reprise.trial.Measure;
 import reprise.trial.SpeedJudge;
 import reprise.trial.Trial;
+import reprise.trial.Untimed;
 import reprise.trial.Visit;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
@@ -82,13 +83,15 @@ final class TrialRuns {
   private final Side baseline;
   private final Side candidate;
   private final double allowedPercent;
-  private final SpeedJudge judge;
   private final Instant started;
 
   /** Those that are yet to be deleted. */
   private final Set<String> made = new LinkedHashSet<>();
 
   private BusiestStretch stretch;
+  private String pace;
+  private SpeedJudge judge;
+  private List<Untimed> untimed = List.of();
   private SpeedJudge.@Nullable Result speed;
   private List<String> leftBehind = List.of();
   private String cutShort = "";
@@ -110,6 +113,7 @@ final class TrialRuns {
     reports = new Reports(env, context.cluster(), vault).waiving(command.waive.waivers());
     baseline = new Side("baseline", visits.getFirst());
     candidate = new Side("candidate", visits.getLast());
+    pace = command.speed;
     judge = new SpeedJudge(allowedPercent);
     started = now();
   }
@@ -123,7 +127,7 @@ final class TrialRuns {
     CompletableFuture<?> work =
         check(baseline)
             .thenCompose(_ -> check(candidate))
-            .thenCompose(_ -> timeUntilSure().exceptionally(this::giveUp))
+            .thenCompose(_ -> timeAll().exceptionally(this::giveUp))
             .thenCompose(_ -> probe());
     return work.handle((_, _) -> cleanUp(interrupted))
         .thenCompose(it -> it)
@@ -137,8 +141,37 @@ final class TrialRuns {
     return replay(side, command.replay("max")).thenCompose(ran -> report(side, ran));
   }
 
-  private CompletableFuture<Done> timeUntilSure() {
+  /** Times the stretch, and then the whole capture if a statement outside it seems far slower. */
+  private CompletableFuture<Done> timeAll() {
+    Duration twoWholeRuns = Duration.between(started, now());
     long end = env.nanoTime() + (long) (Math.min(command.minutes, 1e6) * 60e9);
+    if (stretch.isWhole()) {
+      return timeUntilSure(end);
+    }
+    return reports
+        .pair(baseline.lastRun, candidate.lastRun)
+        .thenCompose(whole -> timeUntilSure(end).thenApply(_ -> whole))
+        .thenCompose(
+            whole -> {
+              SpeedJudge.Result timed = requireNonNull(speed);
+              untimed = Untimed.all(whole, timed, allowedPercent);
+              if (timed.verdict() != Verdict.CONSISTENT
+                  || untimed.stream().noneMatch(Untimed::suspect)) {
+                return Futures.done();
+              } else if (end - env.nanoTime() < twoWholeRuns.toNanos() * Measure.FIRST_LOOK) {
+                cutShort = "there was no time for whole runs. Raise --minutes";
+                return Futures.done();
+              }
+              stretch = stretch.wholeInstead("lacks a statement that seems far slower");
+              pace = "max";
+              judge = new SpeedJudge(allowedPercent);
+              speed = null;
+              untimed = List.of();
+              return timeUntilSure(end);
+            });
+  }
+
+  private CompletableFuture<Done> timeUntilSure(long end) {
     return Futures.repeat(
         () -> {
           long start = env.nanoTime();
@@ -181,11 +214,11 @@ final class TrialRuns {
     return time(first)
         .thenCompose(_ -> time(second))
         .thenCompose(_ -> reports.pair(baseline.lastRun, candidate.lastRun))
-        .thenAccept(judge::add);
+        .thenAccept(it -> judge.add(it));
   }
 
   private CompletableFuture<Done> time(Side side) {
-    ReplayCommand replay = command.replay(command.speed);
+    ReplayCommand replay = command.replay(pace);
     stretch.narrow(replay.options);
     return replay(side, replay)
         .thenCompose(
@@ -194,7 +227,7 @@ final class TrialRuns {
                   && !stretch.isWhole()
                   && side == baseline
                   && judge.pairs() == 0) {
-                stretch = stretch.wholeInstead(ran.reason());
+                stretch = stretch.wholeInstead("is refused: " + ran.reason());
                 return time(side);
               }
               return report(side, ran);
@@ -327,12 +360,13 @@ final class TrialRuns {
         (double) Duration.between(started, now()).toMillis() / 1000,
         allowedPercent,
         last.map(it -> it.a().pace()).orElse(""),
-        !command.speed.equals("max"),
+        !pace.equals("max"),
         stretch.isWhole() ? null : new Slice(stretch.period().from(), stretch.period().until()),
         baseline.server(last.map(RunPair::a)),
         candidate.server(last.map(RunPair::b)),
         last.map(RunPair::differences).orElse(List.of()),
         speed,
+        untimed,
         last.map(RunPair::server).orElse(null),
         cutShort,
         leftBehind);

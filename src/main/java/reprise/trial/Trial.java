@@ -29,6 +29,7 @@ import reprise.trial.Measure.Standing;
  * @param stretch the requests that were timed, or null for all
  * @param differences what differs between the servers, with the baseline as A
  * @param speed null if no pair of runs was timed
+ * @param untimed the statements that the stretch lacks
  * @param usage the servers' own figures for the last pair
  * @param cutShort why the trial could not go on, or empty
  * @param leftBehind the copies of production that could not be dropped
@@ -46,10 +47,13 @@ public record Trial(
     Server candidate,
     List<Environment.Difference> differences,
     SpeedJudge.@Nullable Result speed,
+    List<Untimed> untimed,
     @Nullable ServerUsage usage,
     String cutShort,
     List<String> leftBehind) {
   public static final int VERSION = 1;
+
+  private static final int SUSPECTS_SHOWN = 10;
 
   /**
    * @param hardware null if it could not be probed
@@ -67,7 +71,11 @@ public record Trial(
     List<Verdict> both = List.of(answers(), speed == null ? Verdict.INCONCLUSIVE : speed.verdict());
     return both.contains(Verdict.REGRESSIONS)
         ? Verdict.REGRESSIONS
-        : both.contains(Verdict.INCONCLUSIVE) ? Verdict.INCONCLUSIVE : Verdict.CONSISTENT;
+        : both.contains(Verdict.INCONCLUSIVE) || hasSuspect() ? Verdict.INCONCLUSIVE : Verdict.CONSISTENT;
+  }
+
+  private boolean hasSuspect() {
+    return untimed.stream().anyMatch(Untimed::suspect);
   }
 
   public Verdict answers() {
@@ -100,7 +108,10 @@ public record Trial(
                 Words.change(speed.typical().ratio()),
                 Words.count(speed.pairs(), "pair of runs", "pairs of runs"));
     return switch (speed.verdict()) {
-      case CONSISTENT -> "Nothing was found to be more than " + allowed + " slower." + whole;
+      case CONSISTENT ->
+          hasSuspect()
+              ? "A statement outside the timed stretch seems far slower: " + cutShort + "." + whole
+              : "Nothing was found to be more than " + allowed + " slower." + whole;
       case REGRESSIONS ->
           "More than %s slower: %s.%s".formatted(allowed, those(speed, Standing.SLOWER), whole);
       case INCONCLUSIVE, REFUSED ->
@@ -150,6 +161,16 @@ public record Trial(
           "The timed runs replayed the busiest stretch, requests %s to %s."
               .formatted(Words.count(stretch.from()), Words.count(stretch.until())));
     }
+    if (!untimed.isEmpty()) {
+      notes.add(
+          "It lacks %s, which only the two whole runs have timed."
+              .formatted(Words.count(untimed.size(), "statement", "statements")));
+    }
+    untimed.stream()
+        .filter(Untimed::suspect)
+        .limit(SUSPECTS_SHOWN)
+        .map(it -> "%s in those runs: %s".formatted(Words.change(it.ratio()), Words.label(it.statement(), 120)))
+        .forEach(notes::add);
     int unproved = speed == null ? 0 : speed.that(Standing.UNPROVED).size();
     if (unproved > 0) {
       notes.add(

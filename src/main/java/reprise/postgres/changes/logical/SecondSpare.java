@@ -26,7 +26,8 @@ final class SecondSpare {
   /** Call it at each look. The row changes do not depend on its success. */
   void keep(SlotCatalog server, SlotCatalog.Holding slot) {
     try {
-      if (slot.room() < ROOM) {
+      // A pooler would keep the session, and so the copy, after its client has gone.
+      if (slot.room() < ROOM || server.database().isPooled()) {
         drop();
       } else if (!slot.horizons().equals(copied) || System.nanoTime() - copiedAt > LIFE.toNanos()) {
         copied = slot.horizons();
