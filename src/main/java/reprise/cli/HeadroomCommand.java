@@ -67,7 +67,9 @@ final class HeadroomCommand extends ClusterCommand {
               if (first.verdict() == Verdict.REFUSED && !load.stretch.isWhole()) {
                 return measure(
                     new Load(
-                        load.context, load.reports, load.stretch.wholeInstead("is refused: " + first.reason())));
+                        load.context,
+                        load.reports,
+                        load.stretch.wholeInstead("is refused: " + first.reason())));
               }
               var search = new PaceSearch(load.seconds(), first.seconds());
               return keep(load, first)

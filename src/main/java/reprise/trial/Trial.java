@@ -71,7 +71,9 @@ public record Trial(
     List<Verdict> both = List.of(answers(), speed == null ? Verdict.INCONCLUSIVE : speed.verdict());
     return both.contains(Verdict.REGRESSIONS)
         ? Verdict.REGRESSIONS
-        : both.contains(Verdict.INCONCLUSIVE) || hasSuspect() ? Verdict.INCONCLUSIVE : Verdict.CONSISTENT;
+        : both.contains(Verdict.INCONCLUSIVE) || hasSuspect()
+            ? Verdict.INCONCLUSIVE
+            : Verdict.CONSISTENT;
   }
 
   private boolean hasSuspect() {
@@ -169,7 +171,10 @@ public record Trial(
     untimed.stream()
         .filter(Untimed::suspect)
         .limit(SUSPECTS_SHOWN)
-        .map(it -> "%s in those runs: %s".formatted(Words.change(it.ratio()), Words.label(it.statement(), 120)))
+        .map(
+            it ->
+                "%s in those runs: %s"
+                    .formatted(Words.change(it.ratio()), Words.label(it.statement(), 120)))
         .forEach(notes::add);
     int unproved = speed == null ? 0 : speed.that(Standing.UNPROVED).size();
     if (unproved > 0) {
