@@ -27,7 +27,7 @@ import reprise.vault.Vault;
  * @param folder the capture's
  */
 public record Segments(Env env, Vault vault, String folder) {
-  private static final int READS_AT_ONCE = 16;
+  private static final int READS_AT_ONCE = 64;
   private static final String PROPOSING = CaptureLayout.SEGMENTS + "proposing";
   private static final byte[] NONE = {};
 
@@ -101,7 +101,7 @@ public record Segments(Env env, Vault vault, String folder) {
     return Futures.repeat(
             () -> {
               var reads = new ArrayList<CompletableFuture<Optional<PublishedSegment>>>();
-              for (int i = 0; i <= Math.min(found.size(), READS_AT_ONCE); i++) {
+              for (int i = 0; i <= Math.min(2 * found.size(), READS_AT_ONCE); i++) {
                 reads.add(find(generation, from + found.size() + i));
               }
               return Futures.all(reads)

@@ -1,5 +1,6 @@
 package reprise.postgres.connection;
 
+import reprise.model.Done;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,11 @@ public record OffLoop(Env env) {
   }
 
   public void put(Vault vault, String folder, String key, byte[] blob) {
-    call(() -> Futures.retry(env, PATIENCE, () -> vault.put(folder, key, blob)));
+    await(startPut(vault, folder, key, blob));
+  }
+
+  public CompletableFuture<Done> startPut(Vault vault, String folder, String key, byte[] blob) {
+    return start(() -> Futures.retry(env, PATIENCE, () -> vault.put(folder, key, blob)));
   }
 
   /** The one value of a key, however many commands race. It does the work if there is none yet. */

@@ -144,7 +144,7 @@ final class Starter {
     boolean held = standing.gateways().stream().allMatch(holds);
     if (job.restoresAfterALoss() && (!held || standing.gateways().isEmpty())) {
       return coordinator(job, last)
-          .thenCompose(it -> it.endWith(new Ending.Lost("its sessions are gone", List.of())));
+          .thenCompose(it -> it.endWith(new Ending.Lost("its sessions are lost", List.of())));
     }
     if (held) {
       return coordinator(job, last).thenCompose(Coordinator::carryOn);

@@ -188,7 +188,7 @@ public final class Gate {
         return held;
       }
     }
-    throw Failure.refused("the node no longer holds the run's sessions");
+    throw Failure.refused("the node has lost the run's sessions");
   }
 
   private void dropAttempt(GateSeat seat) {

@@ -18,7 +18,7 @@ import reprise.postgres.state.stored.SegmentManifest.Stretch;
 
 /** Keeps the statements' texts by segment, so that a stop need not read the raw blocks for them. */
 public final class SealedTexts {
-  private static final int READS_AT_ONCE = 8;
+  private static final int READS_AT_ONCE = 64;
   private static final String KEYS = ManifestChain.KEYS + "texts/";
   private static final Codec<List<String>> CODEC =
       new Codec<>(

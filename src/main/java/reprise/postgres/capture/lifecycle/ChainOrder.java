@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.capture.chain.SiftedWal;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -62,6 +63,7 @@ final class ChainOrder {
   /** Empty if it has come to the end, and else the next generation's. */
   private Optional<Origin> order(Origin origin, int first) {
     var texts = new SealedTexts(start);
+    var wal = new SiftedWal(start, origin.generation());
     SegmentManifest next = null;
     // The gateways have kept all the chain's passwords out.
     try (var order =
@@ -80,7 +82,9 @@ final class ChainOrder {
         if (number >= first) {
           PublishedSegment segment = order.publish(joined.numbered(number - first));
           stored += segment.blocks().stream().mapToLong(BlockInfo::bytes).sum();
-          host.reached(next, segment.until().toEpochMilli() * 1000);
+          long until = segment.until().toEpochMilli() * 1000;
+          host.reached(next, until);
+          wal.add(next, until, order.recordedXids());
         }
         texts.add(next);
       }

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.order.bypass.RecordedXids;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -78,6 +79,10 @@ final class DraftOrder implements AutoCloseable {
     published = next;
     end = reached.end();
     return next;
+  }
+
+  RecordedXids recordedXids() {
+    return pass.recordedXids();
   }
 
   SavedOrder.Order finish(SegmentManifest last, EndState ending, Progress progress) {

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,12 @@ final class LastSnapshot {
 
   /** The same, where the tries take long. */
   private static final int SLOW_STRICT_TRIES = 3;
+
+  /** It waits for the row changes about as long as reading the written rows would take. */
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+
+  private static final int TABLES_FOR_A_LOOK = 4;
+  private static final int MOST_LOOKS = 100;
 
   static final String HAS_CLOSED_LARGE_OBJECTS =
       Database.script(LastSnapshot.class, "closed-large-objects.sql");
@@ -184,7 +191,7 @@ final class LastSnapshot {
             reader,
             late == null ? last : late.rest(last),
             _ -> lenient,
-            () -> decodedUpTo(logEnd, reader));
+            tables -> decodedUpTo(logEnd, reader, Math.min(tables / TABLES_FOR_A_LOOK, MOST_LOOKS)));
     SubclassFlags flags =
         startNotes.map(it -> reader.read(db -> SubclassFlags.since(it.parents(), db))).orElse(null);
     CatalogVersions versions = reader.read(CatalogVersions::of);
@@ -217,13 +224,21 @@ final class LastSnapshot {
    * The tables whose row changes are stored that far. Their written rows would serve only if those
    * were lost, and reading them takes longer the longer the window was. A short one keeps them.
    */
-  private Set<String> decodedUpTo(long position, SnapshotReader reader) {
+  private Set<String> decodedUpTo(long position, SnapshotReader reader, int looks) {
     return new ManifestChain(loop, vault, folder)
         .newest()
-        .flatMap(_ -> storedRows())
-        .filter(stored -> stored.position() >= position)
+        .flatMap(_ -> rowsReaching(position, looks))
         .map(stored -> stored.asWhole(reader.read(RowKeys::read)).keys().tables().keySet())
         .orElse(Set.of());
+  }
+
+  private Optional<RowPrefix> rowsReaching(long position, int furtherLooks) {
+    Optional<RowPrefix> stored = storedRows();
+    if (furtherLooks == 0 || stored.isEmpty() || stored.get().position() >= position) {
+      return stored.filter(it -> it.position() >= position);
+    }
+    loop.call(() -> Futures.sleep(loop.env(), BETWEEN_LOOKS));
+    return rowsReaching(position, furtherLooks - 1);
   }
 
   /** Empty too if the recorders have lost their place. */

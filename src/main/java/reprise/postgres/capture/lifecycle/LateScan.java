@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.state.scan.ScanBatch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
@@ -118,11 +119,11 @@ final class LateScan {
     }
   }
 
-  private TableDigests.Digest digest(ScanSession scan, ScanRange piece) {
+  private List<TableDigests.Digest> digest(ScanSession scan, ScanBatch batch) {
     if (useless) {
       throw Failure.refused("no capture needs it");
     }
-    return ContentDigests.of(scan, piece);
+    return ContentDigests.of(scan, batch);
   }
 
   private void beat() {

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.order.bypass.RecordedXids;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -137,6 +138,11 @@ final class OrderingPass {
   Ordering.Summary finish(SegmentManifest last, EndState ending, Progress progress) {
     Supplier<Ordering.Summary> work = () -> step(last, ending, progress).finish();
     return taken == 0 ? work.get() : inChain(work);
+  }
+
+  /** Between two manifests. */
+  RecordedXids recordedXids() {
+    return Objects.requireNonNull(ordering).recordedXids();
   }
 
   /** Those whose row changes the capture has. */

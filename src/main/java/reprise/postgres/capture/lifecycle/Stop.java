@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.capture.chain.SiftedWal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -260,7 +261,7 @@ final class Stop {
     Ordering.Summary summary = order.summary();
     report("looking for writes that bypassed the gateways", 0, 0);
     var stopped = new StoppedStreams(new ManifestChain(loop, vault, folder), names, streams);
-    var trail = new WalCommits(loop, vault, GatewayControl.rawFolder(folder));
+    WalCommits trail = new SiftedWal(start, order.generation()).trail();
     BypassCheck.Finding bypass =
         visit(
             reader ->

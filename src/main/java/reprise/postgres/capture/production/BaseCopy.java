@@ -1,5 +1,11 @@
 package reprise.postgres.capture.production;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import java.util.ArrayDeque;
+import reprise.model.Done;
+import reprise.postgres.state.scan.ScanBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +32,8 @@ import reprise.vault.Vault;
  * way and be repeated, which leaves some parts unused.
  */
 public final class BaseCopy {
+  private static final long BYTES_UNDER_WAY = 2 << 20;
+
   private static final String INDEXES =
       """
       SELECT string_agg(concat_ws(' ', indexrelid, k.oid), ' ')
@@ -100,17 +108,24 @@ public final class BaseCopy {
                     piece.relations(),
                     scan -> {
                       scan.open(piece.from());
-                      return load(scan, piece);
+                      return load(scan, new ScanBatch(List.of(piece))).getFirst();
                     }))
         .toList();
   }
 
-  public Digest copyRows(ScanSession scan, ScanRange piece) {
-    Digest digest = ContentDigests.ofRestorable(scan, piece);
-    if (!piece.target().isEmpty() && digest.rows() > 0) {
-      loads.put(piece, load(scan, piece));
+  public List<Digest> copyRows(ScanSession scan, ScanBatch batch) {
+    List<Digest> digests = ContentDigests.ofRestorable(scan, batch);
+    List<ScanRange> filled =
+        IntStream.range(0, digests.size())
+            .filter(i -> digests.get(i).rows() > 0)
+            .mapToObj(batch.pieces()::get)
+            .filter(piece -> !piece.target().isEmpty())
+            .toList();
+    if (!filled.isEmpty()) {
+      Iterator<BaseParts.Load> copies = load(scan, new ScanBatch(filled)).iterator();
+      filled.forEach(piece -> loads.put(piece, copies.next()));
     }
-    return digest;
+    return digests;
   }
 
   /** {@code pieces} are all that were read, each table's in their order. */
@@ -135,22 +150,46 @@ public final class BaseCopy {
     return count.get();
   }
 
-  private BaseParts.Load load(ScanSession scan, ScanRange piece) {
-    return new BaseParts.Load(
-        piece.target(), store(out -> RowCopy.dump(scan, piece, encoding, out)));
+  private List<BaseParts.Load> load(ScanSession scan, ScanBatch batch) {
+    List<BaseParts.Load> all =
+        batch.pieces().stream().map(it -> new BaseParts.Load(it.target(), new ArrayList<>())).toList();
+    var upload = new Upload();
+    RowCopy.dump(
+        scan, batch, encoding, (piece, part) -> all.get(piece).parts().add(upload.add(part)));
+    upload.await(0);
+    return all;
   }
 
   private List<Integer> run(Dump dump, SnapshotReader reader, Database database) {
-    return store(out -> dump.run(database, reader.exported(), out));
+    var numbers = new ArrayList<Integer>();
+    var upload = new Upload();
+    dump.run(database, reader.exported(), part -> numbers.add(upload.add(part)));
+    upload.await(0);
+    return numbers;
   }
 
-  private List<Integer> store(Consumer<Consumer<byte[]>> producer) {
-    var numbers = new ArrayList<Integer>();
-    producer.accept(
-        part -> {
-          numbers.add(count.getAndIncrement());
-          loop.put(vault, folder, Captures.baseKey(numbers.getLast()), part);
-        });
-    return numbers;
+  /** Keeps a few parts under way. */
+  private final class Upload {
+    private record Put(CompletableFuture<Done> stored, int bytes) {}
+
+    private final ArrayDeque<Put> underWay = new ArrayDeque<>();
+    private long bytes;
+
+    /** Returns its number. */
+    int add(byte[] part) {
+      int number = count.getAndIncrement();
+      underWay.add(
+          new Put(loop.startPut(vault, folder, Captures.baseKey(number), part), part.length + 1));
+      bytes += part.length + 1;
+      await(BYTES_UNDER_WAY);
+      return number;
+    }
+
+    void await(long mostLeft) {
+      while (bytes > mostLeft) {
+        OffLoop.await(underWay.element().stored);
+        bytes -= underWay.remove().bytes;
+      }
+    }
   }
 }

@@ -1,5 +1,10 @@
 package reprise.postgres.capture.production;
 
+import java.util.function.IntFunction;
+import java.util.function.BiConsumer;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Iterator;
+import reprise.postgres.state.scan.ScanBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,13 +72,13 @@ public final class TableScans {
 
   private final WrittenRows rows;
   private final Writers writers;
-  private final BiFunction<ScanSession, ScanRange, Digest> digester;
+  private final BiFunction<ScanSession, ScanBatch, List<Digest>> digester;
   private final Map<ContentDigests.Source, Digest> digests = new ConcurrentHashMap<>();
   private final Map<String, WrittenRows.Saved> saved = new ConcurrentSkipListMap<>();
   private final List<ScanRange> pieces = new ArrayList<>();
 
   public TableScans(
-      WrittenRows rows, Writers writers, BiFunction<ScanSession, ScanRange, Digest> digester) {
+      WrittenRows rows, Writers writers, BiFunction<ScanSession, ScanBatch, List<Digest>> digester) {
     this.rows = rows;
     this.writers = writers;
     this.digester = digester;
@@ -125,22 +130,28 @@ public final class TableScans {
   /** A {@code dispensable} table that can no longer be read gets {@link ContentDigests#UNKNOWN}. */
   public TableDigests all(
       SnapshotReader reader, Inventory inventory, Predicate<ContentDigests.Source> dispensable) {
-    return all(reader, inventory, dispensable, Set::of);
+    return all(reader, inventory, dispensable, _ -> Set.of());
   }
 
-  /** {@code decoded} is asked after the digests, for the tables whose written rows nobody needs. */
+  /**
+   * {@code decoded} is asked after the digests, for the tables whose written rows nobody needs. It
+   * is told how many tables' rows are at stake.
+   */
   public TableDigests all(
       SnapshotReader reader,
       Inventory inventory,
       Predicate<ContentDigests.Source> dispensable,
-      Supplier<Set<String>> decoded) {
+      IntFunction<Set<String>> decoded) {
     digest(
         reader,
         inventory.sources.stream().filter(it -> !digests.containsKey(it)).toList(),
         dispensable,
         Throttle.of(reader.present())::run);
+    var schema = new Schema(inventory.catalog);
+    Map<String, SurvivingRows.Wanted> most = SurvivingRows.wanted(schema);
+    int atStake = (int) inventory.sources.stream().filter(it -> lacksRows(it, most)).count();
     Map<String, SurvivingRows.Wanted> wanted =
-        SurvivingRows.wanted(new Schema(inventory.catalog), decoded.get());
+        atStake == 0 ? most : SurvivingRows.wanted(schema, decoded.apply(atStake));
     if (inventory.unscanned.containsValue(ContentDigests.UNKNOWN)) {
       // Their rows may be in logged tables.
       wanted
@@ -178,29 +189,55 @@ public final class TableScans {
     readable.forEach(source -> digests.put(source, ContentDigests.EMPTY));
     // All readers share this session, where planning each piece's checks takes most of its time.
     reader.present().execute("SET plan_cache_mode = force_generic_plan");
-    reader
-        .crew()
-        .forEach(
-            due,
-            (hand, piece) ->
-                pace.execute(
-                    () ->
-                        unlessOvertaken(
-                            hand,
-                            piece.source(),
-                            dispensable,
-                            () -> {
-                              Digest digest =
-                                  hand.readTables(
-                                      piece.relations(),
-                                      it -> {
-                                        it.open(piece.from());
-                                        return digester.apply(it, piece);
-                                      });
-                              digests.merge(piece.source(), digest, ContentDigests::sum);
-                            })));
+    var alone = new ConcurrentLinkedQueue<ScanBatch>();
+    BiConsumer<SnapshotReader, ScanBatch> work =
+        (hand, batch) ->
+            pace.execute(
+                () -> {
+                  if (batch.isSingle()) {
+                    unlessOvertaken(
+                        hand,
+                        batch.pieces().getFirst().source(),
+                        dispensable,
+                        () -> read(hand, batch));
+                  } else if (!readAtOnce(hand, batch)) {
+                    batch.pieces().forEach(it -> alone.add(new ScanBatch(List.of(it))));
+                  }
+                });
+    reader.crew().forEach(reader.read(database -> ScanBatch.of(database, due)), work);
+    if (!alone.isEmpty()) {
+      reader.crew().forEach(List.copyOf(alone), work);
+    }
     reader.present().execute("RESET plan_cache_mode");
     pieces.addAll(due);
+  }
+
+  /** False if anything stood in its way. */
+  private boolean readAtOnce(SnapshotReader reader, ScanBatch batch) {
+    try {
+      read(reader, batch);
+      return true;
+    } catch (Overtaken overtaken) {
+      return false;
+    }
+  }
+
+  private void read(SnapshotReader reader, ScanBatch batch) {
+    Iterator<Digest> found =
+        reader
+            .readTables(
+                batch.relations(),
+                scan -> {
+                  try {
+                    scan.open(batch.from());
+                    return digester.apply(scan, batch);
+                  } catch (Failure failure) {
+                    // Several tables neither wait for a lock nor ask for a grace.
+                    throw batch.isSingle() ? failure : new Overtaken(Failure.describe(failure));
+                  }
+                })
+            .iterator();
+    batch.pieces().forEach(it -> digests.merge(it.source(), found.next(), ContentDigests::sum));
   }
 
   /** Leaves out those whose reading would run a user's code. A base cannot do without them. */

@@ -1,5 +1,7 @@
 package reprise.postgres.changes.wal;
 
+import java.util.function.Predicate;
+import java.util.function.BiFunction;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -249,6 +251,36 @@ public final class WalCommits {
     return new Summary(end > 0 && reached == end, madeUnlogged);
   }
 
+  /**
+   * Stores its parts as one, with only the wanted transactions, unless they have a hole.
+   *
+   * @param from where the first begins
+   * @param key takes the position where they end, and the number of transactions
+   */
+  public void join(
+      long from,
+      Predicate<WalTransaction> wantedCommit,
+      Predicate<WalTransaction> wantedUndone,
+      BiFunction<Long, Integer, String> key) {
+    var commits = new ArrayList<WalTransaction>();
+    var undone = new ArrayList<WalTransaction>();
+    long reached = from;
+    long end = -1;
+    boolean madeUnlogged = false;
+    for (Iterator<Part> parts = parts().iterator(); parts.hasNext(); ) {
+      Part part = parts.next();
+      part.commits.stream().filter(wantedCommit).forEach(commits::add);
+      part.undone.stream().filter(wantedUndone).forEach(undone::add);
+      reached = part.from <= reached ? part.position : reached;
+      end = part.position;
+      madeUnlogged |= part.madeUnlogged;
+    }
+    if (reached == end) {
+      var all = new Part(from, end, List.of(), commits, madeUnlogged, List.of(), List.of(), undone);
+      put(key.apply(end, commits.size() + undone.size()), Part.CODEC.encode(all));
+    }
+  }
+
   /** Follows the WAL for a round or to the goal, and returns the key of the part that this adds. */
   String extend(Database database, LongSupplier goal, Consumer<Suspect> suspects) {
     return save(follow(database, newest(), goal, suspects));
@@ -340,7 +372,7 @@ public final class WalCommits {
   }
 
   /** Where the part with this key ends. */
-  static long positionOf(String key) {
+  public static long positionOf(String key) {
     return Long.parseLong(key, PARTS.length(), key.indexOf('.'), 16);
   }
 

@@ -135,6 +135,16 @@ public final class RecordedXids implements Tracker {
     return xid >= base && shown.get(bit(xid));
   }
 
+  /** Whether such a one has committed. That stays true, and so does the next. */
+  public boolean wasCommitted(long xid) {
+    return xid >= base && recorded.get(bit(xid));
+  }
+
+  /** Whether a recorded request accounts for it, if it was rolled back. */
+  public boolean mayBeRolledBack(long xid) {
+    return wasShown(xid) || (xid >= base && claimed(Unseen.UNDONE).get(bit(xid)));
+  }
+
   /** Whether a recorded transaction may have dropped something from the schema. */
   public boolean drops() {
     return drops;

@@ -274,6 +274,11 @@ public final class Ordering {
     return recordedXids.wasShown(xid);
   }
 
+  /** Read them only at a pause. */
+  public RecordedXids recordedXids() {
+    return recordedXids;
+  }
+
   /** Why the first commit that bypassed the gateways and cannot be applied is so, if any is. */
   public Optional<String> unapplied() {
     return recordedXids.unapplied.values().stream().findFirst();

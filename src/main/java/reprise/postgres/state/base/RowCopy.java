@@ -1,5 +1,7 @@
 package reprise.postgres.state.base;
 
+import java.util.function.BiConsumer;
+import reprise.postgres.state.scan.ScanBatch;
 import static java.util.stream.Collectors.joining;
 
 import java.io.OutputStream;
@@ -33,13 +35,26 @@ public final class RowCopy {
 
   private RowCopy() {}
 
-  /** Gives the rows in the order in which they are stored. */
+  /** Gives each piece's rows in the order in which they are stored, by its place in the batch. */
   public static void dump(
-      ScanSession scan, ScanRange piece, String encoding, Consumer<byte[]> parts) {
+      ScanSession scan, ScanBatch batch, String encoding, BiConsumer<Integer, byte[]> parts) {
     var out = new Packer(parts);
+    if (batch.isSingle()) {
+      copy(scan, batch.from(), batch.pieces().getFirst().columns(), encoding, out);
+    } else {
+      String records =
+          batch.union(
+              it -> "ROW(r.*)::text FROM (SELECT %s FROM %s r) r".formatted(it.columns(), it.from()));
+      copy(scan, records, "*", encoding, new RecordRows(out::write));
+    }
+    out.emit();
+  }
+
+  private static void copy(
+      ScanSession scan, String source, String columns, String encoding, OutputStream out) {
     scan.plan(
-        piece.from(),
-        from -> "SELECT %s FROM %s r".formatted(piece.columns(), from),
+        source,
+        from -> "SELECT %s FROM %s r".formatted(columns, from),
         query -> {
           scan.database()
               .copyOut(
@@ -47,7 +62,6 @@ public final class RowCopy {
                   out);
           return out;
         });
-    out.emit();
   }
 
   /** A partition's rows go through its root, since hashes of enums and OIDs change in a restore. */
@@ -118,11 +132,21 @@ public final class RowCopy {
   }
 
   private static final class Packer extends OutputStream {
-    private final Consumer<byte[]> parts;
+    private final BiConsumer<Integer, byte[]> parts;
     private final ByteWriter text = new ByteWriter();
 
-    Packer(Consumer<byte[]> parts) {
+    private int piece;
+
+    Packer(BiConsumer<Integer, byte[]> parts) {
       this.parts = parts;
+    }
+
+    void write(int ofPiece, ByteWriter row) {
+      if (ofPiece != piece) {
+        emit();
+        piece = ofPiece;
+      }
+      write(row.array(), 0, row.size());
     }
 
     @Override
@@ -144,7 +168,7 @@ public final class RowCopy {
 
     void emit() {
       if (text.size() > 0) {
-        parts.accept(CopyData.pack(text));
+        parts.accept(piece, CopyData.pack(text));
         text.truncate(0);
       }
     }

@@ -1,5 +1,6 @@
 package reprise.postgres.state.scan;
 
+import java.util.Comparator;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +116,26 @@ public final class ContentDigests {
     return digest(scan, piece.from(), ROW);
   }
 
+  /** In the order of its pieces. */
+  public static List<Digest> of(ScanSession scan, ScanBatch batch) {
+    return batch.isSingle() ? List.of(of(scan, batch.pieces().getFirst())) : digests(scan, batch, ROW);
+  }
+
+  /** The same for a base. Only a single piece's failure says what is wrong. */
+  public static List<Digest> ofRestorable(ScanSession scan, ScanBatch batch) {
+    return batch.isSingle()
+        ? List.of(ofRestorable(scan, batch.pieces().getFirst()))
+        : digests(scan, batch, VALID_ROW);
+  }
+
+  private static List<Digest> digests(ScanSession scan, ScanBatch batch, String text) {
+    String each = batch.union(it -> "count(*), " + sumOf(text) + " FROM " + it.from() + " r");
+    return scan.plan(each, from -> "SELECT * FROM " + from + " r", scan.database()::rows).stream()
+        .sorted(Comparator.comparingInt(row -> Integer.parseInt(row.getFirst())))
+        .map(row -> parse(row.subList(1, 3)))
+        .toList();
+  }
+
   /** That of a source, from those of its pieces. */
   public static Digest sum(Digest one, Digest other) {
     return one.equals(UNKNOWN) || other.equals(UNKNOWN)
@@ -130,7 +151,7 @@ public final class ContentDigests {
   }
 
   /** Refused if a row has text that the server holds, and would not take in again. */
-  public static Digest ofRestorable(ScanSession scan, ScanRange piece) {
+  private static Digest ofRestorable(ScanSession scan, ScanRange piece) {
     Source source = piece.source();
     try {
       return digest(scan, piece.from(), source.name.startsWith(VIEW) ? ROW : VALID_ROW);
