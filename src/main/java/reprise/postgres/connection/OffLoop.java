@@ -1,12 +1,12 @@
 package reprise.postgres.connection;
 
-import reprise.model.Done;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import reprise.model.Codec;
+import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;

@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.capture.chain.SiftedWal;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +11,7 @@ import reprise.postgres.capture.chain.Generations;
 import reprise.postgres.capture.chain.Generations.Origin;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.chain.SealedTexts;
+import reprise.postgres.capture.chain.SiftedWal;
 import reprise.postgres.gateway.redact.KnownPasswords;
 import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.state.describe.End;

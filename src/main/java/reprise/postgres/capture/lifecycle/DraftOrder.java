@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.order.bypass.RecordedXids;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import reprise.model.OrderKey;
 import reprise.postgres.capture.chain.TwoCopies;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.redact.KnownPasswords;
+import reprise.postgres.order.bypass.RecordedXids;
 import reprise.postgres.order.merge.Ordering;
 import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.state.stored.CaptureStart;

@@ -191,7 +191,8 @@ final class LastSnapshot {
             reader,
             late == null ? last : late.rest(last),
             _ -> lenient,
-            tables -> decodedUpTo(logEnd, reader, Math.min(tables / TABLES_FOR_A_LOOK, MOST_LOOKS)));
+            tables ->
+                decodedUpTo(logEnd, reader, Math.min(tables / TABLES_FOR_A_LOOK, MOST_LOOKS)));
     SubclassFlags flags =
         startNotes.map(it -> reader.read(db -> SubclassFlags.since(it.parents(), db))).orElse(null);
     CatalogVersions versions = reader.read(CatalogVersions::of);

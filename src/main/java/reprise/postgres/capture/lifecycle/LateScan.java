@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.scan.ScanBatch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
@@ -23,7 +22,7 @@ import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.End;
 import reprise.postgres.state.scan.ContentDigests;
-import reprise.postgres.state.scan.ScanRange;
+import reprise.postgres.state.scan.ScanBatch;
 import reprise.postgres.state.scan.ScanSession;
 import reprise.postgres.state.scan.TableFiles;
 import reprise.postgres.state.stored.CaptureStart;

@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.order.bypass.RecordedXids;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,6 +33,7 @@ import reprise.postgres.changes.logical.AlteredRelation;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.gateway.redact.KnownPasswords;
+import reprise.postgres.order.bypass.RecordedXids;
 import reprise.postgres.order.merge.Ordering;
 import reprise.postgres.order.merge.UpkeepSchedule;
 import reprise.postgres.order.model.Withdrawal;

@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.capture.chain.SiftedWal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.chain.Orderers;
+import reprise.postgres.capture.chain.SiftedWal;
 import reprise.postgres.capture.chain.StopNotice;
 import reprise.postgres.capture.chain.StoppedStreams;
 import reprise.postgres.capture.production.SnapshotAttempts;

@@ -1,19 +1,17 @@
 package reprise.postgres.capture.production;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.Iterator;
 import java.util.ArrayDeque;
-import reprise.model.Done;
-import reprise.postgres.state.scan.ScanBatch;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import reprise.capture.Captures;
+import reprise.model.Done;
 import reprise.model.TableDigests.Digest;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
@@ -23,6 +21,7 @@ import reprise.postgres.state.base.ShippedRows;
 import reprise.postgres.state.describe.BaseParts;
 import reprise.postgres.state.describe.Supplement;
 import reprise.postgres.state.scan.ContentDigests;
+import reprise.postgres.state.scan.ScanBatch;
 import reprise.postgres.state.scan.ScanRange;
 import reprise.postgres.state.scan.ScanSession;
 import reprise.vault.Vault;
@@ -152,7 +151,9 @@ public final class BaseCopy {
 
   private List<BaseParts.Load> load(ScanSession scan, ScanBatch batch) {
     List<BaseParts.Load> all =
-        batch.pieces().stream().map(it -> new BaseParts.Load(it.target(), new ArrayList<>())).toList();
+        batch.pieces().stream()
+            .map(it -> new BaseParts.Load(it.target(), new ArrayList<>()))
+            .toList();
     var upload = new Upload();
     RowCopy.dump(
         scan, batch, encoding, (piece, part) -> all.get(piece).parts().add(upload.add(part)));

@@ -1,22 +1,20 @@
 package reprise.postgres.capture.production;
 
-import java.util.function.IntFunction;
-import java.util.function.BiConsumer;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Iterator;
-import reprise.postgres.state.scan.ScanBatch;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.model.TableDigests.Digest;
@@ -27,6 +25,7 @@ import reprise.postgres.connection.Database;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.PlannedCode;
 import reprise.postgres.state.scan.Rivals;
+import reprise.postgres.state.scan.ScanBatch;
 import reprise.postgres.state.scan.ScanRange;
 import reprise.postgres.state.scan.ScanSession;
 
@@ -78,7 +77,9 @@ public final class TableScans {
   private final List<ScanRange> pieces = new ArrayList<>();
 
   public TableScans(
-      WrittenRows rows, Writers writers, BiFunction<ScanSession, ScanBatch, List<Digest>> digester) {
+      WrittenRows rows,
+      Writers writers,
+      BiFunction<ScanSession, ScanBatch, List<Digest>> digester) {
     this.rows = rows;
     this.writers = writers;
     this.digester = digester;

@@ -5,8 +5,8 @@ import reprise.model.ByteWriter;
 
 /**
  * Takes COPY's text of a number and a record, and gives each record as COPY's text of its fields.
- * So one COPY carries the rows of several tables. Both forms print values with the types' own output
- * functions, and no server encoding has an ASCII byte inside another character.
+ * So one COPY carries the rows of several tables. Both forms print values with the types' own
+ * output functions, and no server encoding has an ASCII byte inside another character.
  */
 final class RecordRows extends OutputStream {
   /** Takes a row, with its line break. */

@@ -1,13 +1,11 @@
 package reprise.postgres.state.base;
 
-import java.util.function.BiConsumer;
-import reprise.postgres.state.scan.ScanBatch;
 import static java.util.stream.Collectors.joining;
 
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -18,7 +16,7 @@ import reprise.postgres.raw.CopyData;
 import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.state.describe.BaseParts;
 import reprise.postgres.state.scan.ContentDigests;
-import reprise.postgres.state.scan.ScanRange;
+import reprise.postgres.state.scan.ScanBatch;
 import reprise.postgres.state.scan.ScanSession;
 
 /** Copies tables' rows and sequences' values out of production, and into a restore. */
@@ -44,7 +42,8 @@ public final class RowCopy {
     } else {
       String records =
           batch.union(
-              it -> "ROW(r.*)::text FROM (SELECT %s FROM %s r) r".formatted(it.columns(), it.from()));
+              it ->
+                  "ROW(r.*)::text FROM (SELECT %s FROM %s r) r".formatted(it.columns(), it.from()));
       copy(scan, records, "*", encoding, new RecordRows(out::write));
     }
     out.emit();

@@ -1,8 +1,8 @@
 package reprise.postgres.state.scan;
 
-import java.util.Comparator;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -118,7 +118,9 @@ public final class ContentDigests {
 
   /** In the order of its pieces. */
   public static List<Digest> of(ScanSession scan, ScanBatch batch) {
-    return batch.isSingle() ? List.of(of(scan, batch.pieces().getFirst())) : digests(scan, batch, ROW);
+    return batch.isSingle()
+        ? List.of(of(scan, batch.pieces().getFirst()))
+        : digests(scan, batch, ROW);
   }
 
   /** The same for a base. Only a single piece's failure says what is wrong. */

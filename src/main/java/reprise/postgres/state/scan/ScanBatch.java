@@ -35,7 +35,8 @@ public record ScanBatch(List<ScanRange> pieces) {
   public static List<ScanBatch> of(Database database, List<ScanRange> pieces) {
     long[] oids = pieces.stream().mapToLong(it -> it.source().oid()).distinct().toArray();
     var small = new HashMap<Long, List<String>>();
-    for (List<String> row : oids.length < FEWEST ? List.<List<String>>of() : database.rows(PLAIN, oids)) {
+    for (List<String> row :
+        oids.length < FEWEST ? List.<List<String>>of() : database.rows(PLAIN, oids)) {
       if (Long.parseLong(row.getLast()) <= MOST_PAGES / 2) {
         small.put(Long.valueOf(row.getFirst()), row);
       }
