@@ -27,7 +27,7 @@ final class CommandLoop {
     return run(deployment, false, work);
   }
 
-  private static <T> T run(
+  static <T> T run(
       Deployment deployment, boolean oneBuild, Function<Context, CompletableFuture<T>> work) {
     var dataFolder = deployment.folder().path().resolve("commands");
     try (var progress = ProgressMeter.onStandardError();
@@ -56,6 +56,6 @@ final class CommandLoop {
             + " "
             + RpcClient.OTHER_BUILD
             + " than this command. Use that build, or restart the nodes with `reprise down` and"
-            + " `reprise up`.");
+            + " `reprise up`, or with `reprise up --upgrade`.");
   }
 }

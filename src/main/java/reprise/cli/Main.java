@@ -1,5 +1,6 @@
 package reprise.cli;
 
+import reprise.runtime.Build;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +87,8 @@ public final class Main {
     String version = Main.class.getPackage().getImplementationVersion();
     commands
         .getCommandSpec()
-        .version("reprise " + Objects.requireNonNullElse(version, "unpackaged"));
+        .versionProvider(
+            () -> new String[] {"reprise %s (build %08x)".formatted(Objects.requireNonNullElse(version, "unpackaged"), Build.ID)});
     return commands.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }
 

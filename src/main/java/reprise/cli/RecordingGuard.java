@@ -106,7 +106,7 @@ record RecordingGuard(ClusterFolder folder, boolean allowGap) {
   }
 
   /** A phrase for each production gateway that records, or cannot say that it does not. */
-  private List<String> risks() {
+  List<String> risks() {
     try {
       Deployment deployment = folder.load();
       return CommandLoop.runWithAnyBuild(deployment, context -> risks(context.env(), deployment));

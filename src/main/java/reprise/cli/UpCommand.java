@@ -100,6 +100,15 @@ final class UpCommand extends BaseCommand {
               + " be added or changed later.")
   private @Nullable String control;
 
+  // Changes the build with no outage. Off, since it ends a replay that is running, and a checkout
+  // is a new build after any edit. Turn it on to upgrade. See journal/gateways-in-the-path.md.
+  @Option(
+      names = "--upgrade",
+      description =
+          "Restart the nodes that run another build, apart from production's gateways. Drain those"
+              + " one at a time, and repeat this after each.")
+  private boolean upgrade;
+
   @Mixin private JavaOptions java;
 
   @Override
@@ -137,6 +146,9 @@ final class UpCommand extends BaseCommand {
         folder.setControlServer(newControl);
       }
       Deployment deployment = folder.load();
+      if (upgrade) {
+        Upgrade.stopOldNodes(deployment);
+      }
       List<Node> leftAlone = leftAlone(deployment);
       TestServerChange.stopOutdatedGateways(deployment, changesServer);
       if (grows) {
@@ -148,6 +160,7 @@ final class UpCommand extends BaseCommand {
       var startup = new ClusterStartup(deployment, java.flags(), leftAlone);
       return CommandLoop.run(
           deployment,
+          !upgrade,
           context ->
               // The first survey refuses to start nodes beside those of another build.
               StatusCommand.survey(context.env(), deployment)
@@ -260,13 +273,14 @@ final class UpCommand extends BaseCommand {
     return "--" + side.toLowerCase(Locale.ROOT);
   }
 
-  private static Reply summary(Deployment deployment, List<StatusCommand.Line> lines) {
+  private Reply summary(Deployment deployment, List<StatusCommand.Line> lines) {
     long running = lines.stream().filter(l -> l.state() == StatusCommand.State.RUNNING).count();
     return new Reply(
         0,
         StatusCommand.json(deployment, lines),
         "%d of %d nodes are running.\n%s"
-            .formatted(running, lines.size(), StatusCommand.connecting(deployment, lines)));
+            .formatted(running, lines.size(), StatusCommand.connecting(deployment, lines))
+ + (upgrade ? Upgrade.nextSteps(deployment, lines) : ""));
   }
 
   private Map<Node.Side, PostgresUrl> servers() {
@@ -281,7 +295,7 @@ final class UpCommand extends BaseCommand {
   }
 
   static PostgresUrl server(String side, String text) {
-    PostgresUrl url = PostgresUrl.parse(text, flag(side));
+    PostgresUrl url = side.equals("PRODUCTION") ? PostgresUrl.parseProduction(text, flag(side)) : PostgresUrl.parse(text, flag(side));
     return url.password().isEmpty() ? url.withPassword(Main.environment(variable(side), "")) : url;
   }
 }

@@ -17,20 +17,30 @@ import reprise.runtime.Address;
 
 /**
  * A server's URL, taken apart so that its password can be kept elsewhere. The parts are decoded,
- * except for {@code server} (host and port) and {@code query}. An absent part is empty.
+ * except for {@code server} (hosts and ports, joined by commas) and {@code query}. An absent part is empty.
  */
 public record PostgresUrl(
     String user, String password, String server, String database, String query) {
+  private static final String HOST = "(?:[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::\\d{1,5})?";
   private static final Pattern FORM =
       Pattern.compile(
           "postgres(?:ql)?://(?:(?<user>[^:/@]*)(?::(?<password>[^/]*))?@)?"
-              + "(?<server>(?:[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::\\d{1,5})?)"
+              + "(?<server>%s(?:,%1$s)*)".formatted(HOST)
               + "(?:/(?<database>[^?@]*))?(?:\\?(?<query>.*))?");
   private static final Pattern STRAY_PERCENT = Pattern.compile("%(?!\\p{XDigit}{2})");
   private static final String PASSWORD_PARAMETER = "password=";
 
   /** {@code what} names the URL in a complaint, which never repeats it: it may hold a password. */
   public static PostgresUrl parse(String url, String what) {
+    PostgresUrl parsed = parseProduction(url, what);
+    if (parsed.server.contains(",")) {
+      throw Failure.badInput(what + " names several hosts, which only production's URL may");
+    }
+    return parsed;
+  }
+
+  /** The same for a URL that may name several hosts. */
+  public static PostgresUrl parseProduction(String url, String what) {
     Matcher parts = FORM.matcher(url);
     if (!parts.matches()) {
       throw Failure.badInput(

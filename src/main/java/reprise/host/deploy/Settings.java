@@ -44,9 +44,11 @@ public record Settings(
     var servers = new EnumMap<Node.Side, PostgresUrl>(Node.Side.class);
     for (Node.Side side : Node.Side.values()) {
       String key = TomlTable.spelling(side);
+      String what = file + ": \"" + key + "\"";
       table
           .text(key)
-          .ifPresent(url -> servers.put(side, PostgresUrl.parse(url, file + ": \"" + key + "\"")));
+          .map(url -> side == Node.Side.PRODUCTION ? PostgresUrl.parseProduction(url, what) : PostgresUrl.parse(url, what))
+          .ifPresent(url -> servers.put(side, url));
     }
     // Tells regressions from limits of Reprise. Unset, since it needs a third server. Set it, or
     // use `up --control`, whenever a verdict matters. See journal/postgres-control.md.

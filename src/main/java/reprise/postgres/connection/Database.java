@@ -84,13 +84,13 @@ public final class Database implements AutoCloseable {
   private final @Nullable LinkWatch watch;
 
   public Database(ServerUrl url) {
-    this(url, Map.of());
+    this(url.located(), Map.of());
   }
 
   /** A replication connection that runs SQL. It takes one of {@code max_wal_senders}. */
   public static Database asWalSender(ServerUrl url) {
     return new Database(
-        url,
+        url.located(),
         Map.of(
             "replication",
             "database",
@@ -137,6 +137,14 @@ public final class Database implements AutoCloseable {
 
   /** One value, by a session that sets and prepares nothing. So any pooler may be in between. */
   public static String askAnyServer(ServerUrl url, String query) {
+    try {
+      return askPlainly(url.located(), query);
+    } catch (SQLException error) {
+      throw Failure.failed(url + ": " + error.getMessage());
+    }
+  }
+
+  static String askPlainly(ServerUrl url, String query) throws SQLException {
     Properties properties = url.driverProperties();
     properties.put("preferQueryMode", "simple");
     properties.put("assumeMinServerVersion", "13");
@@ -145,8 +153,6 @@ public final class Database implements AutoCloseable {
         var statement = connection.createStatement();
         var rows = statement.executeQuery(query)) {
       return rows.next() ? rows.getString(1) : "";
-    } catch (SQLException error) {
-      throw Failure.failed(url + ": " + error.getMessage());
     }
   }
 
@@ -207,6 +213,7 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** It names only the host that this session is on. */
   public ServerUrl url() {
     return url;
   }

@@ -34,19 +34,24 @@ public final class Dialer {
 
   /** The caller must {@link Wire#handTo} its own handler as soon as the future completes. */
   public CompletableFuture<Wire> dial() {
-    return dial(url.address());
+    Hosts hosts = url.hosts();
+    return hosts == null
+        ? dial(url.address(), url.address())
+        : hosts.choose().whenCompleteAsync((_, _) -> {}, env).thenCompose(it -> dial(it, it));
   }
 
   /** Reaches the server of an open session, wherever the URL's name leads by now. */
   public CompletableFuture<Wire> dialBeside(Wire session) {
-    return dial(session.peerAddress().orElse(url.address()));
+    Address named = url.hosts() == null ? url.address() : url.hosts().latest();
+    return dial(session.peerAddress().orElse(named), named);
   }
 
-  private CompletableFuture<Wire> dial(Address address) {
-    return env.network().connect(address, Network.Trust.FOREIGN).thenCompose(this::secure);
+  /** The server's certificate must fit {@code named}. */
+  private CompletableFuture<Wire> dial(Address address, Address named) {
+    return env.network().connect(address, Network.Trust.FOREIGN).thenCompose(link -> secure(link, named));
   }
 
-  private CompletableFuture<Wire> secure(Link link) {
+  private CompletableFuture<Wire> secure(Link link, Address named) {
     var ready = new CompletableFuture<Wire>();
     var wire = new Wire(link, new Early(ready));
     wire.limit(Pipe.MAX_MESSAGE_BYTES);
@@ -66,7 +71,7 @@ public final class Dialer {
               wire.close();
             });
     ready.whenComplete((_, _) -> deadline.cancel());
-    SSLEngine engine = tls.createSSLEngine(url.address().host(), url.address().port());
+    SSLEngine engine = tls.createSSLEngine(named.host(), named.port());
     engine.setUseClientMode(true);
     if (url.sslMode().equals("verify-full")) {
       SSLParameters parameters = engine.getSSLParameters();

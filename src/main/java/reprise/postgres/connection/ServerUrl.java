@@ -1,5 +1,9 @@
 package reprise.postgres.connection;
 
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.List;
 import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.Optional;
@@ -15,11 +19,13 @@ import reprise.runtime.Node;
 /**
  * Where a PostgreSQL database is, and how Reprise logs in to it.
  *
+ * @param address with several hosts, the first
  * @param sslMode as in libpq, but never {@code prefer}: by default TLS is off on loopback, and
  *     {@code verify-full} beyond it
  * @param rootCertificate the file that the {@code verify} modes trust, or empty for Java's roots
  * @param application what its sessions call themselves on the server
  * @param startup the settings with which a {@link Database} logs in, as in {@code PGOPTIONS}
+ * @param hosts null unless it names several
  */
 public record ServerUrl(
     Address address,
@@ -29,7 +35,8 @@ public record ServerUrl(
     String sslMode,
     String rootCertificate,
     String application,
-    String startup) {
+    String startup,
+    @Nullable Hosts hosts) {
   /** How the name of each of Reprise's own sessions begins. */
   public static final String APPLICATION = "reprise";
 
@@ -54,19 +61,18 @@ public record ServerUrl(
   }
 
   public static ServerUrl parse(String text) {
-    PostgresUrl url = PostgresUrl.parse(text, "a server's URL");
+    PostgresUrl url = PostgresUrl.parseProduction(text, "a server's URL");
     Map<String, String> options = url.parameters();
     for (String name : options.keySet()) {
-      if (!name.matches("user|sslmode|sslrootcert")) {
+      if (!name.matches("user|sslmode|sslrootcert|target_session_attrs")) {
         throw Failure.badInput(
             "a URL that has the parameter "
                 + name
-                + ": Reprise knows user, password, sslmode and sslrootcert");
+                + ": Reprise knows user, password, sslmode, sslrootcert and target_session_attrs");
       }
     }
-    int colon = url.server().endsWith("]") ? -1 : url.server().lastIndexOf(':');
-    String host =
-        (colon < 0 ? url.server() : url.server().substring(0, colon)).replaceAll("[\\[\\]]", "");
+    List<Address> addresses = Stream.of(url.server().split(",", -1)).map(ServerUrl::addressOf).toList();
+    Hosts.Wanted wanted = Hosts.Wanted.parse(options.getOrDefault("target_session_attrs", "primary"));
     String user =
         url.user().isEmpty()
             ? options.getOrDefault("user", System.getProperty("user.name"))
@@ -74,21 +80,48 @@ public record ServerUrl(
     String roots = options.getOrDefault("sslrootcert", "");
     String sslMode = options.getOrDefault("sslmode", "prefer");
     if (sslMode.matches("prefer|allow")) {
-      sslMode = host.matches("localhost|127\\.[0-9.]+|::1") ? "disable" : "verify-full";
+      sslMode = addresses.stream().allMatch(it -> it.host().matches("localhost|127\\.[0-9.]+|::1")) ? "disable" : "verify-full";
     } else if (sslMode.equals("require") && !roots.isEmpty()) {
       sslMode = "verify-ca";
     } else if (!SSL_MODES.contains(sslMode)) {
       throw Failure.badInput("unknown sslmode in " + url);
     }
-    return new ServerUrl(
-        new Address(host, colon < 0 ? 5432 : Integer.parseInt(url.server().substring(colon + 1))),
+    var first = new ServerUrl(
+        addresses.getFirst(),
         user,
         url.password(),
         url.database().isEmpty() ? user : url.database(),
         sslMode,
         roots.equals("system") ? "" : roots,
         APPLICATION,
-        "");
+        "", null);
+    return addresses.size() == 1
+        ? first
+        : first.at(first.address, new Hosts(addresses.stream().map(it -> first.at(it, null)).toList(), wanted));
+  }
+
+  private static Address addressOf(String server) {
+    int colon = server.endsWith("]") ? -1 : server.lastIndexOf(':');
+    String host = (colon < 0 ? server : server.substring(0, colon)).replaceAll("[\\[\\]]", "");
+    return new Address(host, colon < 0 ? 5432 : Integer.parseInt(server.substring(colon + 1)));
+  }
+
+  private ServerUrl at(Address server, @Nullable Hosts among) {
+    return new ServerUrl(server, user, password, database, sslMode, rootCertificate, application, startup, among);
+  }
+
+  /** All that it names. */
+  public List<Address> addresses() {
+    return hosts == null ? List.of(address) : hosts.each().stream().map(ServerUrl::address).toList();
+  }
+
+  /** With only the host that is the primary now. Call it off the loop. */
+  ServerUrl located() {
+    try {
+      return hosts == null ? this : at(hosts.choose().join(), null);
+    } catch (CompletionException error) {
+      throw Failure.expect(error).after(this + ": ");
+    }
   }
 
   /** An error's own words, and what to put in the URL if TLS is its cause. */
@@ -118,12 +151,12 @@ public record ServerUrl(
 
   public ServerUrl withDatabase(String name) {
     return new ServerUrl(
-        address, user, password, name, sslMode, rootCertificate, application, startup);
+        address, user, password, name, sslMode, rootCertificate, application, startup, hosts);
   }
 
   public ServerUrl withApplication(String name) {
     return new ServerUrl(
-        address, user, password, database, sslMode, rootCertificate, name, startup);
+        address, user, password, database, sslMode, rootCertificate, name, startup, hosts);
   }
 
   /** That takes a superuser, and version 17. */
@@ -136,7 +169,7 @@ public record ServerUrl(
         sslMode,
         rootCertificate,
         application,
-        "-c event_triggers=off");
+        "-c event_triggers=off", hosts);
   }
 
   public boolean usesTls() {
@@ -167,9 +200,10 @@ public record ServerUrl(
 
   /** For PostgreSQL's own programs, which keeps the password out of the process list. */
   public Map<String, String> environment() {
+    Address server = located().address;
     return Map.of(
-        "PGHOST", address.host(),
-        "PGPORT", Integer.toString(address.port()),
+        "PGHOST", server.host(),
+        "PGPORT", Integer.toString(server.port()),
         "PGUSER", user,
         "PGPASSWORD", password,
         "PGDATABASE", database,
@@ -182,6 +216,6 @@ public record ServerUrl(
   /** Leaves the password out. */
   @Override
   public String toString() {
-    return "postgresql://" + user + "@" + address + "/" + database;
+    return "postgresql://" + user + "@" + (hosts == null ? address : hosts) + "/" + database;
   }
 }

@@ -56,7 +56,7 @@ public final class Standstill {
   private static List<Link> linksTo(ServerUrl url) {
     synchronized (LINKS) {
       return LINKS.entrySet().stream()
-          .filter(it -> it.getValue().address().equals(url.address()))
+          .filter(it -> url.addresses().contains(it.getValue().address()))
           .map(Map.Entry::getKey)
           .toList();
     }

@@ -27,7 +27,7 @@ public final class ProductionServer {
     String identity = test.serverIdentity();
     boolean same =
         identity.equals(captured)
-            || (production != null && areSame(test.url().address(), production.address()));
+            || (production != null && production.addresses().stream().anyMatch(it -> areSame(test.url().address(), it)));
     if (!same && production != null) {
       try (Database live =
           areAlike(identity, captured)
