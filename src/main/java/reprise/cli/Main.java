@@ -1,6 +1,5 @@
 package reprise.cli;
 
-import reprise.runtime.Build;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 import reprise.host.Names;
 import reprise.model.Failure;
+import reprise.runtime.Build;
 
 /** The {@code reprise} command: the options that all its subcommands share, and its errors. */
 @Command(
@@ -88,7 +88,11 @@ public final class Main {
     commands
         .getCommandSpec()
         .versionProvider(
-            () -> new String[] {"reprise %s (build %08x)".formatted(Objects.requireNonNullElse(version, "unpackaged"), Build.ID)});
+            () ->
+                new String[] {
+                  "reprise %s (build %08x)"
+                      .formatted(Objects.requireNonNullElse(version, "unpackaged"), Build.ID)
+                });
     return commands.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }
 

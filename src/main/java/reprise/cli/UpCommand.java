@@ -279,8 +279,8 @@ final class UpCommand extends BaseCommand {
         0,
         StatusCommand.json(deployment, lines),
         "%d of %d nodes are running.\n%s"
-            .formatted(running, lines.size(), StatusCommand.connecting(deployment, lines))
- + (upgrade ? Upgrade.nextSteps(deployment, lines) : ""));
+                .formatted(running, lines.size(), StatusCommand.connecting(deployment, lines))
+            + (upgrade ? Upgrade.nextSteps(deployment, lines) : ""));
   }
 
   private Map<Node.Side, PostgresUrl> servers() {
@@ -295,7 +295,10 @@ final class UpCommand extends BaseCommand {
   }
 
   static PostgresUrl server(String side, String text) {
-    PostgresUrl url = side.equals("PRODUCTION") ? PostgresUrl.parseProduction(text, flag(side)) : PostgresUrl.parse(text, flag(side));
+    PostgresUrl url =
+        side.equals("PRODUCTION")
+            ? PostgresUrl.parseProduction(text, flag(side))
+            : PostgresUrl.parse(text, flag(side));
     return url.password().isEmpty() ? url.withPassword(Main.environment(variable(side), "")) : url;
   }
 }

@@ -87,7 +87,8 @@ class DemoIT {
     JsonNode verdict = verdict(0, "demo", "--json");
     assertThat(verdict.get("verdict").asString()).isEqualTo("consistent");
     assertThat(verdict.get("reads_compared").asLong()).isGreaterThan(1000);
-    assertThat(start("--version").await().expect(0).out()).matches("reprise \\d+\\.\\d+\\.\\d+ \\(build [0-9a-f]{8}\\)\n");
+    assertThat(start("--version").await().expect(0).out())
+        .matches("reprise \\d+\\.\\d+\\.\\d+ \\(build [0-9a-f]{8}\\)\n");
   }
 
   @Test

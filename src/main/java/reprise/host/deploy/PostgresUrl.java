@@ -17,7 +17,8 @@ import reprise.runtime.Address;
 
 /**
  * A server's URL, taken apart so that its password can be kept elsewhere. The parts are decoded,
- * except for {@code server} (hosts and ports, joined by commas) and {@code query}. An absent part is empty.
+ * except for {@code server} (hosts and ports, joined by commas) and {@code query}. An absent part
+ * is empty.
  */
 public record PostgresUrl(
     String user, String password, String server, String database, String query) {

@@ -47,7 +47,11 @@ public record Settings(
       String what = file + ": \"" + key + "\"";
       table
           .text(key)
-          .map(url -> side == Node.Side.PRODUCTION ? PostgresUrl.parseProduction(url, what) : PostgresUrl.parse(url, what))
+          .map(
+              url ->
+                  side == Node.Side.PRODUCTION
+                      ? PostgresUrl.parseProduction(url, what)
+                      : PostgresUrl.parse(url, what))
           .ifPresent(url -> servers.put(side, url));
     }
     // Tells regressions from limits of Reprise. Unset, since it needs a third server. Set it, or

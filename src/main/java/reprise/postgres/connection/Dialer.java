@@ -48,7 +48,9 @@ public final class Dialer {
 
   /** The server's certificate must fit {@code named}. */
   private CompletableFuture<Wire> dial(Address address, Address named) {
-    return env.network().connect(address, Network.Trust.FOREIGN).thenCompose(link -> secure(link, named));
+    return env.network()
+        .connect(address, Network.Trust.FOREIGN)
+        .thenCompose(link -> secure(link, named));
   }
 
   private CompletableFuture<Wire> secure(Link link, Address named) {

@@ -1,8 +1,8 @@
 package reprise.postgres.connection;
 
-import java.net.ConnectException;
 import static java.util.stream.Collectors.joining;
 
+import java.net.ConnectException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,7 +124,9 @@ public record Hosts(List<ServerUrl> each, Wanted wanted) {
         return last.address();
       }
       var answers =
-          hosts.each.stream().map(it -> ofLast != null && it.equals(last) ? ofLast : hosts.ask(it)).toList();
+          hosts.each.stream()
+              .map(it -> ofLast != null && it.equals(last) ? ofLast : hosts.ask(it))
+              .toList();
       var reasons = new ArrayList<String>();
       for (int i = 0; i < answers.size(); i++) {
         ServerUrl server = hosts.each.get(i);

@@ -1,14 +1,14 @@
 package reprise.postgres.connection;
 
-import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.List;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.ssl.DefaultJavaSSLFactory;
 import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
@@ -71,8 +71,10 @@ public record ServerUrl(
                 + ": Reprise knows user, password, sslmode, sslrootcert and target_session_attrs");
       }
     }
-    List<Address> addresses = Stream.of(url.server().split(",", -1)).map(ServerUrl::addressOf).toList();
-    Hosts.Wanted wanted = Hosts.Wanted.parse(options.getOrDefault("target_session_attrs", "primary"));
+    List<Address> addresses =
+        Stream.of(url.server().split(",", -1)).map(ServerUrl::addressOf).toList();
+    Hosts.Wanted wanted =
+        Hosts.Wanted.parse(options.getOrDefault("target_session_attrs", "primary"));
     String user =
         url.user().isEmpty()
             ? options.getOrDefault("user", System.getProperty("user.name"))
@@ -80,24 +82,31 @@ public record ServerUrl(
     String roots = options.getOrDefault("sslrootcert", "");
     String sslMode = options.getOrDefault("sslmode", "prefer");
     if (sslMode.matches("prefer|allow")) {
-      sslMode = addresses.stream().allMatch(it -> it.host().matches("localhost|127\\.[0-9.]+|::1")) ? "disable" : "verify-full";
+      sslMode =
+          addresses.stream().allMatch(it -> it.host().matches("localhost|127\\.[0-9.]+|::1"))
+              ? "disable"
+              : "verify-full";
     } else if (sslMode.equals("require") && !roots.isEmpty()) {
       sslMode = "verify-ca";
     } else if (!SSL_MODES.contains(sslMode)) {
       throw Failure.badInput("unknown sslmode in " + url);
     }
-    var first = new ServerUrl(
-        addresses.getFirst(),
-        user,
-        url.password(),
-        url.database().isEmpty() ? user : url.database(),
-        sslMode,
-        roots.equals("system") ? "" : roots,
-        APPLICATION,
-        "", null);
+    var first =
+        new ServerUrl(
+            addresses.getFirst(),
+            user,
+            url.password(),
+            url.database().isEmpty() ? user : url.database(),
+            sslMode,
+            roots.equals("system") ? "" : roots,
+            APPLICATION,
+            "",
+            null);
     return addresses.size() == 1
         ? first
-        : first.at(first.address, new Hosts(addresses.stream().map(it -> first.at(it, null)).toList(), wanted));
+        : first.at(
+            first.address,
+            new Hosts(addresses.stream().map(it -> first.at(it, null)).toList(), wanted));
   }
 
   private static Address addressOf(String server) {
@@ -107,12 +116,15 @@ public record ServerUrl(
   }
 
   private ServerUrl at(Address server, @Nullable Hosts among) {
-    return new ServerUrl(server, user, password, database, sslMode, rootCertificate, application, startup, among);
+    return new ServerUrl(
+        server, user, password, database, sslMode, rootCertificate, application, startup, among);
   }
 
   /** All that it names. */
   public List<Address> addresses() {
-    return hosts == null ? List.of(address) : hosts.each().stream().map(ServerUrl::address).toList();
+    return hosts == null
+        ? List.of(address)
+        : hosts.each().stream().map(ServerUrl::address).toList();
   }
 
   /** With only the host that is the primary now. Call it off the loop. */
@@ -169,7 +181,8 @@ public record ServerUrl(
         sslMode,
         rootCertificate,
         application,
-        "-c event_triggers=off", hosts);
+        "-c event_triggers=off",
+        hosts);
   }
 
   public boolean usesTls() {

@@ -1,10 +1,10 @@
 package reprise.postgres.connection;
 
-import reprise.runtime.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import reprise.runtime.Address;
 
 class ServerUrlTest {
   @Test

@@ -27,7 +27,9 @@ public final class ProductionServer {
     String identity = test.serverIdentity();
     boolean same =
         identity.equals(captured)
-            || (production != null && production.addresses().stream().anyMatch(it -> areSame(test.url().address(), it)));
+            || (production != null
+                && production.addresses().stream()
+                    .anyMatch(it -> areSame(test.url().address(), it)));
     if (!same && production != null) {
       try (Database live =
           areAlike(identity, captured)
