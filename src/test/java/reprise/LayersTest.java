@@ -88,7 +88,12 @@ class LayersTest {
         "merge",
         "stream");
     assertLayers(
-        "reprise.postgres.capture", "production", "stream", "roster", "chain", "lifecycle");
+        "reprise.postgres.capture",
+        "checkpoint production",
+        "stream",
+        "roster",
+        "chain",
+        "lifecycle");
     assertLayers(
         "reprise.postgres.replay",
         "database",

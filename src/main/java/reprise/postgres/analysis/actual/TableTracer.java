@@ -49,7 +49,7 @@ public final class TableTracer {
   public TableTracer(Schema schema, RowLog log, Snapshot first, TracedRows.Base base) {
     this.schema = schema;
     this.log = log;
-    rows = new TracedRows(log, first, base, tables.values());
+    rows = new TracedRows(log, first, base, tables);
     schema.tables.values().stream().distinct().forEach(this::add);
   }
 

@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.SerializableSupplier;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.keys.ParameterUses;
 import reprise.postgres.analysis.keys.RowReach;
@@ -125,12 +125,12 @@ public final class Effects {
   public boolean notifies;
 
   /** Gives its effects without those of the triggers that run after its rows are written. */
-  public Supplier<Effects> withoutAfterTriggers = () -> this;
+  public SerializableSupplier<Effects> withoutAfterTriggers = () -> this;
 
   private volatile @Nullable Effects early;
 
   /** Gives its effects without the changes that its code may make to the schema. */
-  public Supplier<Effects> withoutDefinitions = () -> this;
+  public SerializableSupplier<Effects> withoutDefinitions = () -> this;
 
   private volatile @Nullable Effects undefining;
 

@@ -10,10 +10,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reprise.model.Reloadable;
+import reprise.model.SerializableFunction;
 import reprise.postgres.analysis.effects.Concatenations;
 import reprise.postgres.analysis.effects.Concatenations.Part;
 import reprise.postgres.analysis.effects.Concatenations.Stored;
@@ -31,7 +32,7 @@ import reprise.postgres.sql.text.Verb;
 /**
  * Finds the casts to a time that may meet a stored word such as {@code now}, which reads the clock.
  */
-public final class StoredTimes {
+public final class StoredTimes implements Reloadable {
   /** A column of the base has this text, as {@link TimeWordParts} gives it. */
   public record Found(String column, String text) {}
 
@@ -47,7 +48,7 @@ public final class StoredTimes {
   private static final String ANY_PART = "*";
 
   private final Schema schema;
-  private final Function<String, Set<Found>> inBase;
+  private final SerializableFunction<String, Set<Found>> inBase;
 
   /** By table and text, the columns that have it. */
   private final Map<String, Map<String, Long>> ofBase = new HashMap<>();
@@ -64,7 +65,7 @@ public final class StoredTimes {
   /** Likewise, what its writes have put together. */
   private final Map<String, Map<List<Part>, Long>> joined = new HashMap<>();
 
-  private final Set<Effects> copiers = Collections.newSetFromMap(new WeakHashMap<>());
+  private transient Set<Effects> copiers = Collections.newSetFromMap(new WeakHashMap<>());
 
   /** What {@link #holds} has found since the last write that added to those. */
   private final Map<Sought, Boolean> known = new HashMap<>();
@@ -72,9 +73,14 @@ public final class StoredTimes {
   /**
    * {@code inBase} gives the columns that have one in the base, by their table's qualified name.
    */
-  public StoredTimes(Schema schema, Function<String, Set<Found>> inBase) {
+  public StoredTimes(Schema schema, SerializableFunction<String, Set<Found>> inBase) {
     this.schema = schema;
     this.inBase = inBase;
+  }
+
+  @Override
+  public void reloaded() {
+    copiers = Collections.newSetFromMap(new WeakHashMap<>());
   }
 
   /** Takes the next statement. Returns whether it may cast such a word. */

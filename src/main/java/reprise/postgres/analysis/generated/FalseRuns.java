@@ -10,10 +10,10 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.SerializableSupplier;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.raw.Exchange;
 
@@ -80,12 +80,15 @@ final class FalseRuns {
   }
 
   private final Map<Long, Long> steps = new HashMap<>();
-  private final Supplier<Stream<Exchange>> records;
-  private final Supplier<LongStream> movers;
+  private final SerializableSupplier<Stream<Exchange>> records;
+  private final SerializableSupplier<LongStream> movers;
   private boolean movedUnseen;
   private @Nullable Set<Exchange.Draw> found;
 
-  FalseRuns(Catalog catalog, Supplier<Stream<Exchange>> records, Supplier<LongStream> movers) {
+  FalseRuns(
+      Catalog catalog,
+      SerializableSupplier<Stream<Exchange>> records,
+      SerializableSupplier<LongStream> movers) {
     this.movers = movers;
     this.records = records;
     catalog.sequences().forEach(it -> steps.put(it.oid(), it.increment()));

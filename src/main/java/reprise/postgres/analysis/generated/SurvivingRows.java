@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.SerializableFunction;
+import reprise.model.SerializableSupplier;
 import reprise.model.Touch;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.ColumnFills;
@@ -58,8 +58,8 @@ public final class SurvivingRows {
   public final TwoPhaseCommits twoPhase;
 
   private final Schema schema;
-  private final Function<Wanted, Stream<List<String>>> written;
-  private final Supplier<Stream<String>> statements;
+  private final SerializableFunction<Wanted, Stream<List<String>>> written;
+  private final SerializableSupplier<Stream<String>> statements;
   private final Map<String, Stored> tables = new HashMap<>();
 
   /** By table, the columns that some statement set itself, and whether any deleted rows. */
@@ -74,10 +74,10 @@ public final class SurvivingRows {
    */
   public SurvivingRows(
       Schema schema,
-      Function<Wanted, Stream<List<String>>> written,
-      Supplier<Stream<String>> statements,
-      Supplier<Stream<Exchange>> records,
-      Supplier<LongStream> movers,
+      SerializableFunction<Wanted, Stream<List<String>>> written,
+      SerializableSupplier<Stream<String>> statements,
+      SerializableSupplier<Stream<Exchange>> records,
+      SerializableSupplier<LongStream> movers,
       TwoPhaseCommits twoPhase,
       @Nullable RowIndex changes) {
     this.twoPhase = twoPhase;

@@ -2,14 +2,18 @@ package reprise.postgres.analysis.tables;
 
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
+import reprise.model.Reloadable;
 import reprise.postgres.changes.logical.RowChange;
 
-/** Takes a table's row changes in their order, in two steps of which only the second is serial. */
-abstract class ChangeSink {
+/**
+ * Takes a table's row changes in their order, in two steps of which only the second is serial. A
+ * checkpoint leaves out what it has taken, since the capture has those changes.
+ */
+abstract class ChangeSink implements Reloadable {
   final Table table;
 
   /** How many of the log's parts it has taken. */
-  int parts;
+  transient int parts;
 
   /** Whether its table's rows in the base may be read. That can become so as the log grows. */
   boolean hasBase;

@@ -31,7 +31,7 @@ public final class LookupIndex extends ChangeSink {
    * By key and a count from 0. A key with too many has one more than the limit. Keys that collide
    * share their values, which only adds edges.
    */
-  private final SpillingMap values = new SpillingMap();
+  private transient SpillingMap values = new SpillingMap();
 
   private final Once base = new Once(this::readBase);
   private volatile boolean lostTrack;
@@ -42,7 +42,12 @@ public final class LookupIndex extends ChangeSink {
     this.lookup = lookup;
   }
 
-  /** Takes and gives {@link ValueNumbers}. */
+  @Override
+  public void reloaded() {
+    values = new SpillingMap();
+  }
+
+  /** Takes and gives {@link ValueNumbers}. They are sorted, since a reload stores them anew. */
   public void find(long[] by, LongConsumer out) {
     long key = 0;
     for (long value : by) {
@@ -52,9 +57,12 @@ public final class LookupIndex extends ChangeSink {
       out.accept(UNKNOWN);
       return;
     }
-    for (int i = 0; get(key, i) != ABSENT; i++) {
-      out.accept(get(key, i));
+    var found = new LongArrayList(2);
+    for (long value; (value = get(key, found.size())) != ABSENT; ) {
+      found.add(value);
     }
+    found.sort(null);
+    found.forEach(out);
   }
 
   @Override

@@ -62,16 +62,16 @@ public final class OldValues extends ChangeSink {
   private final List<String> key;
 
   /** By cell, what the latest change left. */
-  private final SpillingMap latest = new SpillingMap();
+  private transient SpillingMap latest = new SpillingMap();
 
   /**
    * By cell and position, what a change found, if it left something else. It is absent for a row's
    * first change.
    */
-  private final SpillingMap found = new SpillingMap();
+  private transient SpillingMap found = new SpillingMap();
 
   /** By cell. */
-  private final SpillingMap inBase = new SpillingMap();
+  private transient SpillingMap inBase = new SpillingMap();
 
   private final Once base = new Once(this::readBase);
   private volatile boolean lostTrack;
@@ -81,6 +81,13 @@ public final class OldValues extends ChangeSink {
     this.tracing = tracing;
     this.key = key;
     this.columns = columns;
+  }
+
+  @Override
+  public void reloaded() {
+    latest = new SpillingMap();
+    found = new SpillingMap();
+    inBase = new SpillingMap();
   }
 
   public boolean hasBase() {

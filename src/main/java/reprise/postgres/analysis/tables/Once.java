@@ -1,14 +1,17 @@
 package reprise.postgres.analysis.tables;
 
+import java.io.Serializable;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Work that the first thread to ask does, while the others wait. */
+/** Work that the first thread to ask does, while the others wait. A reload has it done again. */
 final class Once {
-  private final BooleanSupplier work;
-  private volatile @Nullable Boolean succeeded;
+  interface Work extends BooleanSupplier, Serializable {}
 
-  Once(BooleanSupplier work) {
+  private final Work work;
+  private transient volatile @Nullable Boolean succeeded;
+
+  Once(Work work) {
     this.work = work;
   }
 

@@ -3,16 +3,16 @@ package reprise.postgres.analysis.tables;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Serializable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BinaryOperator;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.SerializableFunction;
 import reprise.model.Statement;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.sql.text.Tokens;
@@ -53,6 +53,8 @@ public final class Scale {
     }
   }
 
+  private interface Combination extends BinaryOperator<Digits>, Serializable {}
+
   /** An integer, or anything that is no number. */
   public static final Scale WHOLE = new Scale(Digits.of(0, false));
 
@@ -71,7 +73,7 @@ public final class Scale {
 
   private static final Given NOTHING = new Given(null, new Digits(0, MANY, false, true));
 
-  private final Function<Given, Digits> digits;
+  private final SerializableFunction<Given, Digits> digits;
 
   /** Both are 0 for a constant. */
   private final int depth;
@@ -86,7 +88,7 @@ public final class Scale {
     mayMix = constant.mixed;
   }
 
-  private Scale(Function<Given, Digits> digits, List<Scale> parts, boolean mixes) {
+  private Scale(SerializableFunction<Given, Digits> digits, List<Scale> parts, boolean mixes) {
     this.digits = digits;
     depth = 1 + parts.stream().mapToInt(it -> it.depth).max().orElse(0);
     size = (int) Math.min(MAX_SIZE, 1 + parts.stream().mapToLong(it -> it.size).sum());
@@ -251,11 +253,13 @@ public final class Scale {
             .orElse(-1);
   }
 
-  private Scale map(boolean mixes, UnaryOperator<Digits> rule) {
-    return this == WHOLE ? this : of(digits.andThen(rule), List.of(this), mixes);
+  private Scale map(boolean mixes, SerializableFunction<Digits, Digits> rule) {
+    return this == WHOLE
+        ? this
+        : of(given -> rule.apply(digits.apply(given)), List.of(this), mixes);
   }
 
-  private static Scale combine(List<Scale> parts, boolean mixes, BinaryOperator<Digits> rule) {
+  private static Scale combine(List<Scale> parts, boolean mixes, Combination rule) {
     if (parts.size() == 1) {
       return parts.getFirst();
     }
@@ -268,7 +272,8 @@ public final class Scale {
   }
 
   /** A formula that would take long to work out for each execution counts as unknown. */
-  private static Scale of(Function<Given, Digits> digits, List<Scale> parts, boolean mixes) {
+  private static Scale of(
+      SerializableFunction<Given, Digits> digits, List<Scale> parts, boolean mixes) {
     if (parts.stream().allMatch(Scale::isConstant)) {
       return new Scale(digits.apply(NOTHING));
     }

@@ -1,8 +1,8 @@
 package reprise.postgres.analysis.tables;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,13 +30,13 @@ public final class TracedRows {
 
   private final Snapshot first;
   private final Base base;
-  private final Collection<TracedTable> tables;
+  private final Map<Table, TracedTable> tables;
   private RowLog log;
   private Once changes = new Once(this::takeChanges);
   private boolean unreadable;
 
   /** {@code tables} may change only ahead of an {@link #extend}. */
-  public TracedRows(RowLog log, Snapshot first, Base base, Collection<TracedTable> tables) {
+  public TracedRows(RowLog log, Snapshot first, Base base, Map<Table, TracedTable> tables) {
     this.log = log;
     this.first = first;
     this.base = base;
@@ -47,7 +47,7 @@ public final class TracedRows {
   public void extend(RowLog longer) {
     log = longer;
     changes = new Once(this::takeChanges);
-    for (TracedTable traced : tables) {
+    for (TracedTable traced : tables.values()) {
       traced.sinks().forEach(it -> it.hasBase = it.hasBase || hasBase(it.table));
     }
   }
@@ -74,7 +74,9 @@ public final class TracedRows {
 
   private boolean takeChanges() {
     var sinks = new HashMap<String, List<ChangeSink>>();
-    tables.forEach(traced -> traced.names.forEach(name -> sinks.put(name, traced.sinks())));
+    tables
+        .values()
+        .forEach(traced -> traced.names.forEach(name -> sinks.put(name, traced.sinks())));
     sinks.values().removeIf(List::isEmpty);
     unreadable = unreadable || !ChangeScan.run(log, first, sinks);
     return !unreadable;

@@ -123,9 +123,11 @@ public final class Analysis {
     effects.session.settingChanges = SettingChange.in(sql);
     effects.executes = sql.has(";", "execute");
 
-    effects.withoutAfterTriggers =
-        () -> schema.effectsWithoutAfterTriggers(text, foreign, followsDefinitions);
-    effects.withoutDefinitions = () -> schema.effectsWithoutDefinitions(text, foreign);
+    // These outlast the analysis, and must not hold it.
+    Schema same = schema;
+    boolean follows = followsDefinitions;
+    effects.withoutAfterTriggers = () -> same.effectsWithoutAfterTriggers(text, foreign, follows);
+    effects.withoutDefinitions = () -> same.effectsWithoutDefinitions(text, foreign);
     if (foreign && sql.list().stream().anyMatch(it -> it.isName() && !isAscii(it.text()))) {
       unreadable(false);
     }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reprise.model.Reloadable;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.catalog.Signatures;
 import reprise.postgres.analysis.effects.Doubt;
@@ -31,7 +32,7 @@ import reprise.sqltext.SqlShape;
  * A catalog, indexed by the names that statements use, and the effects of statements under it.
  * Several threads may use it at once, except while a {@link WindowSchema} changes it.
  */
-public final class Schema {
+public final class Schema implements Reloadable {
   /** Roughly the bytes that cached effects may take. */
   private static final long MAX_CACHED = 128 << 20;
 
@@ -57,14 +58,13 @@ public final class Schema {
   Map<String, List<Catalog.Sequence>> sequences;
   public List<Catalog.Index> approximateIndexes;
   private Map<String, List<Catalog.RoutineTypes>> routineTypes;
-  private final Cache<String, Effects> cache =
-      Caches.ofWeight(MAX_CACHED, shape -> 4096 + 16 * Math.min(shape.length(), 1 << 22));
+  private transient Cache<String, Effects> cache = newCache();
 
   /** Those of a capture's most common statements, in that order. */
-  public List<Effects> common = List.of();
+  public transient List<Effects> common = List.of();
 
   /** The trees of the catalog's code. */
-  private final Map<Object, Code> parsed;
+  private transient Map<Object, Code> parsed;
 
   /** The texts of the capture's definitions whose effects the catalog shows. */
   private Set<String> learned;
@@ -181,6 +181,17 @@ public final class Schema {
     window.take(end, statements);
     window.chooseBusyColumns(Long.MIN_VALUE);
     return window.schema();
+  }
+
+  @Override
+  public void reloaded() {
+    cache = newCache();
+    common = List.of();
+    parsed = new ConcurrentHashMap<>();
+  }
+
+  private static Cache<String, Effects> newCache() {
+    return Caches.ofWeight(MAX_CACHED, shape -> 4096 + 16 * Math.min(shape.length(), 1 << 22));
   }
 
   /** For one statement of a session that has these temporary routines. */

@@ -45,7 +45,7 @@ public record Generations(ManifestChain chain) {
   }
 
   /**
-   * Returns the next, which an earlier call may have settled.
+   * Returns the next, which an earlier call may have settled. It refuses if this one is final.
    *
    * @param manifest the live one that it could not take, or null if the next must be whole
    */
@@ -61,8 +61,32 @@ public record Generations(ManifestChain chain) {
                 KEYS + number,
                 CODEC,
                 () -> new Origin(new Generation(number), live ? manifest : null, cause));
+    if (next.generation.equals(ended.generation)) {
+      throw Failure.refused(
+          cause + ", and the raw streams of the earlier segments have been freed");
+    }
     chain.loop().call(() -> segments().withdraw(number - 1, next.cause));
     return next;
+  }
+
+  /**
+   * Settles that a generation is the last, so that the raw blocks behind its checkpoints may be
+   * freed. False if it has been withdrawn.
+   */
+  public boolean makeFinal(int generation) {
+    Origin next =
+        chain
+            .loop()
+            .once(chain.vault(), raw(), KEYS + (generation + 1), CODEC, () -> of(generation));
+    return next.generation.number() == generation;
+  }
+
+  public boolean isFinal(Generation generation) {
+    return chain
+        .loop()
+        .call(() -> Agreement.chosen(chain.vault(), raw(), KEYS + (generation.number() + 1)))
+        .filter(it -> CODEC.decode(it).generation.equals(generation))
+        .isPresent();
   }
 
   /** Withdraws every live one. */

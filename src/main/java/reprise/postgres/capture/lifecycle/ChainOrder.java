@@ -2,24 +2,19 @@ package reprise.postgres.capture.lifecycle;
 
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.BlockInfo;
-import reprise.capture.PublishedSegment;
 import reprise.postgres.capture.chain.Generations;
 import reprise.postgres.capture.chain.Generations.Origin;
 import reprise.postgres.capture.chain.ManifestChain;
-import reprise.postgres.capture.chain.SealedTexts;
-import reprise.postgres.capture.chain.SiftedWal;
-import reprise.postgres.gateway.redact.KnownPasswords;
 import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.state.describe.End;
 import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.SegmentManifest;
 
 /**
- * Orders a capture's chain from its first manifest to its last, in one generation after another.
+ * Orders a capture's chain from its newest checkpoint to its last manifest, in one generation after
+ * another.
  */
 final class ChainOrder {
   private static final Logger LOG = LoggerFactory.getLogger(ChainOrder.class);
@@ -39,11 +34,12 @@ final class ChainOrder {
   private final CaptureStart start;
   private final Generations generations;
   private final Host host;
-  private long stored;
+  private final Checkpointer checkpointer;
 
   ChainOrder(CaptureStart start, Host host) {
     this.start = start;
     this.host = host;
+    checkpointer = new Checkpointer(start, host::beat);
     generations = new Generations(new ManifestChain(start.loop, start.vault, start.folder));
   }
 
@@ -60,39 +56,46 @@ final class ChainOrder {
     return origin;
   }
 
-  /** Empty if it has come to the end, and else the next generation's. */
+  /** Empty if it has come to the end, and else that of the generation to go on with. */
   private Optional<Origin> order(Origin origin, int first) {
-    var texts = new SealedTexts(start);
-    var wal = new SiftedWal(start, origin.generation());
+    LiveOrder order = checkpointer.resume(origin.generation());
     SegmentManifest next = null;
-    // The gateways have kept all the chain's passwords out.
-    try (var order =
-        new DraftOrder(start, origin.generation(), new KnownPasswords(Set.of()), host::beat)) {
+    try {
       SegmentManifest earlier = null;
-      for (int number = 0; ; number++) {
-        next = host.manifest(number, stored);
+      while (true) {
+        int number = order.manifests;
+        next = host.manifest(number, order.stored);
         if (next.last()) {
           EndState ending =
               EndState.CODEC.decode(start.loop.require(start.vault, start.folder, End.KEY));
-          order.finish(next.numbered(number - first), ending, (_, _, _, _) -> host.beat());
+          order.draft.finish(next.numbered(number - first), ending, (_, _, _, _) -> host.beat());
           return Optional.empty();
         }
         SegmentManifest joined = earlier == null ? next : earlier.and(next);
         earlier = number < first ? joined : null;
-        if (number >= first) {
-          PublishedSegment segment = order.publish(joined.numbered(number - first));
-          stored += segment.blocks().stream().mapToLong(BlockInfo::bytes).sum();
-          long until = segment.until().toEpochMilli() * 1000;
-          host.reached(next, until);
-          wal.add(next, until, order.recordedXids());
+        if (number < first) {
+          order.pass(next);
+          continue;
         }
-        texts.add(next);
+        long began = System.nanoTime();
+        long until = order.publish(joined.numbered(number - first));
+        host.reached(next, until);
+        order.sift(next, until);
+        order.pass(next);
+        order = checkpointer.after(order, System.nanoTime() - began);
       }
     } catch (RuntimeException error) {
       String why = String.valueOf(Withdrawal.behind(error).orElseThrow(() -> error).getMessage());
+      if (checkpointer.isOvertaken(origin.generation(), order.manifests)) {
+        // The raw blocks that it lacked may have been freed.
+        return Optional.of(origin);
+      }
       LOG.info("order {} of {} is withdrawn: {}", origin.generation().number(), start.folder, why);
       return Optional.of(
           generations.withdraw(origin, next == null || next.last() ? null : next.number(), why));
+    } finally {
+      order.close();
+      checkpointer.await();
     }
   }
 }

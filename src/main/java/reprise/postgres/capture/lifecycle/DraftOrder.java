@@ -2,11 +2,16 @@ package reprise.postgres.capture.lifecycle;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import reprise.capture.BlockInfo;
 import reprise.capture.PublishedSegment;
 import reprise.capture.Segments;
 import reprise.model.OrderKey;
+import reprise.model.Request;
+import reprise.model.SerializableConsumer;
 import reprise.postgres.capture.chain.TwoCopies;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.gateway.redact.KnownPasswords;
@@ -50,10 +55,11 @@ final class DraftOrder implements AutoCloseable {
             start,
             generation,
             passwords,
-            batch -> {
-              pulse.run();
-              stream.append(batch);
-            });
+            (SerializableConsumer<Supplier<List<Request>>>)
+                batch -> {
+                  pulse.run();
+                  stream.append(batch);
+                });
   }
 
   PublishedSegment publish(SegmentManifest manifest) {
@@ -83,6 +89,11 @@ final class DraftOrder implements AutoCloseable {
 
   RecordedXids recordedXids() {
     return pass.recordedXids();
+  }
+
+  /** As {@link OrderingPass#firstBlocks}. */
+  Map<String, Integer> firstBlocks() {
+    return pass.firstBlocks();
   }
 
   SavedOrder.Order finish(SegmentManifest last, EndState ending, Progress progress) {

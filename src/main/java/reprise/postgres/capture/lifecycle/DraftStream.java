@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import reprise.capture.BlockInfo;
 import reprise.capture.DraftWriter;
 import reprise.model.OrderKey;
+import reprise.model.Reloadable;
 import reprise.model.Request;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.WorkQueue;
@@ -13,12 +14,17 @@ import reprise.runtime.Futures;
 import reprise.vault.Vault;
 
 /** The capture's one stream, while it is written. Other threads make and encode its requests. */
-final class DraftStream {
+final class DraftStream implements Reloadable {
   private final DraftWriter writer;
-  private final WorkQueue backlog = new WorkQueue(WorkQueue.ofThisMachine());
+  private transient WorkQueue backlog = new WorkQueue(WorkQueue.ofThisMachine());
 
   DraftStream(OffLoop loop, Vault vault, String folder) {
     writer = new DraftWriter(loop.env(), vault, folder);
+  }
+
+  @Override
+  public void reloaded() {
+    backlog = new WorkQueue(WorkQueue.ofThisMachine());
   }
 
   void append(Supplier<List<Request>> batch) {

@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.SerializableFunction;
 import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.capture.production.StartNotes;
@@ -76,7 +76,7 @@ final class Neighbours {
   SurvivingRows survivors(
       Schema schema,
       SegmentManifest limit,
-      Function<SurvivingRows.Wanted, Stream<List<String>>> written,
+      SerializableFunction<SurvivingRows.Wanted, Stream<List<String>>> written,
       @Nullable RowIndex rows) {
     return new SurvivingRows(
         schema,

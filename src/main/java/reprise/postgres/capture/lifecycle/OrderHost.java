@@ -197,13 +197,20 @@ public final class OrderHost {
       while (loop.call(() -> Room.tightest(loop.env(), cluster))
               .filter(it -> it.freeBytes() < taken + LEAST_ROOM)
               .isPresent()
-          && !stop.isGiven()) {
+          && !stop.isGiven()
+          && !freesRoom()) {
         trouble = "ordering waits, since the recorders' disks are filling up";
         endWithTheCapture();
         beat();
         loop.call(() -> Futures.sleep(loop.env(), POLL.multipliedBy(POLLS_PER_LEASE)));
       }
       trouble = "";
+    }
+
+    /** Raw blocks are freed behind a final generation, and are larger than its own. */
+    private boolean freesRoom() {
+      var generations = new Generations(chain);
+      return generations.isFinal(generations.standing().generation());
     }
 
     private void endWithTheCapture() {

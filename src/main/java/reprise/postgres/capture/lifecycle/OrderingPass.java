@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,7 @@ import reprise.model.Codec;
 import reprise.model.Failure;
 import reprise.model.OrderKey;
 import reprise.model.Request;
+import reprise.model.SerializableFunction;
 import reprise.postgres.analysis.actual.TableTracer;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.footprint.StoredTimes;
@@ -26,6 +27,7 @@ import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.analysis.walk.WindowSchema;
+import reprise.postgres.capture.checkpoint.StateCodec;
 import reprise.postgres.capture.production.StartNotes;
 import reprise.postgres.capture.production.Surroundings;
 import reprise.postgres.capture.stream.RawBlocks;
@@ -85,6 +87,7 @@ final class OrderingPass {
   private final WindowSchema window;
   private final Map<String, RawStream> streams = new LinkedHashMap<>();
   private final Set<String> unlogged = new HashSet<>();
+  private final Map<String, Integer> firstBlocks = new TreeMap<>();
   private Definitions definitions;
   private Ordering.@Nullable Rows rows;
   private @Nullable TableTracer tracer;
@@ -118,6 +121,24 @@ final class OrderingPass {
                 .orElse(List.of()));
   }
 
+  /** For a pass between two manifests, or what holds one. It leaves out all of its arguments. */
+  static StateCodec codec(CaptureStart start, KnownPasswords passwords, Object receiver) {
+    return new StateCodec(
+        List.of(
+            start,
+            start.loop,
+            start.loop.env(),
+            start.vault,
+            start.beginning(),
+            passwords,
+            receiver));
+  }
+
+  /** By stream, the first block that it may still read. It is 0 for one that is absent. */
+  Map<String, Integer> firstBlocks() {
+    return new TreeMap<>(firstBlocks);
+  }
+
   /** Takes each manifest but the last. It throws a {@link Withdrawal} if it cannot go on. */
   Final take(SegmentManifest manifest) {
     return inChain(
@@ -125,6 +146,7 @@ final class OrderingPass {
           Ordering paused = step(manifest, null, Progress.NONE);
           Ordering.Interim reached = paused.pause();
           neighbours.settle(paused);
+          forgetWhatIsOrdered();
           StepOutput.Prefix settled = reached.settled();
           return new Final(
               new OrderKey(settled.end(), 0),
@@ -161,6 +183,14 @@ final class OrderingPass {
   void close() {
     if (ordering != null) {
       ordering.close();
+    }
+  }
+
+  private void forgetWhatIsOrdered() {
+    streams.forEach(
+        (name, stream) -> firstBlocks.put(name, recent.forgetBlocks(name, stream.firstNeeded())));
+    if (rows != null) {
+      rows.index().forgetBelow(recent.since().lowestUnseen());
     }
   }
 
@@ -291,7 +321,7 @@ final class OrderingPass {
       Ordering next,
       SegmentManifest manifest,
       SegmentManifest limit,
-      Function<SurvivingRows.Wanted, Stream<List<String>>> written,
+      SerializableFunction<SurvivingRows.Wanted, Stream<List<String>>> written,
       Progress progress) {
     Schema schema = window.schema();
     next.expect(limit.seam(), manifest.jumps(), neighbours.lockers(limit));
@@ -323,7 +353,7 @@ final class OrderingPass {
   }
 
   /** Only the stop reads rows, which a table needs if its changes are not decoded. */
-  private Function<SurvivingRows.Wanted, Stream<List<String>>> written(
+  private SerializableFunction<SurvivingRows.Wanted, Stream<List<String>>> written(
       SegmentManifest manifest, @Nullable EndState ending) {
     if (ending != null && manifest.number() == 0) {
       return new RowsAtTheEnd(start, ending)::of;

@@ -2,6 +2,7 @@ package reprise.postgres.capture.lifecycle;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,6 +79,16 @@ final class RecentManifests {
         links.removeIf(it -> it.manifest.number() < link.manifest.number());
       }
     }
+  }
+
+  /**
+   * Forgets the keys of a stream's blocks that neither it nor the stream's reader will read again.
+   * Returns the first that it keeps.
+   */
+  int forgetBlocks(String stream, int firstForReader) {
+    int first = Math.min(firstForReader, links.getFirst().firstBlocks.getOrDefault(stream, 0));
+    Collections.fill(Objects.requireNonNull(blocks.get(stream)).subList(0, first), "");
+    return first;
   }
 
   /** From its first block. */

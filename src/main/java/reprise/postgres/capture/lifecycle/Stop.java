@@ -21,6 +21,7 @@ import reprise.capture.Uncertainty.Cause;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.postgres.capture.chain.Checkpoints;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.chain.Orderers;
 import reprise.postgres.capture.chain.SiftedWal;
@@ -103,6 +104,7 @@ final class Stop {
     CaptureSource.Closing closing = once(CLOSING, CLOSING_CODEC, this::closeUnlessOvertaken);
     if (closing.gaps().isEmpty()) {
       loop.call(() -> vault.delete(GatewayControl.rawFolder(folder)));
+      new Checkpoints(start).deleteAll();
     }
     return closing;
   }

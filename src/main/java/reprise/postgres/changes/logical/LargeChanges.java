@@ -5,7 +5,7 @@ import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
 import java.util.RandomAccess;
-import java.util.function.IntFunction;
+import reprise.model.SerializableFunction;
 
 /**
  * The changes of a transaction that are too many to hold in memory. It reads one part's at a time,
@@ -15,11 +15,11 @@ public final class LargeChanges extends AbstractList<RowChange> implements Rando
   private record Piece(int from, List<RowChange> changes) {}
 
   private final IntList ends;
-  private final IntFunction<List<RowChange>> pieces;
+  private final SerializableFunction<Integer, List<RowChange>> pieces;
   private volatile Piece last = new Piece(0, List.of());
 
   /** {@code ends} has, for each piece, how many changes it and those before it have. */
-  LargeChanges(IntList ends, IntFunction<List<RowChange>> pieces) {
+  LargeChanges(IntList ends, SerializableFunction<Integer, List<RowChange>> pieces) {
     this.ends = ends;
     this.pieces = pieces;
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import reprise.model.ByteReader;
@@ -32,7 +33,9 @@ final class PartIndex {
   private final Snapshot first;
   private int parts;
 
-  /** For each ID from the snapshot's lowest on, its first part plus one, or 0. */
+  private long lowest;
+
+  /** For each ID from the lowest on, its first part plus one, or 0. */
   private final SpillingInts firstParts = new SpillingInts();
 
   /** The lowest and the highest ID in each part that has been read. */
@@ -42,6 +45,7 @@ final class PartIndex {
 
   PartIndex(Snapshot first, int parts) {
     this.first = first;
+    lowest = first.lowestUnseen();
     this.parts = parts;
     complete = parts == 0;
   }
@@ -63,12 +67,22 @@ final class PartIndex {
     for (int i = 0; i < xids.size(); i++) {
       long xid = first.widen(xids.getInt(i));
       if (!first.sees(xid)) {
-        firstParts.setIfZero(place(xid), ranges.size() + 1);
         range.accept(xid);
+        if (xid >= lowest) {
+          firstParts.setIfZero(place(xid), ranges.size() + 1);
+        }
       }
     }
     ranges.add(range);
     complete = ranges.size() == parts;
+  }
+
+  /** Lower IDs then take no space, and are slow to find. Nothing may be asked meanwhile. */
+  synchronized void forgetBelow(long xid) {
+    if (xid > lowest) {
+      firstParts.dropFirst(place(xid));
+      lowest = xid;
+    }
   }
 
   /** Gives the parts from one number up to another. */
@@ -80,6 +94,9 @@ final class PartIndex {
   int firstPartOf(long xid, Reader log) {
     if (first.sees(xid)) {
       return -1;
+    }
+    if (xid < lowest) {
+      return search(xid, log);
     }
     return complete ? known(xid) : readUpTo(xid, log);
   }
@@ -104,11 +121,22 @@ final class PartIndex {
     return known(xid);
   }
 
+  private synchronized int search(long xid, Reader log) {
+    return IntStream.range(0, ranges.size())
+        .filter(part -> ranges.get(part).getMin() <= xid && xid <= ranges.get(part).getMax())
+        .filter(
+            part ->
+                log.blobs(part, part + 1)
+                    .anyMatch(blob -> Part.xids(new ByteReader(blob)).contains((int) xid)))
+        .findFirst()
+        .orElse(-1);
+  }
+
   private int known(long xid) {
     return place(xid) < firstParts.size() ? firstParts.getInt(place(xid)) - 1 : -1;
   }
 
   private int place(long xid) {
-    return Math.toIntExact(xid - first.lowestUnseen());
+    return Math.toIntExact(xid - lowest);
   }
 }

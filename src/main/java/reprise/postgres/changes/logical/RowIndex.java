@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
+import reprise.model.Reloadable;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Snapshot;
 
@@ -23,7 +24,7 @@ import reprise.postgres.raw.Snapshot;
  * Finds a transaction's row changes by its ID. It is quick if those that are asked for lie close
  * together. Several threads may use it at once.
  */
-public final class RowIndex {
+public final class RowIndex implements Reloadable {
   private static final int CACHED_PARTS = 64;
   private static final int PARTS_AHEAD = 4;
   private static final int MAX_PARTS_EACH = 128;
@@ -56,11 +57,11 @@ public final class RowIndex {
   private final PartIndex parts;
 
   /** The least recently used goes first. By frequency, a part that is read ahead would. */
-  private final Int2ObjectLinkedOpenHashMap<CompletableFuture<Int2ObjectMap<byte[]>>> cache =
+  private transient Int2ObjectLinkedOpenHashMap<CompletableFuture<Int2ObjectMap<byte[]>>> cache =
       new Int2ObjectLinkedOpenHashMap<>();
 
   /** The last parts that {@link #parts} has read, which are likely to be wanted next. */
-  private final Map<Integer, byte[]> justRead = new ConcurrentHashMap<>();
+  private transient Map<Integer, byte[]> justRead = new ConcurrentHashMap<>();
 
   private int furthest;
 
@@ -88,6 +89,17 @@ public final class RowIndex {
     longer.blobs(log.parts(), longer.parts()).forEachOrdered(parts::add);
     log = longer;
     keys = longer.keys;
+  }
+
+  /** Says that lower IDs will hardly be asked for. Nothing may be asked meanwhile. */
+  public void forgetBelow(long xid) {
+    parts.forgetBelow(xid);
+  }
+
+  @Override
+  public void reloaded() {
+    cache = new Int2ObjectLinkedOpenHashMap<>();
+    justRead = new ConcurrentHashMap<>();
   }
 
   /** Whether it committed changes to rows. */

@@ -20,6 +20,17 @@ final class SpillingInts extends AbstractIntList {
     return size;
   }
 
+  /** Drops so many from its head, or all. */
+  void dropFirst(int count) {
+    int left = Math.max(0, size - count);
+    MemorySegment.copy(
+        values, (long) (size - left) * Integer.BYTES, values, 0, (long) left * Integer.BYTES);
+    values
+        .asSlice((long) left * Integer.BYTES, (long) (size - left) * Integer.BYTES)
+        .fill((byte) 0);
+    size = left;
+  }
+
   /** Sets a value if it is 0. The list first grows with zeros as far as it must. */
   void setIfZero(int index, int value) {
     while (index >= values.byteSize() / Integer.BYTES) {

@@ -12,8 +12,8 @@ public final class Lockers implements Tracker {
 
   private final Map<String, Long> byTable = new HashMap<>();
 
-  /** Those of the stretch that is being ordered. */
-  public UnseenLockers unseen = UnseenLockers.none();
+  /** Those of the stretch that is being ordered. Each sets its own. */
+  public transient UnseenLockers unseen = UnseenLockers.none();
 
   @Override
   public void began(Action action, long place) {

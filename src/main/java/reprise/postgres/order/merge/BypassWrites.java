@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import reprise.model.SerializableSupplier;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.footprint.RowObjects;
 import reprise.postgres.analysis.walk.Schema;
@@ -120,7 +120,7 @@ final class BypassWrites {
    * one. Each step is encoded only when it is read, since all may not fit in memory.
    */
   private List<byte[]> steps(List<RowChange> changes, Map<String, Upkeep> commands) {
-    var steps = new ArrayList<Supplier<byte[]>>();
+    var steps = new ArrayList<SerializableSupplier<byte[]>>();
     int from = 0;
     for (int i = 0; i < changes.size() && !commands.isEmpty(); i++) {
       Upkeep command = commands.get(changes.get(i).table());
@@ -148,7 +148,7 @@ final class BypassWrites {
     };
   }
 
-  private void addEdits(List<Supplier<byte[]>> steps, List<RowChange> changes) {
+  private void addEdits(List<SerializableSupplier<byte[]>> steps, List<RowChange> changes) {
     Edit.batches(changes).forEach(batch -> steps.add(() -> Edit.encode(batch, keys)));
   }
 

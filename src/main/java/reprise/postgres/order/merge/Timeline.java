@@ -2,6 +2,7 @@ package reprise.postgres.order.merge;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.Serializable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,12 +10,12 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
+import reprise.model.SerializableConsumer;
 import reprise.model.Touch;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.TouchSet;
@@ -40,6 +41,8 @@ final class Timeline {
       return Math.max(latest, time);
     }
   }
+
+  interface Unrecorded extends LongConsumer, Serializable {}
 
   private enum Kind {
     TIMED,
@@ -80,8 +83,8 @@ final class Timeline {
     }
   }
 
-  private final LongConsumer unrecorded;
-  private final Consumer<Event> firing;
+  private final Unrecorded unrecorded;
+  private final SerializableConsumer<Event> firing;
   private final PriorityQueue<Entry> timed = new PriorityQueue<>();
   private final PriorityQueue<Sighting> snapshots = new PriorityQueue<>();
   private final Long2ObjectMap<Entry> commits = new Long2ObjectOpenHashMap<>();
@@ -102,7 +105,7 @@ final class Timeline {
    * {@code firing} gets the events and the snapshots, in order. {@code unrecorded} gets each ID
    * that ends with no commit here, and may still add one.
    */
-  Timeline(Snapshot first, LongConsumer unrecorded, Consumer<Event> firing) {
+  Timeline(Snapshot first, Unrecorded unrecorded, SerializableConsumer<Event> firing) {
     this.unrecorded = unrecorded;
     this.firing = firing;
     current = first;

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Reloadable;
 import reprise.model.Touch;
 import reprise.postgres.analysis.footprint.ActualFootprint;
 import reprise.postgres.analysis.footprint.Footprint;
@@ -18,13 +19,13 @@ import reprise.postgres.raw.Snapshot;
  * wait for one cache miss after another. Reading a group's objects level by level lets the misses
  * overlap. It changes no result. See journal/stop-by-shapes.md.
  */
-public final class GroupPrefetch {
+public final class GroupPrefetch implements Reloadable {
   private static final int GROUP = 96;
   private static final int TOUCHES = 16;
 
   private static final Snapshot NO_SNAPSHOT = new Snapshot(0, new long[0], 0);
 
-  private final Action[] actions = new Action[GROUP];
+  private transient Action[] actions = new Action[GROUP];
 
   private final boolean touches;
 
@@ -34,6 +35,11 @@ public final class GroupPrefetch {
   /** {@code touches} is whether the stage needs what the statements touch. */
   public GroupPrefetch(boolean touches) {
     this.touches = touches;
+  }
+
+  @Override
+  public void reloaded() {
+    actions = new Action[GROUP];
   }
 
   /** {@code subject} gives the statement that an item is the first to use. */

@@ -4,30 +4,43 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Reloadable;
+import reprise.model.SerializableConsumer;
+import reprise.model.SerializableFunction;
 import reprise.postgres.connection.WorkQueue;
 import reprise.postgres.order.model.Action;
 
 /** A serial stage of the ordering pass: a thread that takes items in order, a batch at a time. */
-public final class SerialStage<T> {
+public final class SerialStage<T> implements Reloadable {
   private static final int BATCH = 2048;
   private static final int BATCHES_AHEAD = 8;
 
-  private final ExecutorService thread;
-  private final Consumer<List<T>> work;
-  private final WorkQueue backlog = new WorkQueue(BATCHES_AHEAD);
+  private final String name;
+  private final GroupPrefetch prefetch;
+  private final SerializableFunction<T, @Nullable Action> subject;
+  private final SerializableConsumer<T> work;
+  private transient ExecutorService thread;
+  private transient WorkQueue backlog;
   private List<T> batch = new ArrayList<>(BATCH);
 
   /** {@code subject} is as for a {@link GroupPrefetch}. */
   public SerialStage(
       String name,
       GroupPrefetch prefetch,
-      Function<T, @Nullable Action> subject,
-      Consumer<T> work) {
+      SerializableFunction<T, @Nullable Action> subject,
+      SerializableConsumer<T> work) {
+    this.name = name;
+    this.prefetch = prefetch;
+    this.subject = subject;
+    this.work = work;
+    reloaded();
+  }
+
+  @Override
+  public void reloaded() {
     thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(name).factory());
-    this.work = items -> prefetch.forEach(items, subject, work);
+    backlog = new WorkQueue(BATCHES_AHEAD);
   }
 
   public void add(T item) {
@@ -51,6 +64,7 @@ public final class SerialStage<T> {
   private void handOver() {
     List<T> full = batch;
     batch = new ArrayList<>(BATCH);
-    backlog.add(earlier -> earlier.thenRunAsync(() -> work.accept(full), thread));
+    backlog.add(
+        earlier -> earlier.thenRunAsync(() -> prefetch.forEach(full, subject, work), thread));
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import reprise.model.Request;
+import reprise.model.SerializableSupplier;
 import reprise.postgres.raw.ClockJumps;
 
 /**
@@ -18,14 +19,14 @@ final class StepBatches {
   /** Late steps wait for at most this many other batches. */
   private static final int PATIENCE = 32;
 
-  private final Supplier<ClockJumps> times;
+  private final SerializableSupplier<ClockJumps> times;
   private final Consumer<Supplier<List<Request>>> receiver;
   private final List<PendingStep> ordinary = new ArrayList<>();
   private final List<PendingStep> late = new ArrayList<>();
   private long highest;
   private long batches;
 
-  StepBatches(Supplier<ClockJumps> times, Consumer<Supplier<List<Request>>> receiver) {
+  StepBatches(SerializableSupplier<ClockJumps> times, Consumer<Supplier<List<Request>>> receiver) {
     this.times = times;
     this.receiver = receiver;
   }

@@ -1,6 +1,5 @@
 package reprise.postgres.order.stamp;
 
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -30,11 +29,16 @@ final class LateCauses implements Tracker {
    * @param place it stays open until then, and then gets {@code filling}
    */
   record Early(
-      PendingStep step, Doubt doubt, long latestEnd, StepOutput.Place place, PendingStep filling) {}
+      PendingStep step, Doubt doubt, long latestEnd, StepOutput.Place place, PendingStep filling)
+      implements Comparable<Early> {
+    @Override
+    public int compareTo(Early other) {
+      return Long.compare(latestEnd, other.latestEnd);
+    }
+  }
 
   private final Doubts doubts;
-  private final PriorityQueue<Early> byLatestEnd =
-      new PriorityQueue<>(Comparator.comparingLong(Early::latestEnd));
+  private final PriorityQueue<Early> byLatestEnd = new PriorityQueue<>();
   private final Watchlist<Early> undoubted = new Watchlist<>();
 
   LateCauses(Doubts doubts) {

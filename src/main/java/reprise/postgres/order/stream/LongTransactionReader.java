@@ -7,11 +7,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Reloadable;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Exchange;
 
@@ -20,7 +20,7 @@ import reprise.postgres.raw.Exchange;
  * memory. It reads the stream a second time, ahead of the ordering pass, and moves their records
  * forward to where they began. It reads nothing until the horizon lags.
  */
-final class LongTransactionReader {
+final class LongTransactionReader implements Reloadable {
   /** A transaction is long if it began more than this many blocks before its last record. */
   private static final int SPAN = 4;
 
@@ -58,7 +58,7 @@ final class LongTransactionReader {
   private record Passed(Cursor before, long latest) {}
 
   /** The records of a transaction, with their places in the stream. */
-  private static final class Gathered {
+  private static final class Gathered implements Comparable<Gathered> {
     final List<Exchange> records = new ArrayList<>();
     final LongArrayList places = new LongArrayList();
     long start = Long.MAX_VALUE;
@@ -68,9 +68,16 @@ final class LongTransactionReader {
       places.add(place);
       start = Math.min(start, record.start);
     }
+
+    @Override
+    public int compareTo(Gathered other) {
+      return start != other.start
+          ? Long.compare(start, other.start)
+          : Long.compare(places.getLong(0), other.places.getLong(0));
+    }
   }
 
-  private final ArrayDeque<CompletableFuture<List<Exchange>>> fetched = new ArrayDeque<>();
+  private transient ArrayDeque<CompletableFuture<List<Exchange>>> fetched = new ArrayDeque<>();
 
   /** From the first that may have a record of a transaction which is still open. */
   private final ArrayDeque<Passed> recent = new ArrayDeque<>();
@@ -78,10 +85,7 @@ final class LongTransactionReader {
   private Cursor pass = Cursor.START;
   private Cursor ahead = Cursor.START;
   private final Long2ObjectMap<Gathered> open = new Long2ObjectOpenHashMap<>();
-  private final PriorityQueue<Gathered> found =
-      new PriorityQueue<>(
-          Comparator.<Gathered>comparingLong(it -> it.start)
-              .thenComparingLong(it -> it.places.getLong(0)));
+  private final PriorityQueue<Gathered> found = new PriorityQueue<>();
 
   /** By session, when its latest transaction began. Gathering keeps these times in order. */
   private final Long2LongMap latestStart = new Long2LongOpenHashMap();
@@ -128,6 +132,16 @@ final class LongTransactionReader {
       }
     }
     return new Stretch(records, horizon);
+  }
+
+  /** It reads no earlier block again. */
+  int firstNeeded() {
+    return (recent.isEmpty() ? pass : recent.getFirst().before).blocks;
+  }
+
+  @Override
+  public void reloaded() {
+    fetched = new ArrayDeque<>();
   }
 
   /** Passes over the blocks whose transactions the pass has had whole. */

@@ -30,7 +30,7 @@ public final class RawStream {
   private final ArrayDeque<CompletableFuture<Assembled>> ahead = new ArrayDeque<>();
   private CompletableFuture<Assembled> latest =
       CompletableFuture.completedFuture(new Assembled(List.of(), 0, false));
-  private @Nullable Turn turn;
+  private transient @Nullable Turn turn;
   private int requested;
   private int blocksLeft;
   private long horizon;
@@ -39,7 +39,7 @@ public final class RawStream {
   private int blocks;
   private long records;
   private boolean locks;
-  private @Nullable LateEnds lateEnds;
+  private transient @Nullable LateEnds lateEnds;
 
   public RawStream(Intake intake) {
     this.intake = intake;
@@ -55,6 +55,11 @@ public final class RawStream {
     blocksLeft = part.blocks().size() - blocks;
     lateEnds = null;
     readAhead();
+  }
+
+  /** At a pause, the first block that it may still read. */
+  public int firstNeeded() {
+    return lookahead.firstNeeded();
   }
 
   /** As of its last {@link #extend}. */

@@ -3,9 +3,9 @@ package reprise.postgres.state.base;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import reprise.model.SerializableFunction;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.footprint.StoredTimes;
 import reprise.postgres.raw.CopyData;
@@ -16,7 +16,7 @@ import reprise.postgres.state.describe.BaseParts;
 /** Searches a base for words such as {@code now}, and for their parts. */
 public record TimeWords(List<BaseParts.Load> loads, Archive base) {
   /** For a base whose rows were not copied, so that any column may have one. */
-  public static Function<String, Set<StoredTimes.Found>> anywhereIn(Catalog catalog) {
+  public static SerializableFunction<String, Set<StoredTimes.Found>> anywhereIn(Catalog catalog) {
     return table ->
         catalog.relations().stream()
             .filter(it -> it.qualified().equals(table))

@@ -1,5 +1,7 @@
 package reprise.postgres.state.stored;
 
+import java.io.Serializable;
+import java.util.function.IntFunction;
 import reprise.capture.CaptureSource.Opening;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
@@ -53,7 +55,9 @@ public final class CaptureStart {
   /** The parts of the base, after the {@link Beginning}. */
   public Archive base() {
     return new Archive(
-        opening.baseParts() - 1, part -> loop.require(vault, folder, Captures.baseKey(part + 1)));
+        opening.baseParts() - 1,
+        (IntFunction<byte[]> & Serializable)
+            part -> loop.require(vault, folder, Captures.baseKey(part + 1)));
   }
 
   /**

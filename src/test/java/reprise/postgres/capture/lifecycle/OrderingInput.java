@@ -11,7 +11,6 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,11 +27,11 @@ import reprise.capture.SealedStream;
 import reprise.model.Codec;
 import reprise.model.OrderKey;
 import reprise.model.Request;
+import reprise.postgres.capture.checkpoint.StateCodec;
 import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.OffLoop;
-import reprise.postgres.gateway.redact.KnownPasswords;
 import reprise.postgres.order.merge.Ordering;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.GatewayControl;
@@ -79,8 +78,17 @@ public final class OrderingInput {
    *
    * @param batches how many had been given out by then
    * @param lag how far that is behind the manifest's seam
+   * @param checkpoint null unless the pass was reloaded there
    */
-  public record Published(OrderKey end, long requests, int batches, Duration lag, Duration took) {}
+  public record Published(
+      OrderKey end,
+      long requests,
+      int batches,
+      Duration lag,
+      Duration took,
+      Checkpoint checkpoint) {}
+
+  public record Checkpoint(int bytes, Duration writing, Duration reading) {}
 
   public record Ordered(List<Request> requests, List<List<Request>> batches, Findings findings) {}
 
@@ -89,6 +97,8 @@ public final class OrderingInput {
 
   /** Empty unless it is to be ordered in segments. */
   private List<SegmentManifest> chain = List.of();
+
+  private int reloadsEvery = Integer.MAX_VALUE;
 
   private OrderingInput() {}
 
@@ -155,6 +165,12 @@ public final class OrderingInput {
     return this;
   }
 
+  /** Has the pass go on from a checkpoint of itself, each time after so many segments. */
+  public OrderingInput reloadingEvery(int segments) {
+    reloadsEvery = segments;
+    return this;
+  }
+
   public boolean hasRowChanges() {
     return blobs.containsKey(FOLDER + "@" + RowLog.SEAL);
   }
@@ -166,7 +182,11 @@ public final class OrderingInput {
 
   public Ordered order(OffLoop loop) {
     var batches = new ArrayList<CompletableFuture<List<Request>>>();
-    Findings found = run(loop, batch -> batches.add(CompletableFuture.supplyAsync(batch)));
+    Findings found =
+        run(
+            loop,
+            batch -> batches.add(CompletableFuture.supplyAsync(batch)),
+            () -> batches.forEach(CompletableFuture::join));
     return new Ordered(
         batches.stream()
             .flatMap(batch -> batch.join().stream())
@@ -176,24 +196,41 @@ public final class OrderingInput {
         found);
   }
 
-  /** {@code batches} is as for an {@link Ordering}. */
-  public Findings run(OffLoop loop, Consumer<Supplier<List<Request>>> batches) {
+  /** {@code batches} is as for an {@link Ordering}. {@code drain} waits until all are made. */
+  public Findings run(OffLoop loop, Consumer<Supplier<List<Request>>> batches, Runnable drain) {
     Vault vault = vault(loop);
     var start = new CaptureStart(loop, vault, FOLDER, OPENING_CODEC.decode(blobs.get(OPENING)));
     var given = new AtomicInteger();
-    OrderingPass pass = pass(start, batches.andThen(_ -> given.incrementAndGet()));
+    Consumer<Supplier<List<Request>>> counted = batches.andThen(_ -> given.incrementAndGet());
+    OrderingPass pass = pass(start, counted);
+    StateCodec codec = OrderingPass.codec(start, LiveOrder.NO_PASSWORDS, counted);
     List<SegmentManifest> manifests = chain.isEmpty() ? List.of(whole(start)) : chain;
     var segments = new ArrayList<Published>();
     for (SegmentManifest manifest : manifests.subList(0, manifests.size() - 1)) {
       long began = System.nanoTime();
       OrderingPass.Final reached = pass.take(manifest);
+      drain.run();
+      long taken = System.nanoTime();
+      Checkpoint checkpoint = null;
+      if ((manifest.number() + 1) % reloadsEvery == 0) {
+        byte[] state = codec.write(pass);
+        long written = System.nanoTime();
+        pass.close();
+        pass = codec.read(state, OrderingPass.class);
+        checkpoint =
+            new Checkpoint(
+                state.length,
+                Duration.ofNanos(written - taken),
+                Duration.ofNanos(System.nanoTime() - written));
+      }
       segments.add(
           new Published(
               reached.end(),
               reached.requests(),
               given.get(),
               Duration.of(manifest.seam().clock() - reached.until(), ChronoUnit.MICROS),
-              Duration.ofNanos(System.nanoTime() - began)));
+              Duration.ofNanos(taken - began),
+              checkpoint));
     }
     Ordering.Summary summary = pass.finish(manifests.getLast(), ending(start), Progress.NONE);
     pass.saveIndexes();
@@ -224,7 +261,7 @@ public final class OrderingInput {
   }
 
   private static OrderingPass pass(CaptureStart start, Consumer<Supplier<List<Request>>> batches) {
-    return new OrderingPass(start, Generation.FIRST, new KnownPasswords(Set.of()), batches);
+    return new OrderingPass(start, Generation.FIRST, LiveOrder.NO_PASSWORDS, batches);
   }
 
   private static EndState ending(CaptureStart start) {

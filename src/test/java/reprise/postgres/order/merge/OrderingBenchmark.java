@@ -50,6 +50,9 @@ public final class OrderingBenchmark {
   /** Set it to order in segments of that many milliseconds. */
   private static final int SEGMENT_MILLIS = Integer.getInteger("segment", 0);
 
+  /** Set it to go on from a checkpoint, each time after so many segments. */
+  private static final int RELOADS = Integer.getInteger("reloads", 0);
+
   private final LongAdder requests = new LongAdder();
   private final LongAdder hash = new LongAdder();
   private final WorkQueue backlog = new WorkQueue(WorkQueue.ofThisMachine());
@@ -73,6 +76,7 @@ public final class OrderingBenchmark {
           SEGMENT_MILLIS == 0
               ? whole
               : whole.inSegments(loop, Duration.ofMillis(SEGMENT_MILLIS), Integer.MAX_VALUE);
+      input.reloadingEvery(RELOADS == 0 ? Integer.MAX_VALUE : RELOADS);
       for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
         System.out.println(file.getFileName() + ": " + new OrderingBenchmark().time(input, loop));
       }
@@ -100,7 +104,7 @@ public final class OrderingBenchmark {
     long processorBefore = processorNanos();
     long collectingBefore = collectingMillis();
     long began = System.nanoTime();
-    OrderingInput.Findings found = input.run(loop, this::take);
+    OrderingInput.Findings found = input.run(loop, this::take, backlog::await);
     backlog.await();
     double seconds = (System.nanoTime() - began) / 1e9;
     double processor = processorNanos() - processorBefore;
@@ -125,10 +129,21 @@ public final class OrderingBenchmark {
     return segments.isEmpty()
         ? ""
         : segments.stream()
-            .map(it -> "%d/%d".formatted(it.took().toMillis(), it.lag().toMillis()))
+            .map(
+                it ->
+                    "%d/%d%s"
+                        .formatted(
+                            it.took().toMillis(), it.lag().toMillis(), describe(it.checkpoint())))
             .collect(
                 joining(
                     " ", ". Milliseconds that each segment took, and is behind its seam: ", ""));
+  }
+
+  private static String describe(OrderingInput.Checkpoint saved) {
+    return saved == null
+        ? ""
+        : " (checkpoint of %d KiB, written in %d and read in %d)"
+            .formatted(saved.bytes() >> 10, saved.writing().toMillis(), saved.reading().toMillis());
   }
 
   /** Encodes a batch on another thread, as a stop does. */

@@ -26,6 +26,7 @@ import reprise.capture.block.BlockBuilder;
 import reprise.harness.Running;
 import reprise.host.TestHosts;
 import reprise.model.Json;
+import reprise.model.Reloadable;
 import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
@@ -135,6 +136,22 @@ class OrderingTest {
                   .mapToLong(List::size)
                   .sum());
     }
+  }
+
+  /**
+   * If this fails with "a checkpoint cannot hold", make that field plain data, or make it {@code
+   * transient} in a {@link Reloadable}. A lambda must be of a serializable type.
+   */
+  @ParameterizedTest
+  @MethodSource("samplesWithRowChanges")
+  void aReloadAfterEverySegmentChangesNoByte(Path sample) throws IOException {
+    OrderingInput whole = OrderingInput.read(sample);
+    Duration segment = Duration.ofMillis(Math.max(20, whole.window(loop).toMillis() / 100));
+    OrderingInput chain = whole.inSegments(loop, segment, 8);
+    List<String> expected = output(chain);
+    assertThat(output(chain.reloadingEvery(1)))
+        .withFailMessage("other bytes after reloads")
+        .isEqualTo(expected);
   }
 
   /** Seams fall inside transactions and queues, and objects are chosen as statements first come. */
@@ -283,20 +300,25 @@ class OrderingTest {
 
   private static List<String> allOutput() throws IOException {
     var lines = new ArrayList<String>();
-    Base64.Encoder text = Base64.getEncoder();
     for (Path sample : samples()) {
       OrderingInput whole = OrderingInput.read(sample);
       for (OrderingInput input :
           sample.endsWith(LONG_READERS) ? List.of(whole, inSegments(sample)) : List.of(whole)) {
-        OrderingInput.Ordered ordered = input.order(loop);
-        for (List<Request> batch : ordered.batches()) {
-          var block = new BlockBuilder();
-          batch.forEach(block::add);
-          lines.add(text.encodeToString(block.finish().bytes()));
-        }
-        lines.addAll(ordered.findings().lines());
+        lines.addAll(output(input));
       }
     }
+    return lines;
+  }
+
+  private static List<String> output(OrderingInput input) {
+    var lines = new ArrayList<String>();
+    OrderingInput.Ordered ordered = input.order(loop);
+    for (List<Request> batch : ordered.batches()) {
+      var block = new BlockBuilder();
+      batch.forEach(block::add);
+      lines.add(Base64.getEncoder().encodeToString(block.finish().bytes()));
+    }
+    lines.addAll(ordered.findings().lines());
     return lines;
   }
 

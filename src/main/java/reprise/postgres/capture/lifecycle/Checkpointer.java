@@ -1,0 +1,110 @@
+package reprise.postgres.capture.lifecycle;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
+import reprise.postgres.capture.chain.Checkpoints;
+import reprise.postgres.capture.checkpoint.StateCodec;
+import reprise.postgres.connection.OffLoop;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.Generation;
+import reprise.runtime.Futures;
+
+/** Saves a {@link LiveOrder} once enough work would be lost with it, and makes it again. */
+final class Checkpointer {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
+  /**
+   * For tests: saves after every segment, and goes on from the saved bytes. It is off since it
+   * takes several times as long. See journal/ordering-by-segment.md.
+   */
+  private static final boolean ALWAYS_RELOADS = Boolean.getBoolean("reprise.order.reloads");
+
+  private static final Duration LEAST_WORK = Duration.ofSeconds(2);
+
+  /** It orders for at least this many times as long as its last checkpoint took. */
+  private static final int WORK_FOR_COST = 10;
+
+  private final CaptureStart start;
+  private final Checkpoints checkpoints;
+  private final Runnable pulse;
+  private long nanosToNext = LEAST_WORK.toNanos();
+  private CompletableFuture<?> storing = Futures.done();
+
+  Checkpointer(CaptureStart start, Runnable pulse) {
+    this.start = start;
+    this.pulse = pulse;
+    checkpoints = new Checkpoints(start);
+  }
+
+  /** From the generation's newest checkpoint that can be read, or else from its start. */
+  LiveOrder resume(Generation generation) {
+    for (Checkpoints.Head head : usable(generation)) {
+      try {
+        LiveOrder order = codec().read(checkpoints.read(head), LiveOrder.class);
+        LOG.info("ordering {} goes on from manifest {}", start.folder, order.manifests);
+        return order;
+      } catch (RuntimeException error) {
+        if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
+          throw error;
+        }
+        LOG.warn("could not read {}", head.folder(), error);
+      }
+    }
+    return new LiveOrder(start, generation, pulse);
+  }
+
+  /** Whether another orderer has saved one beyond so many manifests. */
+  boolean isOvertaken(Generation generation, int manifests) {
+    return usable(generation).stream().anyMatch(it -> it.needs().manifests() > manifests);
+  }
+
+  /** Follows a segment that took so long. Returns the order to go on with. */
+  LiveOrder after(LiveOrder order, long nanos) {
+    if (ALWAYS_RELOADS) {
+      byte[] state = codec().write(order);
+      checkpoints.save(order.needs(), state);
+      order.close();
+      return codec().read(state, LiveOrder.class);
+    }
+    nanosToNext -= nanos;
+    if (nanosToNext <= 0 && storing.isDone()) {
+      long began = System.nanoTime();
+      save(order);
+      nanosToNext = Math.max(LEAST_WORK.toNanos(), WORK_FOR_COST * (System.nanoTime() - began));
+    }
+    return order;
+  }
+
+  /** Waits for the one that is being stored. */
+  void await() {
+    OffLoop.await(storing);
+  }
+
+  /** One that fails costs only the time of a later takeover. */
+  private void save(LiveOrder order) {
+    Checkpoints.Needs needs = order.needs();
+    storing =
+        Futures.done()
+            .thenApply(_ -> codec().write(order))
+            .thenAcceptAsync(state -> checkpoints.save(needs, state), Thread::startVirtualThread)
+            .exceptionally(
+                error -> {
+                  LOG.warn("could not save a checkpoint of {}", start.folder, error);
+                  return null;
+                });
+  }
+
+  private List<Checkpoints.Head> usable(Generation generation) {
+    return checkpoints.heads().stream()
+        .filter(it -> it.isOfThisBuild() && it.needs().generation() == generation.number())
+        .toList();
+  }
+
+  private StateCodec codec() {
+    return OrderingPass.codec(start, LiveOrder.NO_PASSWORDS, pulse);
+  }
+}
