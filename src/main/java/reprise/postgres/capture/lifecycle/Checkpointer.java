@@ -21,7 +21,7 @@ final class Checkpointer {
    * For tests: saves after every segment, and goes on from the saved bytes. It is off since it
    * takes several times as long. See journal/ordering-by-segment.md.
    */
-  private static final boolean ALWAYS_RELOADS = Boolean.getBoolean("reprise.order.reloads");
+  private static final boolean ALWAYS_RELOADS = System.getenv("REPRISE_ORDER_RELOADS") != null;
 
   private static final Duration LEAST_WORK = Duration.ofSeconds(2);
 
@@ -45,7 +45,8 @@ final class Checkpointer {
     for (Checkpoints.Head head : usable(generation)) {
       try {
         LiveOrder order = codec().read(checkpoints.read(head), LiveOrder.class);
-        LOG.info("ordering {} goes on from manifest {}", start.folder, order.manifests);
+        LOG.warn(
+            "ordering {} goes on from the checkpoint at segment {}", start.name(), order.manifests);
         return order;
       } catch (RuntimeException error) {
         if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
