@@ -1,6 +1,7 @@
 package reprise.postgres.analysis.actual;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -70,6 +71,26 @@ public final class RowsWritten {
       }
     }
     return own.size() > MAX_ROWS ? null : own;
+  }
+
+  /** Whether its changes to a table are known, and no two of them are to one row. */
+  public boolean changedEachOnce(Table table) {
+    List<RowChange> own = in(table);
+    if (own == null) {
+      return false;
+    }
+    var keys = new HashSet<List<String>>();
+    for (RowChange change : own) {
+      List<String> key =
+          table.key().stream()
+              .map(it -> change.after().get(it.name()))
+              .filter(Objects::nonNull)
+              .toList();
+      if (key.size() < table.key().size() || !keys.add(key)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Null unless all its changes to such tables are known, and are in one schema. */

@@ -32,6 +32,9 @@ public final class CodeEffects {
   /** Whether it draws from a sequence, or has a default make up a value. */
   public boolean draws;
 
+  /** Whether it takes a default whose code writes, draws or changes the session. */
+  public boolean fillsWithEffects;
+
   /** Whether it may raise a message that is no error. */
   public boolean raisesNotices;
 
@@ -65,6 +68,7 @@ public final class CodeEffects {
       countsRows |= inner.countsRows;
       catches |= inner.catches;
       draws |= inner.draws;
+      fillsWithEffects |= inner.fillsWithEffects;
       raisesNotices |= inner.raisesNotices;
       mayMeetBadRows |= inner.mayMeetBadRows;
       sums |= inner.sums;

@@ -44,6 +44,12 @@ public final class Commutativity {
             .allMatch(it -> neverMeet(it, firing) || new Commutativity(code, it).holds());
   }
 
+  /** The same for its writes to one table, whatever it reads. */
+  public static boolean holdsIn(CodeEffects code, Table table) {
+    List<RepeatedWrite> writes = code.writes.stream().filter(it -> it.table() == table).toList();
+    return !writes.isEmpty() && new Commutativity(code, writes).holds();
+  }
+
   private static boolean neverMeet(List<RepeatedWrite> writes, @Nullable Table firing) {
     RepeatedWrite.Owner owner = writes.getFirst().owner();
     return owner != null

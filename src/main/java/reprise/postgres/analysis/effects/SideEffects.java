@@ -52,6 +52,8 @@ public final class SideEffects {
     to.writing.indirect |= takesRows(inner) || inner.largeObjects.writes || inner.notifies;
     to.writing.defersChecks |= inner.writing.defersChecks;
     to.writing.mayDropRows.addAll(inner.writing.mayDropRows);
+    to.writing.hasOrderlessLoop |= inner.writing.hasOrderlessLoop;
+    to.writing.updatedOnce.addAll(inner.writing.updatedOnce);
     to.recomputed.withEffects.addAll(inner.recomputed.withEffects);
     to.largeObjects.include(inner.largeObjects);
   }

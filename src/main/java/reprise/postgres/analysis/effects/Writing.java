@@ -23,6 +23,12 @@ public final class Writing {
   /** Its own write may break a unique key, or fire triggers, differently in another row order. */
   public boolean orderMatters;
 
+  /** Its code loops over rows in no fixed order, which matters only to an error. */
+  public boolean hasOrderlessLoop;
+
+  /** The tables in which that holds only if it has changed no row twice. */
+  public final Set<Table> updatedOnce = new HashSet<>(0);
+
   /** The lists that its writes join, and take values from. */
   public final List<Batch> batches = new ArrayList<>(0);
 

@@ -144,6 +144,12 @@ public final class Footprint {
         : effects.writing.orderMatters && call.outcome.rowCount() > 1) {
       doubts.add(Doubt.ARBITRARY);
     }
+    if (effects.writing.hasOrderlessLoop
+        && (call.outcome.failed()
+            || effects.maySubcommit()
+            || !effects.writing.updatedOnce.stream().allMatch(actual.written::changedEachOnce))) {
+      doubts.add(Doubt.ARBITRARY);
+    }
     for (Batch batch : effects.writing.batches) {
       if (!batch.namesEachRowOnce(call)) {
         doubts.add(Doubt.ARBITRARY);

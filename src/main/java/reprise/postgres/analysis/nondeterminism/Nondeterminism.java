@@ -226,6 +226,7 @@ public final class Nondeterminism {
   private boolean isNondeterministic(Effects part, Scope scope) {
     boolean nested = scope.context.nested();
     return part.doubts.stream().anyMatch(it -> it != Doubt.SKIPS_LOCKED || doubts.contains(it))
+        || (part.writing.hasOrderlessLoop && doubts.contains(Doubt.ARBITRARY))
         || usesOpenDraws(part)
         || sources(scope).stream().anyMatch(this::usesOpenName)
         || sources(scope).stream().anyMatch(it -> (it.used & openIn(it, nested)) != 0)

@@ -230,6 +230,10 @@ public final class Scale {
     return digits.apply(NOTHING).most <= column.digits.apply(NOTHING).most;
   }
 
+  public boolean fitsIn(int most) {
+    return digits.apply(NOTHING).most <= most;
+  }
+
   /** Whether it is the same in all executions. */
   public boolean isConstant() {
     return size == 0;

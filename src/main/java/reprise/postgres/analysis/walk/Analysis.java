@@ -323,6 +323,10 @@ public final class Analysis {
     trace.mayMeetBadRows |= possible;
   }
 
+  void noteFillWithEffects() {
+    trace.fillsWithEffects = true;
+  }
+
   void noteDraw() {
     trace.draws = true;
   }

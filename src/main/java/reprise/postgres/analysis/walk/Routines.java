@@ -22,6 +22,7 @@ import reprise.postgres.sql.parse.Code;
 import reprise.postgres.sql.parse.Command;
 import reprise.postgres.sql.parse.Command.Locking;
 import reprise.postgres.sql.parse.Expr;
+import reprise.postgres.sql.parse.Locals;
 import reprise.postgres.sql.text.Outside;
 import reprise.postgres.sql.text.Repeatable;
 import reprise.postgres.sql.text.Tokens;
@@ -299,13 +300,12 @@ public final class Routines {
   private Order steps(Code code, Scope.Context context, boolean firstRow, String routine) {
     var results = new ArrayList<Order>();
     var returned = new ArrayList<Scale>();
+    var followed = new ArrayList<CodeEffects>();
     for (Code.Step step : code.steps()) {
-      ResultFacts rows =
-          analysis.nested.statement(
-              () ->
-                  step.command() instanceof Command.Dynamic dynamic
-                      ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
-                      : analysis.run(step.command(), new Scope(context), Locking.NONE));
+      var trace = new CodeEffects();
+      analysis.trace(trace, () -> trace.rows = run(step, code, context));
+      ResultFacts rows = trace.rows;
+      followed.add(trace);
       if (context.locals() != null) {
         context
             .locals()
@@ -321,19 +321,16 @@ public final class Routines {
       boolean hasRows = WriteCommands.returnsRows(step.command());
       switch (step.use()) {
         case FIRST_ROW -> analysis.choices.openUnless(order == Order.FIXED);
-        case EACH_ROW -> {
-          analysis.choices.openUnless(order == Order.FIXED);
-          effects.generation.unordered |= order != Order.FIXED;
-        }
         case RESULT -> {
           analysis.choices.openUnless(!firstRow || !hasRows || order == Order.FIXED);
           results.addAll(hasRows ? List.of(order) : List.of());
         }
         case RETURN_NEXT -> results.add(order == Order.FIXED ? order : Order.UNKNOWN);
-        case NONE, RETURN -> {}
+        case NONE, RETURN, EACH_ROW -> {}
       }
       analysis.ordersRows |= schema.returnsSet(routine) && ordersRows(step, rows, results.size());
     }
+    judgeLoops(code, followed);
     if (!routine.isEmpty()) {
       returned.addAll(context.decimals().ofOutputs(schema.decimalParameters(routine)));
       Scale scale = returned.isEmpty() ? Scale.UNKNOWN : Scale.either(returned);
@@ -342,6 +339,27 @@ public final class Routines {
     return results.stream().allMatch(Order.FIXED::equals)
         ? Order.FIXED
         : results.size() == 1 ? results.getFirst() : Order.UNKNOWN;
+  }
+
+  private ResultFacts run(Code.Step step, Code code, Scope.Context context) {
+    return analysis.nested.statement(
+        () ->
+            step.command() instanceof Command.Dynamic dynamic
+                ? execute(dynamic, new Scope(context), () -> DynamicSql.runsOnlyQueries(code))
+                : analysis.run(step.command(), new Scope(context), Locking.NONE));
+  }
+
+  /** Puts the code in doubt if a loop or a cursor takes rows in an order that may matter. */
+  private void judgeLoops(Code code, List<CodeEffects> steps) {
+    for (int i = 0; i < steps.size(); i++) {
+      Locals.Loop loop = code.locals().independentLoops.get(i);
+      if (code.steps().get(i).use() == Code.Use.EACH_ROW
+          && steps.get(i).rows.order() != Order.FIXED
+          && (loop == null || !new LoopOrder(analysis, loop).isOrderless(steps, i))) {
+        analysis.choices.openUnless(false);
+        effects.generation.unordered = true;
+      }
+    }
   }
 
   /** Whether a step of a routine that has that many results so far gives rows in some order. */

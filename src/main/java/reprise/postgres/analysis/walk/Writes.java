@@ -288,6 +288,9 @@ public final class Writes {
         || (made.code.manySnapshots && made.count(table, Effects.Mode.READ) > 0)) {
       repeats.orderedValue();
     }
+    if (made.changesRows() || made.session.changes || !made.generation.values.isEmpty()) {
+      analysis.noteFillWithEffects();
+    }
     effects.doubts.addAll(made.doubts);
 
     effects.generation.values.addAll(draws ? Set.of() : made.generation.values);

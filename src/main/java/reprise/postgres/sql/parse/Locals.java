@@ -24,6 +24,20 @@ public final class Locals {
   /** A loop over integers, and the indexes of the steps that give its two ends. */
   public record Counter(String name, int first, int last) {}
 
+  /**
+   * A loop over a query's rows, whose rounds share no variables but sums.
+   *
+   * @param end the index of the first step behind it
+   * @param sums the steps that add to one, each with the digits that it keeps behind its point
+   * @param mustFind the steps that are followed by an error if they come to no row
+   * @param countsRows whether it asks if a step has come to a row
+   */
+  public record Loop(
+      int end, Map<Integer, Integer> sums, Set<Integer> mustFind, boolean countsRows) {}
+
+  /** By the index of the query's step. */
+  public final Map<Integer, Loop> independentLoops = new HashMap<>(0);
+
   /** By the index of a step. The targets of any other step may get any value. */
   public final Map<Integer, Binding> bindings = new HashMap<>(0);
 

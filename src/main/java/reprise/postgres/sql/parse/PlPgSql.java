@@ -37,7 +37,9 @@ final class PlPgSql {
   private boolean prefersColumns;
   private final Tokens code;
   private final Statements statements;
+  private final LoopVariables loopVariables;
   private int at;
+  private int depth;
   private int loops;
 
   /** The values of {@code TG_OP} under which the code may come to where it is being read. */
@@ -46,6 +48,7 @@ final class PlPgSql {
   PlPgSql(Tokens code, Statements statements) {
     this.code = code;
     this.statements = statements;
+    loopVariables = new LoopVariables(code, steps, types);
   }
 
   /** Reads the outermost block, and gives what follows it. */
@@ -54,6 +57,9 @@ final class PlPgSql {
       prefersColumns |= code.is(at + 2, "use_column");
     }
     statement();
+    if (!catches && locals.labels.isEmpty() && locals.aliases.isEmpty()) {
+      loopVariables.addTo(locals);
+    }
     return code.from(at);
   }
 
@@ -75,6 +81,7 @@ final class PlPgSql {
       locals.labels.add(code.name(at + 1));
       at += 3;
     }
+    int start = at;
     if (isAssignment()) {
       Tokens target = upTo(Set.of("="));
       evaluate(subscripts(target));
@@ -82,6 +89,7 @@ final class PlPgSql {
       if (!target.has("[")) {
         binds(Binding.VALUE);
       }
+      noteSimple(start);
       return;
     }
     switch (code.is(at, Token.Kind.WORD) ? code.name(at) : "") {
@@ -89,8 +97,18 @@ final class PlPgSql {
       case "if" -> branches("elsif", "elseif");
       case "case" -> branches("when");
       case "loop", "while", "for", "foreach" -> loop();
-      default -> simple(upTo(END));
+      default -> {
+        int first = steps.size();
+        simple(upTo(END));
+        if (steps.size() > first) {
+          noteSimple(start);
+        }
+      }
     }
+  }
+
+  private void noteSimple(int start) {
+    loopVariables.simples.add(new LoopVariables.Simple(start, at, depth, steps.size() - 1));
   }
 
   private boolean isAssignment() {
@@ -104,9 +122,11 @@ final class PlPgSql {
   /** Reads statements until one of the words, or END, comes in the place of another. */
   private void body(String... until) {
     Set<String> words = Set.of(until);
+    depth++;
     while (at < code.size() && !code.is(at, "end") && (!code.isAny(at, words) || isAssignment())) {
       statement();
     }
+    depth--;
   }
 
   private void block() {
@@ -213,7 +233,9 @@ final class PlPgSql {
   }
 
   private void loop() {
+    int start = at;
     Tokens head = upTo(LOOP);
+    int body = at;
     int first = steps.size();
     int in = head.find(0, Set.of("in"));
     Tokens over = head.from(head.is(in + 1, "reverse") ? in + 2 : in + 1);
@@ -239,12 +261,17 @@ final class PlPgSql {
       cursorArguments(over);
       locals.setUnseen.add(head.name(1));
     }
+    boolean takesRows = steps.size() > first && steps.getLast().use() == Use.EACH_ROW;
     Set<String> entering = events;
     Guards.Fork fork = guards.fork();
     fork.branch(first, steps.size());
     loops++;
     body();
     loops--;
+    if (takesRows) {
+      loopVariables.loops.add(
+          new LoopVariables.Span(start, body, at, depth + 1, first, steps.size()));
+    }
     fork.join();
     events = entering;
     end();
@@ -435,12 +462,12 @@ final class PlPgSql {
   /** Moves past the next of the words that is outside brackets, and gives what came before it. */
   private Tokens upTo(Set<String> words) {
     int start = at;
-    for (int depth = 0; at < code.size(); at++) {
-      if (depth == 0 && code.isAny(at, words) && !code.is(at - 1, ".")) {
+    for (int open = 0; at < code.size(); at++) {
+      if (open == 0 && code.isAny(at, words) && !code.is(at - 1, ".")) {
         break;
       }
-      depth += code.is(at, "(") || code.is(at, "[") ? 1 : 0;
-      depth -= code.is(at, ")") || code.is(at, "]") ? 1 : 0;
+      open += code.is(at, "(") || code.is(at, "[") ? 1 : 0;
+      open -= code.is(at, ")") || code.is(at, "]") ? 1 : 0;
     }
     return code.slice(start, at++);
   }
