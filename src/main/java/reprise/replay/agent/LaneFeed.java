@@ -36,7 +36,7 @@ final class LaneFeed {
     CompletableFuture<Optional<Page>> page(long number, boolean needed, int maxBytes);
   }
 
-  final String attempt;
+  final long attempt;
   final long takenNanos;
 
   private final Env env;
@@ -68,7 +68,7 @@ final class LaneFeed {
 
   LaneFeed(
       Env env,
-      String attempt,
+      long attempt,
       Poll.Lease lease,
       Source source,
       LanePages pages,

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.read.PlanRepair;
+import reprise.replay.protocol.GateControl;
 import reprise.replay.protocol.Poll;
 import reprise.run.RunInfo;
 import reprise.runtime.Cluster;
@@ -49,7 +50,7 @@ final class AgentPool {
   private final Quarantine quarantine;
   private final PlanRepair repair;
   private final Map<Integer, String> gatewayOfLane;
-  private final String attempt;
+  private final long attempt;
   private final boolean recovering;
   private final List<Member> members;
   private final ArrayDeque<Integer> unheld = new ArrayDeque<>();
@@ -108,7 +109,7 @@ final class AgentPool {
     this.ledger = ledger;
     this.confirmations = confirmations;
     gatewayOfLane = job.gatewayOfLane(ledger);
-    attempt = ledger.standing().attempt();
+    attempt = GateControl.idOf(ledger.standing().attempt());
     recovering = ledger.standing().attempts() > 1;
     AgentShare share =
         info.slice() == null ? AgentShare.all(job.cluster()) : AgentShare.of(job.cluster());

@@ -53,6 +53,7 @@ final class Attempt {
   private final Pacer pacer;
   private final Watch watch;
   private final String name;
+  private final long id;
   private final long comparedAtStart;
   private final List<Heartbeat> links;
   private final AgentPool agents;
@@ -96,6 +97,7 @@ final class Attempt {
     this.watch = watch;
     env = job.env();
     name = ledger.standing().attempt();
+    id = GateControl.idOf(name);
     comparedAtStart = ledger.saved().compared();
     agentsSeenNanos = env.nanoTime();
     links =
@@ -164,7 +166,7 @@ final class Attempt {
     var beat =
         new Beat(
             job.claim(),
-            name,
+            id,
             pacer.pace(),
             sliceEnd == null ? horizon : Math.min(horizon, sliceEnd.horizon(ledger)),
             writes.position(),
@@ -347,7 +349,7 @@ final class Attempt {
       return completedFuture(ending);
     }
     pacer.hold();
-    var beat = new Beat(job.claim(), name, pacer.pace(), 0, 0, List.of(), watch.status());
+    var beat = new Beat(job.claim(), id, pacer.pace(), 0, 0, List.of(), watch.status());
     var all = new ArrayList<Broken>();
     long sent = env.nanoTime() + SPREAD_OF_A_CRASH.toNanos();
     return Futures.sleep(env, SPREAD_OF_A_CRASH)
@@ -389,7 +391,7 @@ final class Attempt {
       return completedFuture(ending);
     }
     pacer.pause(true);
-    var last = new Beat(job.claim(), name, pacer.pace(), 0, 0, List.of(), null);
+    var last = new Beat(job.claim(), id, pacer.pace(), 0, 0, List.of(), null);
     return Futures.all(
             links.stream()
                 .map(

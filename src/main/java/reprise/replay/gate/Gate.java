@@ -181,10 +181,10 @@ public final class Gate {
         seat.claim, seat.attemptName(), steering.status(), backend.canJoin(), claims);
   }
 
-  private HeldAttempt attempt(String name) {
+  private HeldAttempt attempt(long id) {
     for (GateSeat seat : seats.values()) {
       HeldAttempt held = seat.held;
-      if (held != null && held.name.equals(name)) {
+      if (held != null && held.id == id) {
         return held;
       }
     }

@@ -22,7 +22,7 @@ import reprise.runtime.RpcClient;
  */
 final class GatePeers {
   /** Pairs of (session, rank), and the wall time at which the first had finished. */
-  record Notices(String attempt, long wallMicros, byte[] pairs) {
+  record Notices(long attempt, long wallMicros, byte[] pairs) {
     void tell(SessionProgress progress, Env env) {
       long micros = env.wallMicros() - wallMicros;
       long lagNanos = micros < 0 || micros > LONGEST_BELIEVED_MICROS ? 0 : micros * 1000;
@@ -33,15 +33,15 @@ final class GatePeers {
     }
   }
 
-  record Question(String attempt, long[] sessions) {}
+  record Question(long attempt, long[] sessions) {}
 
   static final Method<Notices, Done> NOTICES =
       Method.of(
           "gate.notices",
           new Codec<>(
               (notices, out) ->
-                  out.string(notices.attempt).int64(notices.wallMicros).bytes(notices.pairs),
-              in -> new Notices(in.string(), in.int64(), in.bytes())));
+                  out.int64(notices.attempt).int64(notices.wallMicros).bytes(notices.pairs),
+              in -> new Notices(in.int64(), in.int64(), in.bytes())));
 
   private static final Codec<long[]> LONGS =
       new Codec<>(
@@ -56,8 +56,8 @@ final class GatePeers {
       Method.of(
           "gate.ask",
           new Codec<>(
-              (question, out) -> out.string(question.attempt).value(question.sessions, LONGS),
-              in -> new Question(in.string(), in.value(LONGS))),
+              (question, out) -> out.int64(question.attempt).value(question.sessions, LONGS),
+              in -> new Question(in.int64(), in.value(LONGS))),
           LONGS);
 
   private static final Duration ASK_INTERVAL = Duration.ofMillis(200);
@@ -68,7 +68,7 @@ final class GatePeers {
   private static final long LONGEST_BELIEVED_MICROS = 10_000_000;
 
   private final Env env;
-  private final String attempt;
+  private final long attempt;
   private final SessionProgress progress;
   private final List<Peer> peers;
   private final Waiters waiters;
@@ -116,7 +116,7 @@ final class GatePeers {
     this.waiters = waiters;
     this.env = env;
     this.progress = progress;
-    attempt = join.attempt();
+    attempt = GateControl.idOf(join.attempt());
     peers =
         cluster.nodes().stream()
             .filter(node -> join.peers().contains(node.name()))

@@ -32,6 +32,7 @@ final class HeldAttempt {
   private static final int ANSWER_BYTES = 4 << 20;
 
   final String name;
+  final long id;
 
   private final Env env;
   private final SessionProgress progress;
@@ -62,6 +63,7 @@ final class HeldAttempt {
       Runnable onReplayed) {
     this.env = env;
     name = join.attempt();
+    id = GateControl.idOf(name);
     progress = new SessionProgress(join.marks());
     pages = new PageBudget(env.heapBytes(), frontier::position);
     var deadlines = new Deadlines(join.lanes().size() * HeldLane.WINDOW);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.Hashes;
 import reprise.run.Mark;
 import reprise.run.Slice;
 import reprise.runtime.Method;
@@ -36,6 +37,14 @@ public final class GateControl {
   public static final Method<Wish, Done> WISH = Method.of("gate.wish", Codec.json(Wish.class));
 
   private GateControl() {}
+
+  /**
+   * What stands for an attempt in all messages but its {@link Join}. A back end may put all that
+   * its sessions need into the name, which then grows with the schema.
+   */
+  public static long idOf(String attempt) {
+    return Hashes.of(attempt);
+  }
 
   /** A coordinator's right to a run. A higher term wins. {@code seat} is as in {@code Cluster}. */
   public record Claim(String run, long term, int seat) {}
@@ -90,7 +99,7 @@ public final class GateControl {
    */
   public record Beat(
       Claim claim,
-      String attempt,
+      long attempt,
       Pace pace,
       long horizon,
       long writeHorizon,

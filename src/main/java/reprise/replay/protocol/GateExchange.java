@@ -13,7 +13,7 @@ import reprise.runtime.Method;
  * An agent's trade with a gateway: pages for results. Repeating one changes nothing. A page's
  * results are one {@link #writeResult entry} for each of its steps, in the page's order.
  */
-public record GateExchange(String attempt, List<Offer> lanes) {
+public record GateExchange(long attempt, List<Offer> lanes) {
   private static final Codec<Page> PAGE =
       new Codec<>(
           (page, out) -> out.varint(page.number()).bool(page.last()).bytes(page.bytes()),
@@ -56,8 +56,8 @@ public record GateExchange(String attempt, List<Offer> lanes) {
       Method.of(
           "gate.exchange",
           new Codec<>(
-              (exchange, out) -> out.string(exchange.attempt).list(exchange.lanes, OFFER),
-              in -> new GateExchange(in.string(), in.list(OFFER))),
+              (exchange, out) -> out.int64(exchange.attempt).list(exchange.lanes, OFFER),
+              in -> new GateExchange(in.int64(), in.list(OFFER))),
           new Codec<>((answers, out) -> out.list(answers, ANSWER), in -> in.list(ANSWER)));
 
   /**

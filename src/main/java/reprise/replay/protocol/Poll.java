@@ -23,7 +23,7 @@ public record Poll(
     int seat,
     String run,
     long epoch,
-    String attempt,
+    long attempt,
     Plan plan,
     int lastChunk,
     boolean keepFindings,
@@ -88,7 +88,7 @@ public record Poll(
                       .varint(poll.seat)
                       .string(poll.run)
                       .varint(poll.epoch)
-                      .string(poll.attempt)
+                      .int64(poll.attempt)
                       .value(poll.plan, PLAN)
                       .signed(poll.lastChunk)
                       .bool(poll.keepFindings)
@@ -99,7 +99,7 @@ public record Poll(
                       in.smallVarint(),
                       in.string(),
                       in.varint(),
-                      in.string(),
+                      in.int64(),
                       in.value(PLAN),
                       (int) in.signed(),
                       in.bool(),

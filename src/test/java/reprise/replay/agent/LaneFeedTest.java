@@ -31,7 +31,7 @@ class LaneFeedTest {
     var feed =
         new LaneFeed(
             sim.client("agent"),
-            "attempt",
+            1,
             new Poll.Lease(0, 1, "gate", mark),
             (number, needed, _) -> {
               if (number > 6 && !needed) {
@@ -64,7 +64,7 @@ class LaneFeedTest {
       var _ =
           new LaneFeed(
               sim.client("agent" + lane),
-              "attempt",
+              1,
               new Poll.Lease(lane, 1, "gate", mark),
               (number, _, maxBytes) -> {
                 if (maxBytes < 1 << 20) {
