@@ -28,6 +28,7 @@
 </div>
 <p class="note">
   ${Words.count(report.requests())} requests replayed and ${Words.count(report.matched() + report.mismatches())} compared, with ${Words.count(report.readsCompared())} of ${Words.count(report.reads())} reads.
+  ${report.reachNote()}
   @if(report.placedReads() > 0)The capture's reads that are placed by trying: ${Words.count(report.placedReads())}.@endif
   Final state: ${Words.lower(report.finalState())}.
   Longest stall: ${Words.count(report.longestStallMs())} ms.

@@ -239,10 +239,13 @@ public interface CaptureSource {
    * Requests that may turn out undecidable for one reason.
    *
    * @param tables those whose rows they may leave unlike production's, or {@code *} for all
+   * @param comparesRows whether other rows in their results are a mismatch all the same. Captures
+   *     before PostgreSQL's format 14 do not say.
    */
-  record Caveat(String reason, String example, long requests, List<String> tables) {
-    public Caveat(String reason, String example, long requests) {
-      this(reason, example, requests, List.of());
+  record Caveat(
+      String reason, String example, long requests, List<String> tables, Boolean comparesRows) {
+    public Caveat {
+      comparesRows = Objects.requireNonNullElse(comparesRows, false);
     }
   }
 }

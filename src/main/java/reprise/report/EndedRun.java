@@ -81,6 +81,7 @@ record EndedRun(
         counts.reads(),
         counts.readsCompared(),
         closing.placedReads(),
+        Reach.percent(closing.caveats(), result.captured(), counts),
         closing.endsEarly() && result.finalState() == RunResult.FinalState.EQUAL
             ? RunResult.FinalState.UNKNOWN
             : result.finalState(),

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import reprise.run.Slice;
  * @param fault what {@code --inject} planted, or empty
  * @param values false if parameters, literals, rows and error messages are left out
  * @param placedReads those of the whole capture that may match in any of several places
+ * @param reachPercent the least share of requests in which a difference would have counted
  * @param waived the mismatches that {@code --waive} covers, which the three lists before leave out
  * @param undecidableStatements in the order of their first requests
  * @param untested what a change may reach, and the run could not test
@@ -58,6 +60,7 @@ public record Report(
     long reads,
     long readsCompared,
     long placedReads,
+    double reachPercent,
     FinalState finalState,
     List<String> differingTables,
     double seconds,
@@ -173,6 +176,11 @@ public record Report(
             stretchNote(), grounds, untestedNote(), slicesNote(), Words.missing(missing).strip())
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
+  }
+
+  public String reachNote() {
+    return String.format(
+        Locale.ROOT, "A difference would have counted in at least %.1f%% of requests.", reachPercent);
   }
 
   public String title() {

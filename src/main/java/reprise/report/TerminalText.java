@@ -61,6 +61,7 @@ public final class TerminalText {
         report.reads(),
         Words.lower(report.finalState()),
         report.differingTables().isEmpty() ? "" : " in " + names(report.differingTables()));
+    line(out, "%s", report.reachNote());
     if (report.placedReads() > 0) {
       line(out, "The capture's reads that are placed by trying: %,d.", report.placedReads());
     }

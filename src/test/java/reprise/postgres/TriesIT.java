@@ -181,7 +181,11 @@ class TriesIT {
     RIG.expectConsistent(capture);
     String change =
         "CREATE OR REPLACE FUNCTION report() RETURNS bigint LANGUAGE sql AS 'SELECT -1'";
-    assertThat(verdictAfter(capture, change)).isEqualTo("inconclusive");
+    assertThat(verdictAfter(capture, change)).isEqualTo("regressions");
+    String refactoring =
+        "CREATE OR REPLACE FUNCTION report() RETURNS bigint LANGUAGE sql AS"
+            + " 'SELECT sum(version) FROM item'";
+    assertThat(verdictAfter(capture, refactoring)).isEqualTo("consistent");
   }
 
   @Test
@@ -216,8 +220,12 @@ class TriesIT {
             + " FOR UPDATE SKIP LOCKED) RETURNING id"
       })
   void aTakeThatSawOnlyTheLaterOfTwoNewJobsMatches(String take) throws Exception {
-    RIG.reset(GATES + PAUSED);
-    String gates = "NOT EXISTS (SELECT FROM second_gate) AND (SELECT paused())";
+    // The planner calls it, between the take's first probe and its snapshot.
+    String planned =
+        "CREATE FUNCTION planned() RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS"
+            + " 'BEGIN PERFORM FROM second_gate; RETURN true; END'";
+    RIG.reset(GATES + PAUSED + planned);
+    String gates = "planned() AND (SELECT paused())";
     String capture =
         RIG.capture(
             () -> {

@@ -22,7 +22,9 @@ enum WorkloadKind {
   AUDITS(250_000, "audits"),
   ROUTINES(260_000, "applications", "routines"),
   BATCHES(270_000, "applications", "batches"),
-  RANGES(280_000, "applications", "ranges");
+  RANGES(280_000, "applications", "ranges"),
+  LOOPS(290_000, "loops"),
+  HOLDUPS(295_000, "holdups");
 
   private final long firstSeed;
   private final String rules;

@@ -143,7 +143,9 @@ public final class Directions {
      */
     KEEPS_SAVEPOINT,
     /** It is all of its transaction and leaves nothing, so no later step misses it. */
-    DISPENSABLE
+    DISPENSABLE,
+    /** Its only doubt is which snapshots it had. Under any one, it has one result. */
+    ONLY_RACED
   }
 
   /** What a step has to do with writes that raced with commits in production. */

@@ -16,6 +16,7 @@ import reprise.model.Request;
 import reprise.model.Statement;
 import reprise.model.Touch;
 import reprise.postgres.analysis.effects.AdvisoryKeys;
+import reprise.postgres.analysis.effects.Difference;
 import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.footprint.Footprint;
@@ -467,7 +468,8 @@ public final class Doubts implements Tracker {
                     entry.getKey().reason,
                     entry.getValue().example,
                     entry.getValue().requests,
-                    List.copyOf(entry.getValue().tables)))
+                    List.copyOf(entry.getValue().tables),
+                    !entry.getKey().causes().contains(Difference.VALUES)))
         .toList();
   }
 

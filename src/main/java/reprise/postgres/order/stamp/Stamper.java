@@ -528,6 +528,9 @@ public final class Stamper {
           bySnapshots && reasons.isEmpty() ? ActionState.MAX_SNAPSHOTS : ActionState.MAX_TRIES,
           earlier);
     }
+    if (bySnapshots && reasons.isEmpty() && !action.footprint.takesAnyRows()) {
+      last.directions.flags.add(Directions.Flag.ONLY_RACED);
+    }
     if (early || action.stamping.metDoubledKey || !action.lostOneRow()) {
       reasons.add(Doubt.RACED);
     }

@@ -193,6 +193,8 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
   private final Watchdog watchdog;
   final SnapshotKeeper snapshots;
   private @Nullable Failure loss;
+  private @Nullable CompletableFuture<FormerRoutines> formerRoutines;
+  private final ServerUrl restored;
   private @Nullable CompletableFuture<Done> bypassesNoted;
   private final Set<ReplaySession> sessions = new LinkedHashSet<>();
   private final ServerReplay.Shared shared;
@@ -218,7 +220,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
     races = new Races(runs, ticket);
     divergence = new Divergence(this, outages, runs, vault);
     borrowedRoles = new BorrowedRoles(ticket.borrowed, runs, ticket.run);
-    ServerUrl restored = url.withDatabase(ticket.database);
+    restored = url.withDatabase(ticket.database);
     logins =
         new Logins(
             env,
@@ -240,22 +242,35 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
     migration =
         ticket.earlierFormat
             ? outages.outlast(
-                Outages.RECORDERS, () -> env.offload(() -> Optional.of(migrationFor(restored))))
+                Outages.RECORDERS, () -> env.offload(() -> Optional.of(migrationFor())))
             : CompletableFuture.completedFuture(Optional.empty());
     crossing =
         ticket.slice == null
             ? null
-            : Futures.back(env, shared.crossing(() -> readCrossing(restored)));
+            : Futures.back(env, shared.crossing(this::readCrossing));
   }
 
-  private CompletableFuture<Crossing> readCrossing(ServerUrl restored) {
+  private CompletableFuture<Crossing> readCrossing() {
     return outages.outlast(Outages.SERVER, () -> env.offload(() -> Crossing.read(restored)));
   }
 
-  private Migration migrationFor(ServerUrl restored) {
+  private Migration migrationFor() {
     Beginning beginning = Beginning.read(new OffLoop(env), vault, ticket.captureFolder);
     try (var database = new Database(restored)) {
       return new Migration(beginning.moment().catalog(), Catalog.read(database));
+    }
+  }
+
+  CompletableFuture<FormerRoutines> formerRoutines() {
+    if (formerRoutines == null) {
+      formerRoutines = outages.outlast(Outages.SERVER, () -> env.offload(this::readFormerRoutines));
+    }
+    return formerRoutines;
+  }
+
+  private FormerRoutines readFormerRoutines() {
+    try (var database = new Database(restored)) {
+      return new FormerRoutines(new AsRestored(database), ticket.databaseName);
     }
   }
 

@@ -120,7 +120,7 @@ final class ReplaySession implements ReplayBackend.Session {
     }
     if (directions.is(Directions.Flag.KEEPS_SNAPSHOTS)) {
       SnapshotSearch current =
-          snapshots == null ? new SnapshotSearch(link, attempt.snapshots, directions) : snapshots;
+          snapshots == null ? new SnapshotSearch(attempt, link, directions) : snapshots;
       snapshots = directions.action == Directions.Action.NOTHING ? current : null;
       link.owner = new RoundTrip.Owner(position, work);
       return snapshots != null

@@ -1,0 +1,26 @@
+package reprise.report;
+
+import java.util.List;
+import reprise.capture.CaptureSource.Caveat;
+import reprise.run.Counts;
+
+/** The share of a run's requests in which other rows than production's would be a mismatch. */
+final class Reach {
+  private Reach() {}
+
+  /**
+   * A lower bound, rounded down to a tenth. Caveats count requests of the whole capture, so a part
+   * of it gets the whole's share, or less if more of its own were undecidable.
+   */
+  static double percent(List<Caveat> caveats, long captured, Counts run) {
+    if (run.requests() == 0 || captured == 0) {
+      return 0;
+    }
+    long inDoubt =
+        caveats.stream().filter(it -> !it.comparesRows()).mapToLong(Caveat::requests).sum();
+    long lost =
+        Math.max(run.undecidable(), (long) Math.ceil((double) inDoubt * run.requests() / captured));
+    long tenths = 1000 * (run.requests() - lost - run.interrupted()) / run.requests();
+    return Math.max(0, tenths) / 10.0;
+  }
+}
