@@ -180,7 +180,9 @@ public record Report(
 
   public String reachNote() {
     return String.format(
-        Locale.ROOT, "A difference would have counted in at least %.1f%% of requests.", reachPercent);
+        Locale.ROOT,
+        "A difference would have counted in at least %.1f%% of requests.",
+        reachPercent);
   }
 
   public String title() {

@@ -21,7 +21,8 @@ import reprise.postgres.state.base.RestoredCode.Definition;
  */
 final class FormerRoutines {
   private static final Pattern HEAD =
-      Pattern.compile("(?s)CREATE OR REPLACE FUNCTION (\\w+)\\.\\w+\\(.*\n LANGUAGE (sql|plpgsql)\n.*");
+      Pattern.compile(
+          "(?s)CREATE OR REPLACE FUNCTION (\\w+)\\.\\w+\\(.*\n LANGUAGE (sql|plpgsql)\n.*");
 
   private final Map<String, List<Definition>> byName;
   private final DatabaseName database;

@@ -244,10 +244,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
             ? outages.outlast(
                 Outages.RECORDERS, () -> env.offload(() -> Optional.of(migrationFor())))
             : CompletableFuture.completedFuture(Optional.empty());
-    crossing =
-        ticket.slice == null
-            ? null
-            : Futures.back(env, shared.crossing(this::readCrossing));
+    crossing = ticket.slice == null ? null : Futures.back(env, shared.crossing(this::readCrossing));
   }
 
   private CompletableFuture<Crossing> readCrossing() {

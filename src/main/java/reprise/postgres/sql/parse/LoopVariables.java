@@ -22,7 +22,8 @@ final class LoopVariables {
           "exit return declare get open fetch move close execute call commit rollback"
               + " debug log info notice warning");
   private static final Set<String> SET_FOUND = Tokens.words("select perform insert update delete");
-  private static final Set<String> INTEGERS = Tokens.words("smallint int integer bigint int2 int4 int8");
+  private static final Set<String> INTEGERS =
+      Tokens.words("smallint int integer bigint int2 int4 int8");
 
   /** An assignment or an SQL statement, by its tokens, its depth and its last step. */
   record Simple(int start, int end, int depth, int step) {}
@@ -193,7 +194,9 @@ final class LoopVariables {
     } else if (type.size() == 1) {
       return OptionalInt.of(Integer.MAX_VALUE);
     }
-    return type.size() == 6 && type.is(4, Token.Kind.NUMBER) && type.get(4).text().matches("\\d\\d?")
+    return type.size() == 6
+            && type.is(4, Token.Kind.NUMBER)
+            && type.get(4).text().matches("\\d\\d?")
         ? OptionalInt.of(Integer.parseInt(type.get(4).text()))
         : OptionalInt.empty();
   }
