@@ -53,6 +53,7 @@ final class CaptureCommands {
         Show.class,
         Verify.class,
         Delete.class,
+        PurgeCommand.class,
         PackCommands.Write.class,
         PackCommands.Read.class,
         ImportLines.class,

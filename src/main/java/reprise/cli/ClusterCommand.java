@@ -25,6 +25,11 @@ abstract class ClusterCommand extends BaseCommand {
       Interrupts.onInterrupt(() -> env.execute(windDown));
     }
 
+    /** Output that is no terminal often ends in a build log. */
+    boolean printsValues() {
+      return cluster.showsValues() && Output.isTerminal();
+    }
+
     /** Does the work with the things {@linkplain Reservation reserved} for this command. */
     <T> CompletableFuture<T> reserving(
         String command, List<String> things, Function<Reservation, CompletableFuture<T>> work) {

@@ -9,9 +9,10 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Reads an option such as {@code 2h}, {@code 1h30m} or {@code 5ms}. */
 final class Durations implements ITypeConverter<Duration> {
-  private static final Pattern PART = Pattern.compile("([0-9]{1,6})(h|ms|m|s|us)");
+  private static final Pattern PART = Pattern.compile("([0-9]{1,6})(d|h|ms|m|s|us)");
   private static final Map<String, ChronoUnit> UNITS =
       Map.of(
+          "d", ChronoUnit.DAYS,
           "h", ChronoUnit.HOURS,
           "m", ChronoUnit.MINUTES,
           "s", ChronoUnit.SECONDS,
@@ -29,7 +30,7 @@ final class Durations implements ITypeConverter<Duration> {
       throw new TypeConversionException(
           "'"
               + text
-              + "' is no time: give whole numbers above 0 with h, m, s, ms or us, as in 1h30m");
+              + "' is no time: give whole numbers above 0 with d, h, m, s, ms or us, as in 1h30m");
     }
     return sum;
   }

@@ -449,19 +449,19 @@ final class ReplayCommand extends ClusterCommand {
                         ? profileAndReport(in.with(stopped.get()), run, result)
                         : new Runs(env, in.vault)
                             .info(run)
-                            .thenApply(info -> provisional(info, result)));
+                            .thenApply(info -> provisional(info, result, in.context.printsValues())));
   }
 
-  private Reply provisional(RunInfo info, RunResult result) {
+  private Reply provisional(RunInfo info, RunResult result, boolean values) {
     return new Reply(
         result.verdict().exitCode,
-        ReplaySummary.provisional(info, result),
+        ReplaySummary.provisional(info, result, values),
         String.format(
                 Locale.ROOT,
                 "Inconclusive: %s.\n"
                     + "%s is still recording. Provisionally, %,d of %,d requests so far were"
                     + " mismatches.\n",
-                Sensitive.shownIf(Output.isTerminal(), result.reason()),
+                Sensitive.shownIf(values, result.reason()),
                 name,
                 result.counts().mismatches(),
                 result.counts().requests())
@@ -514,7 +514,7 @@ final class ReplayCommand extends ClusterCommand {
     // Output that is no terminal often ends in a build log.
     boolean values = Output.isTerminal();
     String text = TerminalText.of(written.content(), values).stripTrailing();
-    if (!values && result.counts().mismatches() + result.counts().undecidable() > 0) {
+    if (!values && written.content().values() && result.counts().mismatches() + result.counts().undecidable() > 0) {
       text += "\nValues are printed only to a terminal. The report has them.";
     }
     return new Reply(

@@ -69,13 +69,13 @@ record ReplaySummary(
   }
 
   /** Of a run that stopped while its capture recorded, and so has no report. */
-  static ReplaySummary provisional(RunInfo info, RunResult result) {
+  static ReplaySummary provisional(RunInfo info, RunResult result, boolean values) {
     Counts counts = result.counts();
     return new ReplaySummary(
         info.run(),
         info.label(),
         result.verdict(),
-        Sensitive.shownIf(Output.isTerminal(), result.reason()),
+        Sensitive.shownIf(values, result.reason()),
         List.of(),
         List.of(),
         List.of(),

@@ -1,5 +1,6 @@
 package reprise.cli;
 
+import picocli.CommandLine.Option;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -69,8 +70,26 @@ final class StatusCommand extends BaseCommand {
       String metrics,
       String detail) {}
 
+  @Option(
+      names = "--serve",
+      arity = "0..1",
+      fallbackValue = "0",
+      paramLabel = "PORT",
+      description = "Show it as a live page on loopback, until Ctrl-C. Default: a free port.")
+  private @Nullable Integer port;
+
   @Override
   Reply reply() {
+    if (port == null) {
+      return once();
+    }
+    clusterFolder().load();
+    String url = new StatusServer(() -> once().json()).start(port);
+    Output.print(new Reply(0, Map.of("url", url), "The page is at " + url), wantsJson());
+    return new CompletableFuture<Reply>().join();
+  }
+
+  private Reply once() {
     Deployment deployment = clusterFolder().load();
     return CommandLoop.runWithAnyBuild(
         deployment,

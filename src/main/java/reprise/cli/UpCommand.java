@@ -150,7 +150,9 @@ final class UpCommand extends BaseCommand {
         Upgrade.stopOldNodes(deployment);
       }
       List<Node> leftAlone = leftAlone(deployment);
-      TestServerChange.stopOutdatedGateways(deployment, changesServer);
+      if (!upgrade || changesServer) {
+        TestServerChange.stopOutdatedGateways(deployment, changesServer);
+      }
       if (grows) {
         // An agent knows only the test databases that there were when it started.
         new NodeProcesses(folder, deployment.settings())

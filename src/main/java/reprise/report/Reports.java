@@ -44,7 +44,7 @@ import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /**
- * Reads runs from the vault and reports on them. Wherever {@code values} is false, parameters,
+ * Reads runs from the vault and reports on them. Wherever {@code values} is false, or the cluster hides values, parameters,
  * literals, rows and error messages are left out.
  */
 public final class Reports {
@@ -61,6 +61,7 @@ public final class Reports {
   private final Env env;
   private final Path folder;
   private final boolean onPostgres;
+  private final boolean mayShowValues;
   private final Runs runs;
   private final Captures captures;
   private final Plans plans;
@@ -69,7 +70,8 @@ public final class Reports {
 
   public Reports(Env env, Cluster cluster, Vault vault) {
     this.env = env;
-    this.folder = cluster.folder().toAbsolutePath().resolve("reports");
+    this.folder = new ReportFiles(cluster).folder();
+    this.mayShowValues = cluster.showsValues();
     this.onPostgres = cluster.usesPostgres();
     this.runs = new Runs(env, vault);
     this.captures = new Captures(env, vault);
@@ -139,7 +141,7 @@ public final class Reports {
 
   private CompletableFuture<Decoder> decoder(boolean values, RunInfo info, Manifest capture) {
     return runs.hasNote(info.run(), Runs.HAS_CUTS)
-        .thenApply(hasCuts -> Decoder.of(values, info, capture, hasCuts, clients));
+        .thenApply(hasCuts -> Decoder.of(values && mayShowValues, info, capture, hasCuts, clients));
   }
 
   private CompletableFuture<Report> report(
@@ -219,7 +221,7 @@ public final class Reports {
                     .thenCompose(
                         it ->
                             explain(
-                                info, it, request, Decoder.of(values, info, it, false, clients))));
+                                info, it, request, Decoder.of(values && mayShowValues, info, it, false, clients))));
   }
 
   private CompletableFuture<Explanation> explain(
@@ -285,7 +287,7 @@ public final class Reports {
    */
   public CompletableFuture<Comparison> compare(
       List<String> runsA, List<String> runsB, double noisePercent, boolean values) {
-    var decoder = new Decoder(values);
+    var decoder = new Decoder(values && mayShowValues);
     return Futures.all(List.of(ended(runsA), ended(runsB)))
         .thenCompose(
             both -> {
@@ -534,7 +536,7 @@ public final class Reports {
 
   private Path save(JudgedComparison judged) {
     Comparison comparison = judged.comparison();
-    String name = "against-" + comparison.a().run();
+    String name = ReportFiles.comparisonWith(comparison.a().run());
     Path html = folder.resolve(comparison.b().run()).resolve(name + ".html");
     HtmlPage.write(html, "comparison.jte", judged);
     return html;

@@ -17,6 +17,7 @@ import reprise.model.Failure;
  * @param postgresUrls each side's PostgreSQL server, passwords included; empty with stores
  * @param otherTestUrls by number, those of the test databases that are not on the first's server
  * @param controlUrl the control server, with its password, if there is one
+ * @param showsValues false if no report or output may have captured values
  * @param testDatabase the number of the one that is the test side
  * @param seat from 1, if several slices run on that one's server at once. Each has a database
  *     there, and an attempt in the gates. Otherwise 0.
@@ -29,6 +30,7 @@ public record Cluster(
     Map<Node.Side, String> postgresUrls,
     Map<Integer, String> otherTestUrls,
     @Nullable String controlUrl,
+    boolean showsValues,
     int testDatabase,
     int seat) {
   public static final int MOST_SEATS = 32;
@@ -40,24 +42,24 @@ public record Cluster(
       List<Node> nodes,
       String password,
       Map<Node.Side, String> postgresUrls) {
-    this(id, folder, nodes, password, postgresUrls, Map.of(), null, 1, 0);
+    this(id, folder, nodes, password, postgresUrls, Map.of(), null, true, 1, 0);
   }
 
   public Cluster onTestDatabase(int number) {
     return new Cluster(
-        id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, number, seat);
+        id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, showsValues, number, seat);
   }
 
   /** With that server as the test side, and with no control. */
   public Cluster withOnlyTestServer(String url) {
     var urls = new EnumMap<>(postgresUrls);
     urls.put(Node.Side.TEST, url);
-    return new Cluster(id, folder, nodes, password, urls);
+    return new Cluster(id, folder, nodes, password, urls, Map.of(), null, showsValues, 1, 0);
   }
 
   public Cluster onSeat(int number) {
     return new Cluster(
-        id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, testDatabase, number);
+        id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, showsValues, testDatabase, number);
   }
 
   /** That of a side's PostgreSQL server, or empty with stores. */

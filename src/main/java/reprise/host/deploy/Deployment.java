@@ -32,6 +32,7 @@ public record Deployment(ClusterFolder folder, Settings settings, ClusterSecrets
         urls,
         others,
         control == null ? null : control.withPassword(secrets.controlPassword()).reveal(),
+        settings.values() == Settings.Values.SHOWN,
         1,
         0);
   }

@@ -26,18 +26,25 @@ public record Settings(
     List<NodeSettings> entries,
     Map<Node.Side, PostgresUrl> servers,
     Map<Integer, PostgresUrl> otherTests,
-    @Nullable PostgresUrl control) {
+    @Nullable PostgresUrl control,
+    Values values) {
   static final String CONTROL = "control";
 
   private static final int FORMAT = 1;
 
+  /** Whether reports and outputs may have captured values. */
+  public enum Values {
+    SHOWN,
+    HIDDEN
+  }
+
   public Settings(List<NodeSettings> entries, Map<Node.Side, PostgresUrl> servers) {
-    this(entries, servers, Map.of(), null);
+    this(entries, servers, Map.of(), null, Values.SHOWN);
   }
 
   static Settings read(Path file) {
     TomlTable table =
-        TomlTable.read(file).allowOnly("format", "production", "test", "testN", CONTROL, "node");
+        TomlTable.read(file).allowOnly("format", "production", "test", "testN", CONTROL, "values", "node");
     if (table.number("format", 1, Integer.MAX_VALUE).orElse(FORMAT) != FORMAT) {
       throw table.problem("its format is newer than this version of Reprise");
     }
@@ -69,7 +76,10 @@ public record Settings(
             table.tables("node").stream().map(NodeSettings::read).toList(),
             servers,
             otherTests,
-            control);
+            control,
+            // Hidden suits readers who may not see production's data. Shown by default, since values
+            // explain a mismatch. See journal/purging-captures.md.
+            table.choice("values", Values.values()).orElse(Values.SHOWN));
     settings.checkServers(table);
     settings.checkClashes(table);
     settings.checkCounts(table);

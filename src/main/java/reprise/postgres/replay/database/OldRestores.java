@@ -1,5 +1,6 @@
 package reprise.postgres.replay.database;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -89,6 +90,29 @@ public final class OldRestores {
       }
     }
     used.forget(emptied);
+    return old.swept;
+  }
+
+  /** Drops all that hold a capture of this name, on every server that the cluster has used. */
+  public static Swept purge(Cluster cluster, String capture) {
+    var old = new OldRestores();
+    var restored = new Restored(cluster);
+    var templates = new Templates(cluster);
+    var used = new UsedServers(cluster);
+    for (String text : Stream.concat(used.current().stream(), used.former().stream()).distinct().toList()) {
+      ServerUrl url = ServerUrl.parse(text);
+      try (var server = new Database(url)) {
+        var own = new ArrayList<>(restored.ofCluster(server));
+        own.addAll(templates.dispensable(server, List.of()));
+        var holding = new ArrayList<>(restored.holding(server, capture));
+        holding.addAll(templates.holding(server, capture));
+        old.drop(server, holding.stream().filter(own::contains).toList());
+        holding.removeAll(own);
+        holding.forEach(it -> old.swept.left.add(url.withDatabase(it) + ", which was renamed or given away, and so is yours to drop"));
+      } catch (Failure failure) {
+        old.swept.left.add("any copies on " + Failure.describe(failure));
+      }
+    }
     return old.swept;
   }
 

@@ -93,6 +93,17 @@ public final class Restored {
         "^Restored by Reprise cluster " + pattern + cluster.id() + " ");
   }
 
+  /** All of the cluster's that hold a capture of this name, even those that were renamed. */
+  List<String> holding(Database server, String capture) {
+    return server.column(
+        """
+        SELECT datname FROM pg_database
+        WHERE substring(shobj_description(oid, 'pg_database') FROM ?) IN (?, ?, ?, ?)
+        """,
+        "^Restored by Reprise cluster (?:[0-9]+_)?(?:s[0-9]+_)?" + cluster.id() + " from capture (.*)",
+        capture, capture + SPENT, REPLACED + capture, REPLACED + capture + SPENT);
+  }
+
   /** The newest comes first. */
   public List<String> all(Database server) {
     return commented(server, mark, "");

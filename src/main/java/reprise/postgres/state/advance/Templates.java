@@ -102,6 +102,13 @@ public final class Templates {
     return own(server, comment -> !needed.contains(comment));
   }
 
+  /** All that hold a capture of this name, even those that were renamed. */
+  public List<String> holding(Database server, String capture) {
+    return server.column(
+        "SELECT datname FROM pg_database WHERE shobj_description(oid, 'pg_database') ^@ ?",
+        mark + capture + " ");
+  }
+
   /** It must still allow connections, or pg_upgrade would refuse the whole server. */
   static void seal(Database server, String name, String comment) {
     server.execute(
