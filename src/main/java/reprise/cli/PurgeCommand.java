@@ -72,7 +72,12 @@ final class PurgeCommand extends ClusterCommand {
   }
 
   private final Receipt receipt =
-      new Receipt(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      new Receipt(
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>());
 
   @Override
   CompletableFuture<Reply> run(Context context) {
@@ -85,7 +90,12 @@ final class PurgeCommand extends ClusterCommand {
         .thenCompose(
             all ->
                 Futures.forEach(
-                    name != null ? List.of(name) : all.stream().filter(it -> hasExpired(context, it)).map(Manifest::name).toList(),
+                    name != null
+                        ? List.of(name)
+                        : all.stream()
+                            .filter(it -> hasExpired(context, it))
+                            .map(Manifest::name)
+                            .toList(),
                     1,
                     capture ->
                         context.reserving(
@@ -101,7 +111,9 @@ final class PurgeCommand extends ClusterCommand {
     return age != null
         && closing != null
         && capture.state() != Manifest.State.RECORDING
-        && Duration.of(context.env().wallMicros() - closing.wallMicros(), ChronoUnit.MICROS).compareTo(age) > 0;
+        && Duration.of(context.env().wallMicros() - closing.wallMicros(), ChronoUnit.MICROS)
+                .compareTo(age)
+            > 0;
   }
 
   private Reply summary() {
@@ -119,29 +131,42 @@ final class PurgeCommand extends ClusterCommand {
     var runs = new Runs(context.env(), Vaults.connect(context.env(), context.cluster()));
     return deleteCapture(context, capture)
         .thenCompose(_ -> runs.list())
-        .thenApply(all -> all.stream().filter(it -> it.capture().equals(capture)).map(RunInfo::run).toList())
+        .thenApply(
+            all ->
+                all.stream().filter(it -> it.capture().equals(capture)).map(RunInfo::run).toList())
         .thenCompose(
             names ->
                 context
                     .env()
                     .offload(() -> deleteCopies(context, capture, names))
-                    .thenCompose(_ -> Futures.forEach(names, 1, run -> runs.delete(run).thenRun(() -> receipt.runs.add(run)))));
+                    .thenCompose(
+                        _ ->
+                            Futures.forEach(
+                                names,
+                                1,
+                                run -> runs.delete(run).thenRun(() -> receipt.runs.add(run)))));
   }
 
   private CompletableFuture<?> deleteCapture(Context context, String capture) {
     Captures captures = CaptureCommands.captures(context);
     return captures
         .find(capture)
-        .thenCombine(captures.unfinished(), (found, remains) -> found.isPresent() || remains.contains(capture))
+        .thenCombine(
+            captures.unfinished(),
+            (found, remains) -> found.isPresent() || remains.contains(capture))
         .thenCompose(
             exists ->
                 exists
-                    ? captures.delete(capture, CaptureCommands.source(context)).thenApply(_ -> receipt.captures.add(capture))
+                    ? captures
+                        .delete(capture, CaptureCommands.source(context))
+                        .thenApply(_ -> receipt.captures.add(capture))
                     : CompletableFuture.completedFuture(false));
   }
 
   private Done deleteCopies(Context context, String capture, List<String> runs) {
-    new ReportFiles(context.cluster()).delete(capture, runs).forEach(it -> receipt.reports.add(it.toString()));
+    new ReportFiles(context.cluster())
+        .delete(capture, runs)
+        .forEach(it -> receipt.reports.add(it.toString()));
     OldRestores.Swept swept = OldRestores.purge(context.cluster(), capture);
     receipt.databases.addAll(swept.dropped());
     receipt.left.addAll(swept.left());
@@ -161,7 +186,10 @@ final class PurgeCommand extends ClusterCommand {
                 .call(NodeStatus.SAME_BUILD, Done.DONE, FOR_A_RECORDER)
                 .exceptionally(
                     _ -> {
-                      receipt.left.add("the copy on " + node.name() + ", which does not answer, and deletes it once it is back");
+                      receipt.left.add(
+                          "the copy on "
+                              + node.name()
+                              + ", which does not answer, and deletes it once it is back");
                       return Done.DONE;
                     }));
   }

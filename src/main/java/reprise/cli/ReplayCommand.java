@@ -449,7 +449,8 @@ final class ReplayCommand extends ClusterCommand {
                         ? profileAndReport(in.with(stopped.get()), run, result)
                         : new Runs(env, in.vault)
                             .info(run)
-                            .thenApply(info -> provisional(info, result, in.context.printsValues())));
+                            .thenApply(
+                                info -> provisional(info, result, in.context.printsValues())));
   }
 
   private Reply provisional(RunInfo info, RunResult result, boolean values) {
@@ -514,7 +515,9 @@ final class ReplayCommand extends ClusterCommand {
     // Output that is no terminal often ends in a build log.
     boolean values = Output.isTerminal();
     String text = TerminalText.of(written.content(), values).stripTrailing();
-    if (!values && written.content().values() && result.counts().mismatches() + result.counts().undecidable() > 0) {
+    if (!values
+        && written.content().values()
+        && result.counts().mismatches() + result.counts().undecidable() > 0) {
       text += "\nValues are printed only to a terminal. The report has them.";
     }
     return new Reply(

@@ -1,6 +1,5 @@
 package reprise.cli;
 
-import picocli.CommandLine.Option;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -16,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import reprise.cli.ClusterCommand.Context;
 import reprise.gateway.Drain;
 import reprise.host.deploy.Deployment;

@@ -44,7 +44,8 @@ final class StatusServer {
       server.start();
       return "http://%s:%d/".formatted(HOST, server.getAddress().getPort());
     } catch (IOException error) {
-      throw Failure.badInput("cannot listen on %s:%d: %s".formatted(HOST, port, error.getMessage()));
+      throw Failure.badInput(
+          "cannot listen on %s:%d: %s".formatted(HOST, port, error.getMessage()));
     }
   }
 
@@ -73,7 +74,9 @@ final class StatusServer {
       } catch (RuntimeException error) {
         found = Output.replyTo(error).json();
       }
-      page = new StatusPage(Json.MAPPER.readTree(Json.MAPPER.writeValueAsString(found)), Instant.now()).html();
+      page =
+          new StatusPage(Json.MAPPER.readTree(Json.MAPPER.writeValueAsString(found)), Instant.now())
+              .html();
       madeNanos = System.nanoTime();
     }
     return page;

@@ -38,7 +38,10 @@ public record ReportFiles(Path folder) {
     all.stream()
         .filter(run -> !unwanted.contains(nameOf(run)))
         .flatMap(run -> filesIn(run).stream())
-        .filter(file -> unwanted.stream().anyMatch(run -> nameOf(file).startsWith(comparisonWith(run) + ".")))
+        .filter(
+            file ->
+                unwanted.stream()
+                    .anyMatch(run -> nameOf(file).startsWith(comparisonWith(run) + ".")))
         .forEach(deleted::add);
     all.stream().filter(run -> unwanted.contains(nameOf(run))).forEach(deleted::add);
     deleted.forEach(PrivateFiles::delete);
@@ -48,7 +51,8 @@ public record ReportFiles(Path folder) {
   private static boolean isOf(String capture, Path run) {
     Path report = run.resolve("report.json");
     try {
-      return Files.exists(report) && Json.MAPPER.readTree(report).path("capture").asString("").equals(capture);
+      return Files.exists(report)
+          && Json.MAPPER.readTree(report).path("capture").asString("").equals(capture);
     } catch (JacksonException error) {
       throw Failure.failed("cannot tell which capture " + report + " is of: repair or delete it");
     }

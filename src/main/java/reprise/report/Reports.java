@@ -44,8 +44,8 @@ import reprise.runtime.Progress;
 import reprise.vault.Vault;
 
 /**
- * Reads runs from the vault and reports on them. Wherever {@code values} is false, or the cluster hides values, parameters,
- * literals, rows and error messages are left out.
+ * Reads runs from the vault and reports on them. Wherever {@code values} is false, or the cluster
+ * hides values, parameters, literals, rows and error messages are left out.
  */
 public final class Reports {
   /**
@@ -221,7 +221,10 @@ public final class Reports {
                     .thenCompose(
                         it ->
                             explain(
-                                info, it, request, Decoder.of(values && mayShowValues, info, it, false, clients))));
+                                info,
+                                it,
+                                request,
+                                Decoder.of(values && mayShowValues, info, it, false, clients))));
   }
 
   private CompletableFuture<Explanation> explain(

@@ -35,13 +35,15 @@ public record StatusPage(JsonNode status, Instant time) {
     }
     JsonNode capture = status.path("recording");
     for (JsonNode gap : capture.path("gaps")) {
-      problems.add("The capture has a gap from %s: %s".formatted(text(gap, "from"), text(gap, "cause")));
+      problems.add(
+          "The capture has a gap from %s: %s".formatted(text(gap, "from"), text(gap, "cause")));
     }
     if (capture.hasNonNull("row_changes_lost")) {
       problems.add("The capture has lost its row changes: " + text(capture, "row_changes_lost"));
     }
     if (capture.path("lag").hasNonNull("withdrawn")) {
-      problems.add("The stop will order the whole capture: " + text(capture.path("lag"), "withdrawn"));
+      problems.add(
+          "The stop will order the whole capture: " + text(capture.path("lag"), "withdrawn"));
     }
     if (status.path("replay").path("mismatches").asLong(0) > 0) {
       problems.add("The replay has found mismatches.");
@@ -62,7 +64,9 @@ public record StatusPage(JsonNode status, Instant time) {
   }
 
   public static String text(JsonNode parent, String field) {
-    return parent.hasNonNull(field) ? Words.visible(Sensitive.hidden(parent.path(field).asString())) : "";
+    return parent.hasNonNull(field)
+        ? Words.visible(Sensitive.hidden(parent.path(field).asString()))
+        : "";
   }
 
   public static String count(JsonNode parent, String field) {

@@ -47,7 +47,16 @@ public record Cluster(
 
   public Cluster onTestDatabase(int number) {
     return new Cluster(
-        id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, showsValues, number, seat);
+        id,
+        folder,
+        nodes,
+        password,
+        postgresUrls,
+        otherTestUrls,
+        controlUrl,
+        showsValues,
+        number,
+        seat);
   }
 
   /** With that server as the test side, and with no control. */
@@ -59,7 +68,16 @@ public record Cluster(
 
   public Cluster onSeat(int number) {
     return new Cluster(
-        id, folder, nodes, password, postgresUrls, otherTestUrls, controlUrl, showsValues, testDatabase, number);
+        id,
+        folder,
+        nodes,
+        password,
+        postgresUrls,
+        otherTestUrls,
+        controlUrl,
+        showsValues,
+        testDatabase,
+        number);
   }
 
   /** That of a side's PostgreSQL server, or empty with stores. */

@@ -44,7 +44,8 @@ public record Settings(
 
   static Settings read(Path file) {
     TomlTable table =
-        TomlTable.read(file).allowOnly("format", "production", "test", "testN", CONTROL, "values", "node");
+        TomlTable.read(file)
+            .allowOnly("format", "production", "test", "testN", CONTROL, "values", "node");
     if (table.number("format", 1, Integer.MAX_VALUE).orElse(FORMAT) != FORMAT) {
       throw table.problem("its format is newer than this version of Reprise");
     }
@@ -77,7 +78,8 @@ public record Settings(
             servers,
             otherTests,
             control,
-            // Hidden suits readers who may not see production's data. Shown by default, since values
+            // Hidden suits readers who may not see production's data. Shown by default, since
+            // values
             // explain a mismatch. See journal/purging-captures.md.
             table.choice("values", Values.values()).orElse(Values.SHOWN));
     settings.checkServers(table);

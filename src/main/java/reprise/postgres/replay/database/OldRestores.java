@@ -1,11 +1,11 @@
 package reprise.postgres.replay.database;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
@@ -99,7 +99,8 @@ public final class OldRestores {
     var restored = new Restored(cluster);
     var templates = new Templates(cluster);
     var used = new UsedServers(cluster);
-    for (String text : Stream.concat(used.current().stream(), used.former().stream()).distinct().toList()) {
+    for (String text :
+        Stream.concat(used.current().stream(), used.former().stream()).distinct().toList()) {
       ServerUrl url = ServerUrl.parse(text);
       try (var server = new Database(url)) {
         var own = new ArrayList<>(restored.ofCluster(server));
@@ -108,7 +109,11 @@ public final class OldRestores {
         holding.addAll(templates.holding(server, capture));
         old.drop(server, holding.stream().filter(own::contains).toList());
         holding.removeAll(own);
-        holding.forEach(it -> old.swept.left.add(url.withDatabase(it) + ", which was renamed or given away, and so is yours to drop"));
+        holding.forEach(
+            it ->
+                old.swept.left.add(
+                    url.withDatabase(it)
+                        + ", which was renamed or given away, and so is yours to drop"));
       } catch (Failure failure) {
         old.swept.left.add("any copies on " + Failure.describe(failure));
       }

@@ -100,8 +100,13 @@ public final class Restored {
         SELECT datname FROM pg_database
         WHERE substring(shobj_description(oid, 'pg_database') FROM ?) IN (?, ?, ?, ?)
         """,
-        "^Restored by Reprise cluster (?:[0-9]+_)?(?:s[0-9]+_)?" + cluster.id() + " from capture (.*)",
-        capture, capture + SPENT, REPLACED + capture, REPLACED + capture + SPENT);
+        "^Restored by Reprise cluster (?:[0-9]+_)?(?:s[0-9]+_)?"
+            + cluster.id()
+            + " from capture (.*)",
+        capture,
+        capture + SPENT,
+        REPLACED + capture,
+        REPLACED + capture + SPENT);
   }
 
   /** The newest comes first. */
