@@ -2,6 +2,8 @@ package reprise.cli;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,6 +63,7 @@ final class StatusCommand extends BaseCommand {
       Node.Role role,
       Node.@Nullable Side side,
       @Nullable Integer testDatabase,
+      @Nullable String replica,
       @Nullable Long pid,
       String dir,
       State state,
@@ -196,6 +199,7 @@ final class StatusCommand extends BaseCommand {
         node.role(),
         node.side(),
         node.side() == Node.Side.TEST ? node.testDatabase() : null,
+        node.replica(),
         pid,
         dir,
         state,
@@ -235,19 +239,29 @@ final class StatusCommand extends BaseCommand {
 
   static Map<String, Object> json(Deployment deployment, List<Line> lines) {
     var json = new LinkedHashMap<String, Object>();
-    json.put("production", url(lines, Node.Side.PRODUCTION));
-    json.put("test", url(lines, Node.Side.TEST));
+    json.put("production", url(lines, Node.Side.PRODUCTION, null));
+    json.put("replicas", replicaUrls(deployment, lines));
+    json.put("test", url(lines, Node.Side.TEST, null));
     json.put("pgpass", deployment.folder().passwordFile().toString());
     json.put("nodes", lines);
     return json;
   }
 
   static String connecting(Deployment deployment, List<Line> lines) {
-    return "production  %s\ntest        %s\npassword    PGPASSFILE=%s\n"
+    return "production  %s\n%stest        %s\npassword    PGPASSFILE=%s\n"
         .formatted(
-            Objects.toString(url(lines, Node.Side.PRODUCTION), "none"),
-            Objects.toString(url(lines, Node.Side.TEST), "none"),
+            Objects.toString(url(lines, Node.Side.PRODUCTION, null), "none"),
+            replicaUrls(deployment, lines).stream()
+                .map(url -> "replica     " + url + "\n")
+                .collect(Collectors.joining()),
+            Objects.toString(url(lines, Node.Side.TEST, null), "none"),
             forShell(deployment.folder().passwordFile().toString()));
+  }
+
+  private static List<String> replicaUrls(Deployment deployment, List<Line> lines) {
+    return deployment.cluster().replicas().stream()
+        .flatMap(replica -> Stream.ofNullable(url(lines, Node.Side.PRODUCTION, replica)))
+        .toList();
   }
 
   private static String forShell(String word) {
@@ -257,9 +271,10 @@ final class StatusCommand extends BaseCommand {
   /**
    * That of the side's first gateway that takes clients. The test side is the first test database.
    */
-  private static @Nullable String url(List<Line> lines, Node.Side side) {
+  private static @Nullable String url(List<Line> lines, Node.Side side, @Nullable String replica) {
     return lines.stream()
         .filter(line -> line.role == Node.Role.GATEWAY && line.side == side)
+        .filter(line -> Objects.equals(line.replica, replica))
         .filter(line -> line.testDatabase == null || line.testDatabase == 1)
         .min(
             Comparator.comparing(Line::state)

@@ -1,5 +1,6 @@
 package reprise.cli;
 
+import reprise.postgres.connection.Standby;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -81,6 +82,14 @@ final class UpCommand extends BaseCommand {
   private @Nullable String production;
 
   @Option(
+      names = "--replica",
+      paramLabel = "URL",
+      description =
+          "A physical standby of production, whose reads join each capture. It gets a gateway of"
+              + " its own, and production's password. Repeat it for each, now or later.")
+  private List<String> replicas = new ArrayList<>();
+
+  @Option(
       names = "--test",
       paramLabel = "URL",
       description =
@@ -129,6 +138,7 @@ final class UpCommand extends BaseCommand {
             });
     PostgresUrl newControl = newControl(folder, layout);
     Map<Integer, PostgresUrl> newTests = newOtherTests(folder);
+    List<PostgresUrl> newReplicas = newReplicas(folder, layout);
     try (var _ =
         PidLock.acquire(folder.changeLock(), LOCK_PATIENCE, "another `reprise up` is under way")) {
       boolean grows = folder.hasSettings() && layout.addsTestDatabases(folder.settings());
@@ -142,6 +152,7 @@ final class UpCommand extends BaseCommand {
       }
       layout.applyTo(folder);
       newTests.forEach(folder::setOtherTestServer);
+      newReplicas.forEach(url -> Layout.addReplica(folder, url));
       if (newControl != null) {
         folder.setControlServer(newControl);
       }
@@ -179,6 +190,7 @@ final class UpCommand extends BaseCommand {
   /** A change to a running cluster's test side does not undo the drain of a production gateway. */
   private List<Node> leftAlone(Deployment deployment) {
     return production == null
+            && replicas.isEmpty()
             && (!tests.isEmpty() || control != null)
             && !deployment.folder().pidFiles().running().isEmpty()
         ? deployment.cluster().nodes(Node.Role.GATEWAY, Node.Side.PRODUCTION)
@@ -210,6 +222,34 @@ final class UpCommand extends BaseCommand {
       }
     }
     return changed;
+  }
+
+  /** Those that have no gateway yet, if all of them are fit. */
+  private List<PostgresUrl> newReplicas(ClusterFolder folder, Layout layout) {
+    if (replicas.isEmpty()) {
+      return List.of();
+    }
+    Cluster present = folder.hasSettings() ? folder.load().cluster() : null;
+    PostgresUrl given = layout.servers().get(Node.Side.PRODUCTION);
+    String primary =
+        given != null && (present == null || !given.password().isEmpty())
+            ? given.reveal()
+            : present == null ? "" : present.postgresUrl(Node.Side.PRODUCTION);
+    if (primary.isEmpty()) {
+      throw Failure.badInput("--replica is for a cluster with --production");
+    }
+    List<PostgresUrl> added =
+        replicas.stream()
+            .map(text -> PostgresUrl.parse(text, "--replica").withPassword(""))
+            .distinct()
+            .filter(url -> present == null || !present.replicas().contains(url.toString()))
+            .toList();
+    if (!added.isEmpty()) {
+      try (var database = new Database(ServerUrl.parse(primary))) {
+        added.forEach(url -> Standby.requireFit(database, url.toString()));
+      }
+    }
+    return added;
   }
 
   /** Null unless the flag changes the cluster's control, for one that is fit. */

@@ -1,5 +1,6 @@
 package reprise.runtime;
 
+import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
@@ -112,6 +113,11 @@ public record Cluster(
 
   public List<Node> nodes(Node.Role role) {
     return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  /** The URLs of production's standbys that have gateways, with no passwords. */
+  public List<String> replicas() {
+    return nodes.stream().flatMap(node -> Stream.ofNullable(node.replica())).distinct().toList();
   }
 
   /** The test database's nodes that can hold a replay's sessions. */

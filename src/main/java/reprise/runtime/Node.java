@@ -7,10 +7,21 @@ import org.jspecify.annotations.Nullable;
  * One process of the cluster. It uses {@link #PORTS} ports from {@code port} on.
  *
  * @param testDatabase the number of the test database that it is part of, from 1, or else 0
+ * @param replica if it is a gateway to a standby of production, the URL of that, with no password
  */
 public record Node(
-    String name, Role role, @Nullable Side side, int testDatabase, String host, int port) {
+    String name,
+    Role role,
+    @Nullable Side side,
+    int testDatabase,
+    String host,
+    int port,
+    @Nullable String replica) {
   public static final int PORTS = 3;
+
+  public Node(String name, Role role, @Nullable Side side, int testDatabase, String host, int port) {
+    this(name, role, side, testDatabase, host, port, null);
+  }
 
   /** On the test side, a node of the first test database. */
   public Node(String name, Role role, @Nullable Side side, String host, int port) {

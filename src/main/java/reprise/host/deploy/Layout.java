@@ -74,6 +74,27 @@ public record Layout(
     }
   }
 
+  /** Gives a standby of production a gateway of its own, in a cluster that has its settings. */
+  public static void addReplica(ClusterFolder folder, PostgresUrl url) {
+    List<Node> nodes = folder.settings().nodes();
+    if (!nodes.getFirst().control().isLoopback()) {
+      throw Failure.badInput(
+          "the cluster is on several machines: add a gateway with replica = \"%s\" to cluster.toml"
+              .formatted(url));
+    }
+    String name =
+        IntStream.iterate(1, number -> number + 1)
+            .mapToObj(number -> "replica-gateway-" + number)
+            .filter(it -> nodes.stream().noneMatch(node -> node.name().equals(it)))
+            .findFirst()
+            .orElseThrow();
+    String host = nodes.getFirst().host();
+    folder.add(
+        List.of(
+            new Node(
+                name, Node.Role.GATEWAY, Node.Side.PRODUCTION, 0, host, freeAfter(nodes, 1), url.toString())));
+  }
+
   public boolean changesTestServer(Settings settings) {
     PostgresUrl asked = servers.get(Node.Side.TEST);
     PostgresUrl present = settings.servers().get(Node.Side.TEST);

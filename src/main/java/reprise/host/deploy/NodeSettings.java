@@ -20,7 +20,7 @@ public record NodeSettings(
       }
     }
     table.allowOnly(
-        "name", "role", "side", "test_database", "host", "port", "dir", "heap_mib", "poll_micros");
+        "name", "role", "side", "test_database", "replica", "host", "port", "dir", "heap_mib", "poll_micros");
     String name = table.text("name").orElseThrow(() -> table.missing("name"));
     if (!name.matches("[A-Za-z0-9][\\w.-]{0,63}")) {
       throw table.problem("\"name\" must be up to 64 letters, digits, dots, dashes or underscores");
@@ -43,6 +43,14 @@ public record NodeSettings(
     if (database.isPresent() && !tests) {
       throw table.problem("only nodes of the test side have a \"test_database\"");
     }
+    Optional<PostgresUrl> replica =
+        table.text("replica").map(url -> PostgresUrl.parse(url, table.place() + ": \"replica\""));
+    if (replica.isPresent() && (role != Node.Role.GATEWAY || tests)) {
+      throw table.problem("only gateways of the production side have a \"replica\"");
+    }
+    if (replica.isPresent() && !replica.get().password().isEmpty()) {
+      throw table.problem("a URL holds a password: leave it out, since a replica has production's");
+    }
     int port =
         table
             .number("port", 1, Address.LAST_PORT + 1 - Node.PORTS)
@@ -54,7 +62,7 @@ public record NodeSettings(
               + " expanded");
     }
     return new NodeSettings(
-        new Node(name, role, side.orElse(null), database.orElse(tests ? 1 : 0), host, port),
+        new Node(name, role, side.orElse(null), database.orElse(tests ? 1 : 0), host, port, replica.map(PostgresUrl::toString).orElse(null)),
         dir,
         // Holds more rows and history. Unset, since Sizing shares the machine among its nodes. Set
         // it when a store is full, or the machine has other work. See journal/memory-budget.md.
@@ -71,6 +79,7 @@ public record NodeSettings(
         + TomlTable.line("role", TomlTable.spelling(node.role()))
         + (side == null ? "" : TomlTable.line("side", TomlTable.spelling(side)))
         + (node.testDatabase() > 1 ? "test_database = " + node.testDatabase() + "\n" : "")
+        + (node.replica() == null ? "" : TomlTable.line("replica", node.replica()))
         + TomlTable.line("host", node.host())
         + ("port = " + node.port() + "\n");
   }

@@ -105,7 +105,7 @@ public record Settings(
             () -> Failure.badInput("no node is named " + name + ": `reprise status` lists them"));
   }
 
-  /** On the test side, it counts the first test database's nodes. */
+  /** It leaves out the gateways to replicas, and the nodes of further test databases. */
   public int count(Node.Role role, Node.@Nullable Side side) {
     return count(role, side, side == Node.Side.TEST ? 1 : 0);
   }
@@ -114,6 +114,7 @@ public record Settings(
     return (int)
         nodes().stream()
             .filter(n -> n.role() == role && n.side() == side && n.testDatabase() == testDatabase)
+            .filter(n -> n.replica() == null)
             .count();
   }
 
@@ -131,6 +132,10 @@ public record Settings(
   }
 
   private void checkServers(TomlTable table) {
+    if (!servers.containsKey(Node.Side.PRODUCTION)
+        && nodes().stream().anyMatch(node -> node.replica() != null)) {
+      throw table.problem("only a cluster with \"production\" has a gateway with a \"replica\"");
+    }
     if (control != null && !servers.containsKey(Node.Side.TEST)) {
       throw table.problem("only a cluster that tests PostgreSQL has a \"control\"");
     }

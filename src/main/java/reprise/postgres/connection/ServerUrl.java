@@ -60,6 +60,11 @@ public record ServerUrl(
     return cluster.has(side) ? Optional.of(of(cluster, side)) : Optional.empty();
   }
 
+  /** That of a standby of this server, which has the same passwords. */
+  public ServerUrl replica(String text) {
+    return parse(PostgresUrl.parse(text, "a replica's URL").withPassword(password).reveal());
+  }
+
   public static ServerUrl parse(String text) {
     PostgresUrl url = PostgresUrl.parseProduction(text, "a server's URL");
     Map<String, String> options = url.parameters();

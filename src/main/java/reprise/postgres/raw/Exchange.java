@@ -32,6 +32,9 @@ public final class Exchange {
    */
   public static final long EARLY_SESSION = 1L << 52;
 
+  /** Marks the ID of a session on a replica. */
+  public static final long REPLICA_SESSION = 1L << 49;
+
   /** Up to this, a session's end is taken for the answer to its Terminate. */
   private static final long PROMPT_MICROS = 100_000;
 
@@ -72,7 +75,8 @@ public final class Exchange {
           .with(RecordCodecs.NATURAL, e -> e.leadMillis, (e, v) -> e.leadMillis = v)
           .with(RecordCodecs.NATURAL, e -> e.commitMillis, (e, v) -> e.commitMillis = v)
           .with(RecordCodecs.NATURAL, e -> e.twin, (e, v) -> e.twin = v)
-          .with(Codec.LONG, e -> e.pastReaders, (e, v) -> e.pastReaders = v);
+          .with(Codec.LONG, e -> e.pastReaders, (e, v) -> e.pastReaders = v)
+          .with(Sight.CODEC, e -> e.sight, (e, v) -> e.sight = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -218,6 +222,9 @@ public final class Exchange {
 
   public @Nullable Snapshot after;
 
+  /** On a replica, a stored record has this in place of those three. */
+  public Sight sight = Sight.NONE;
+
   /** A hash of the names of its result's columns, if it is {@link Flag#DESCRIBED}. */
   public int columnNames;
 
@@ -330,6 +337,10 @@ public final class Exchange {
 
   public boolean isHeartbeat() {
     return type == Type.GOODBYE && session == 0;
+  }
+
+  public boolean isOnAReplica() {
+    return (session & REPLICA_SESSION) != 0;
   }
 
   public boolean isCutOff() {

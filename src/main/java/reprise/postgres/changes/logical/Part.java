@@ -2,6 +2,8 @@ package reprise.postgres.changes.logical;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import reprise.postgres.raw.Snapshot;
+import java.util.Comparator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -19,13 +21,17 @@ import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
 
 /**
- * A stretch of the change stream, as one blob with two sections. The first has the low 32 bits of
+ * A stretch of the change stream, as one blob with sections. The first has the low 32 bits of
  * its transactions' IDs. The second has each one's lines, and then an empty line. A line is its
- * LSN, and the plugin's text. A large transaction goes on in the next part.
+ * LSN, and the plugin's text. A large transaction goes on in the next part. Since format 14, a third
+ * section has the commits that changed no rows, such as a migration's.
  */
 final class Part {
   static final String COMMIT = "COMMIT ";
   static final int FULL_BYTES = 1 << 20;
+
+  /** More than a commit's line has. */
+  private static final int COMMIT_BYTES = 80;
 
   /** What a part has of one transaction. Only the last piece has the time of its commit. */
   record Piece(List<RowChange> changes, long committedMicros) {}
@@ -37,6 +43,7 @@ final class Part {
 
   private final ByteWriter xids = new ByteWriter();
   private final ByteWriter lines = new ByteWriter();
+  private final ByteWriter rowless = new ByteWriter();
 
   static String key(int number) {
     return "postgres/rows/%08d".formatted(number);
@@ -55,8 +62,12 @@ final class Part {
     lines.varint(0);
   }
 
+  void addRowless(int xid, long position, long micros) {
+    rowless.int32(xid).varint(position).varint(micros);
+  }
+
   boolean isEmpty() {
-    return xids.size() == 0;
+    return xids.size() == 0 && rowless.size() == 0;
   }
 
   boolean isFull() {
@@ -65,11 +76,11 @@ final class Part {
 
   /** Whether the next transaction is likely to be split if it goes here. */
   boolean isNearlyFull() {
-    return lines.size() >= FULL_BYTES - FULL_BYTES / 16;
+    return lines.size() + rowless.size() >= FULL_BYTES - FULL_BYTES / 16;
   }
 
   byte[] pack() {
-    return Packing.of(xids, lines);
+    return Packing.of(xids, lines, rowless);
   }
 
   static IntList xids(ByteReader blob) {
@@ -126,6 +137,35 @@ final class Part {
         }
       }
     }
+  }
+
+  /** All that end in it, in their order. */
+  static List<LoggedCommit> commits(byte[] blob, Snapshot first) {
+    var sections = new ByteReader(blob);
+    IntList xids = xids(sections);
+    var commits = new ArrayList<LoggedCommit>(xids.size());
+    ByteReader in = Packing.unpack(sections);
+    for (int i = 0; i < xids.size(); i++) {
+      long position = 0;
+      int from = 0;
+      int bytes = 0;
+      for (int length = in.count(); length > 0; length = in.count()) {
+        position = in.varint();
+        from = in.skip(length);
+        bytes = length;
+      }
+      String last = new String(in.array(), from, Math.min(bytes, COMMIT_BYTES), UTF_8);
+      if (last.startsWith(COMMIT)) {
+        commits.add(new LoggedCommit(first.widen(xids.getInt(i)), position, timeOfCommit(last)));
+      }
+    }
+    if (sections.hasMore()) {
+      for (ByteReader rest = Packing.unpack(sections); rest.hasMore(); ) {
+        commits.add(new LoggedCommit(first.widen(rest.int32()), rest.varint(), rest.varint()));
+      }
+    }
+    commits.sort(Comparator.comparingLong(LoggedCommit::position));
+    return commits;
   }
 
   static Set<String> tables(byte[] blob) {

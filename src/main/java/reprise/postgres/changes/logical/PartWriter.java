@@ -37,6 +37,7 @@ final class PartWriter {
   private int parts;
   private int xid;
   private long micros;
+  private boolean hasRows;
   private boolean cutIsDue;
 
   PartWriter(Env env, String folder, Bookmark from, BlobSink sink) {
@@ -52,10 +53,14 @@ final class PartWriter {
 
   void begin(int next) {
     xid = next;
-    part.begin(xid);
+    hasRows = false;
   }
 
   void add(long position, ByteReader line) {
+    if (!hasRows) {
+      hasRows = true;
+      part.begin(xid);
+    }
     part.add(position, line);
     if (part.isFull()) {
       part.end();
@@ -67,8 +72,12 @@ final class PartWriter {
 
   /** {@code position} is where the commit's record ends. */
   void commit(long position, ByteReader line, long time) {
-    part.add(position, line);
-    part.end();
+    if (hasRows) {
+      part.add(position, line);
+      part.end();
+    } else {
+      part.addRowless(xid, position, time);
+    }
     micros = time;
     if (cutIsDue || part.isNearlyFull()) {
       cutAt(position);

@@ -178,6 +178,11 @@ public final class RowLog {
     return commits;
   }
 
+  /** All commits that end in one part, with rows or none, in their order. */
+  public List<LoggedCommit> commitsIn(int part, Snapshot first) {
+    return Part.commits(blob(part), first);
+  }
+
   /**
    * Visits the changes that a snapshot does not see, from one part on, as {@code digest} gives each
    * part's on any thread. Stops at one in an unknown form, and then returns false.

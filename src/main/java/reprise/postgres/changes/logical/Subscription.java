@@ -106,7 +106,7 @@ final class Subscription implements Wire.Handler {
           command(
               "START_REPLICATION SLOT %s LOGICAL %X/%X"
                       .formatted(slot, reached >>> 32, (int) reached)
-                  + " (\"include-timestamp\" 'on', \"skip-empty-xacts\" 'on')");
+                  + " (\"include-timestamp\" 'on')");
       case 'W' -> {
         streaming.complete(Done.DONE);
         tick();
