@@ -2,6 +2,7 @@ package reprise.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -155,6 +156,14 @@ final class WorkloadCommands {
         description = "A gateway or a PostgreSQL server. Repeat it for several gateways.")
     List<String> urls;
 
+    @Option(
+        names = "--replica",
+        paramLabel = "URL",
+        description =
+            "A replica or its gateway, for the read-only work of orders. Each session then has a"
+                + " second connection. Repeat it for several.")
+    List<String> replicas = new ArrayList<>();
+
     // Makes the capture meet writes that bypass the gateways. Off, since a gateway's URL does not
     // give the server's. Set it to measure depot. See journal/application-workloads.md.
     @Option(
@@ -191,9 +200,15 @@ final class WorkloadCommands {
           urls.stream().map(url -> PostgresUrl.parse(url, "--url")).toList();
       PostgresUrl direct =
           directUrl == null ? servers.getFirst() : PostgresUrl.parse(directUrl, "--direct-url");
+      Traffic traffic = options.traffic();
+      if (!replicas.isEmpty() && !traffic.usesReplicas()) {
+        throw Failure.badInput("only orders sends work to replicas, so leave out --replica");
+      }
+      List<PostgresUrl> standbys =
+          replicas.stream().map(url -> PostgresUrl.parse(url, "--replica")).toList();
       try (var progress = ProgressMeter.onStandardError();
           var log = openLatencies()) {
-        var load = new LiveLoad(options.traffic(), servers, direct, log, progress);
+        var load = new LiveLoad(traffic, servers, standbys, direct, log, progress);
         if (init) {
           load.initialise();
         }

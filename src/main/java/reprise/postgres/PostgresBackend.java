@@ -49,11 +49,13 @@ public final class PostgresBackend {
     boolean production = side == Node.Side.PRODUCTION;
     Vault vault = Vaults.connect(env, cluster);
     Incarnation incarnation = Incarnation.begin(env, node);
+    String replica = node.replica();
     var proxy =
         new Proxy(
             env,
             production ? workerLoops(env) : List.of(env),
-            url,
+            replica == null ? url : url.replica(replica),
+            replica == null ? null : url,
             incarnation,
             vault,
             () ->

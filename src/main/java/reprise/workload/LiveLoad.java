@@ -1,5 +1,6 @@
 package reprise.workload;
 
+import org.jspecify.annotations.Nullable;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -53,6 +54,7 @@ public final class LiveLoad {
 
   private final Traffic traffic;
   private final List<PostgresUrl> servers;
+  private final List<PostgresUrl> replicas;
   private final PostgresUrl direct;
   private final Progress progress;
   private final Semaphore connecting = new Semaphore(CONNECTING_AT_ONCE);
@@ -63,17 +65,20 @@ public final class LiveLoad {
 
   /**
    * @param urls sessions take them in turn. They must all lead to one database.
+   * @param replicas a session that has read-only work has a second connection, to one of these
    * @param direct for the sessions that bypass the gateways
    */
   public LiveLoad(
       Traffic traffic,
       List<PostgresUrl> urls,
+      List<PostgresUrl> replicas,
       PostgresUrl direct,
       PrintWriter latencies,
       Progress progress) {
     this.latency = new LatencyLog(latencies);
     this.traffic = traffic;
     this.servers = urls;
+    this.replicas = replicas;
     this.direct = direct;
     this.progress = progress;
   }
@@ -169,6 +174,12 @@ public final class LiveLoad {
     public Connection connectDirectly(Map<String, String> properties)
         throws SQLException, InterruptedException {
       return connectTo(direct, properties);
+    }
+
+    @Override
+    public @Nullable Connection connectToReplica(Map<String, String> properties)
+        throws SQLException, InterruptedException {
+      return replicas.isEmpty() ? null : connectTo(replicas.get(number % replicas.size()), properties);
     }
 
     @Override

@@ -43,22 +43,22 @@ final class Orders implements OrmApplication {
   @Override
   public List<Route> routes() {
     return List.of(
-        page("products#show", 12, this::showProduct),
-        page("quotes#show", 7, this::showQuote),
+        page("products#show", 12, this::showProduct).readOnly(),
+        page("quotes#show", 7, this::showQuote).readOnly(),
         page("quotes#create", 2, this::saveQuote),
         new Route("tokens#verify", 11, this::verifyToken),
-        page("accounts#show", 8, this::showAccount),
+        page("accounts#show", 8, this::showAccount).readOnly(),
         page("customers#update", 0.5, this::editProfile),
-        page("orders#index", 4, this::listOrders),
-        page("orders#show", 7, this::showOrder),
+        page("orders#index", 4, this::listOrders).readOnly(),
+        page("orders#show", 7, this::showOrder).readOnly(),
         page("orders#create", 3.5, this::placeOrder),
         page("shipments#create", 3, this::ship),
-        page("shipments#show", 6, this::track),
+        page("shipments#show", 6, this::track).readOnly(),
         page("tracking_events#create", 4, this::scan),
         page("payments#create", 2, this::pay),
-        page("documents#index", 4, backOffice::list),
-        page("documents#show", 7, backOffice::show),
-        page("watchers#show", 8, backOffice::showWatcher),
+        page("documents#index", 4, backOffice::list).readOnly(),
+        page("documents#show", 7, backOffice::show).readOnly(),
+        page("watchers#show", 8, backOffice::showWatcher).readOnly(),
         page("documents#create", 1.5, backOffice::create),
         page("documents#update", 1.5, backOffice::update),
         page("notes#create", 1, backOffice::comment),
@@ -73,9 +73,9 @@ final class Orders implements OrmApplication {
         new ArrayList<>(
             Collections.nCopies(
                 WORKERS, new Job("worker", Duration.ofMillis(50), false, Orders::workOffJobs)));
-    jobs.add(new Job("dashboard", Duration.ofSeconds(1), false, Orders::showDashboard));
+    jobs.add(new Job("dashboard", Duration.ofSeconds(1), false, Orders::showDashboard).readOnly());
     jobs.add(new Job("rollup", Duration.ofSeconds(10), false, Orders::rollUp));
-    jobs.add(new Job("valuation", Duration.ofSeconds(30), false, this::valueStock));
+    jobs.add(new Job("valuation", Duration.ofSeconds(30), false, this::valueStock).readOnly());
     return jobs;
   }
 

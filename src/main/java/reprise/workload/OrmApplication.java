@@ -11,10 +11,27 @@ interface OrmApplication {
   }
 
   /** A user's request, drawn in proportion to its weight. */
-  record Route(String name, double weight, Work work) {}
+  record Route(String name, double weight, Work work, boolean onlyReads) {
+    Route(String name, double weight, Work work) {
+      this(name, weight, work, false);
+    }
+
+    /** It may then go to a replica. */
+    Route readOnly() {
+      return new Route(name, weight, work, true);
+    }
+  }
 
   /** Has a session of its own, and runs once a period on average, at any rate. */
-  record Job(String name, Duration period, boolean bypassesGateways, Work work) {}
+  record Job(String name, Duration period, boolean bypassesGateways, Work work, boolean onlyReads) {
+    Job(String name, Duration period, boolean bypassesGateways, Work work) {
+      this(name, period, bypassesGateways, work, false);
+    }
+
+    Job readOnly() {
+      return new Job(name, period, bypassesGateways, work, true);
+    }
+  }
 
   List<Route> routes();
 

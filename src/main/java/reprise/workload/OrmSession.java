@@ -56,7 +56,9 @@ final class OrmSession {
   final int number;
   final RandomGenerator random;
 
-  private final Connection connection;
+  private final Connection primary;
+  private final @Nullable Connection replica;
+  private Connection connection;
   private final Style style;
   private final Traffic.Driver driver;
   private String route = "";
@@ -65,12 +67,15 @@ final class OrmSession {
 
   OrmSession(
       int number,
-      Connection connection,
+      Connection primary,
+      @Nullable Connection replica,
       Style style,
       Traffic.Driver driver,
       RandomGenerator random) {
     this.number = number;
-    this.connection = connection;
+    this.primary = primary;
+    this.replica = replica;
+    connection = primary;
     this.style = style;
     this.driver = driver;
     this.random = random;
@@ -92,6 +97,7 @@ final class OrmSession {
   /** Returns how many requests it made. A block that loses a conflict is not tried again. */
   int serve(OrmApplication.Route served) throws SQLException {
     route = served.name();
+    connection = served.onlyReads() && replica != null ? replica : primary;
     requests = 0;
     try {
       served.work().run(this);
@@ -142,7 +148,11 @@ final class OrmSession {
   }
 
   void close() throws SQLException {
-    connection.close();
+    try (primary) {
+      if (replica != null) {
+        replica.close();
+      }
+    }
   }
 
   private List<Row> sendPrepared(String sql, Object[] arguments) throws SQLException {

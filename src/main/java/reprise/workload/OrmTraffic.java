@@ -74,21 +74,30 @@ public final class OrmTraffic implements Traffic {
   }
 
   @Override
+  public boolean usesReplicas() {
+    return routes.stream().anyMatch(Route::onlyReads);
+  }
+
+  @Override
   public Session open(int number, Driver driver) throws SQLException, InterruptedException {
     var random = new SplittableRandom(Hashes.of(seed, number));
     if (number >= users) {
       Job job = jobs.get(number - users);
-      Connection connection =
-          job.bypassesGateways() ? driver.connectDirectly(Map.of()) : driver.connect(Map.of());
+      Connection connection = job.onlyReads() ? driver.connectToReplica(Map.of()) : null;
+      if (connection == null) {
+        connection =
+            job.bypassesGateways() ? driver.connectDirectly(Map.of()) : driver.connect(Map.of());
+      }
       return new Paced(
-          new OrmSession(number, connection, OrmSession.Style.PREPARED, driver, random),
+          new OrmSession(number, connection, null, OrmSession.Style.PREPARED, driver, random),
           () -> new Route(job.name(), 1, job.work()),
           _ -> (double) job.period().toNanos());
     }
     // Half each way. Sessions take the gateways in turn, so plain turns could give each only one.
     var style = OrmSession.Style.values()[Integer.bitCount(number) % 2];
+    Connection primary = driver.connect(style.properties());
     return new Paced(
-        new OrmSession(number, driver.connect(style.properties()), style, driver, random),
+        new OrmSession(number, primary, driver.connectToReplica(style.properties()), style, driver, random),
         () -> draw(random),
         requests -> 1e9 * requests * users / rate);
   }

@@ -1,5 +1,6 @@
 package reprise.workload;
 
+import org.jspecify.annotations.Nullable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -18,6 +19,10 @@ public interface Traffic {
 
     /** Bypasses the gateways, if the load knows how. */
     Connection connectDirectly(Map<String, String> properties)
+        throws SQLException, InterruptedException;
+
+    /** Null if the load has no replicas. */
+    @Nullable Connection connectToReplica(Map<String, String> properties)
         throws SQLException, InterruptedException;
 
     /** Counts a request, which may have failed. */
@@ -45,6 +50,11 @@ public interface Traffic {
   List<Loader> loaders();
 
   int sessions();
+
+  /** Whether any of its work may go to a replica. */
+  default boolean usesReplicas() {
+    return false;
+  }
 
   Session open(int number, Driver driver) throws SQLException, InterruptedException;
 }

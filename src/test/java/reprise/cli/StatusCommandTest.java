@@ -28,6 +28,6 @@ class StatusCommandTest {
   }
 
   private static Line line(State state) {
-    return new Line("n", Node.Role.AGENT, null, null, null, "", state, "", 0, null, "", "");
+    return new Line("n", Node.Role.AGENT, null, null, null, null, "", state, "", 0, null, "", "");
   }
 }

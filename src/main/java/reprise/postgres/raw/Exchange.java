@@ -149,7 +149,9 @@ public final class Exchange {
     /** It was only prepared, in a transaction that its session's records leave open. */
     LEFT_OPEN,
     /** Since its Parse, it has run under other settings for reading a time. */
-    PARSED_UNDER_OTHER_TIMES
+    PARSED_UNDER_OTHER_TIMES,
+    /** A replica refused it for a reason that no read-only transaction on a primary has. */
+    ONLY_A_STANDBY_REFUSES
   }
 
   /**
@@ -283,6 +285,9 @@ public final class Exchange {
 
   /** Whether it ran under an older snapshot than the capture's first. This is not stored. */
   public boolean beforeBase;
+
+  /** Whether it ran on a replica, and the order has no sure place for it. This is not stored. */
+  public boolean misplaced;
 
   /** Its transaction's row changes in this stretch of the server's log are its own. */
   public long loggedFrom;

@@ -39,6 +39,9 @@ public record SessionState(
   /** Stands for the custom settings whose names are not known. */
   public static final String ANY_SETTING = "*";
 
+  /** The setting that is on in a replayed session of a replica. */
+  public static final String ON_A_REPLICA = "reprise.replica";
+
   /** Comes before the name of one whose value is known, and whose default is not. */
   public static final String DEFAULT_OF = "default of ";
 
@@ -85,6 +88,11 @@ public record SessionState(
   public SessionState as(String other) {
     return new SessionState(
         other, startup, settings, prepared, hidden, unsure, changedZone, cursors, fresh, older);
+  }
+
+  public SessionState startingWith(Map<String, String> other) {
+    return new SessionState(
+        user, other, settings, prepared, hidden, unsure, changedZone, cursors, fresh, older);
   }
 
   /** Only what a replay needs, with these settings. */

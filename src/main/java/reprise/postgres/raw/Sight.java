@@ -1,13 +1,15 @@
 package reprise.postgres.raw;
 
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
 import reprise.model.Codec;
 
 /**
  * What a statement on a replica can have seen: a prefix of production's log. It stands in for
- * snapshots, since a standby's lists no running transactions. Positions are replay LSNs, and 0 where
- * no probe gave one.
+ * snapshots, since a standby's lists no running transactions. Positions are replay LSNs, and 0
+ * where no probe gave one.
  *
- * @param opens whether it took a snapshot of its own, as all but a few under REPEATABLE READ do
+ * @param opens whether it took a snapshot of its own. Under REPEATABLE READ only the first does.
  * @param from it saw each commit that ends by here
  * @param bound as {@code to}, from just behind its Bind
  * @param to it saw no commit that ends later, but for the very next record. A commit shows a moment
@@ -16,9 +18,9 @@ import reprise.model.Codec;
  * @param seenBelow it saw all transactions with lower IDs
  * @param xmin it did not see this one, if that is below {@code xmax}
  * @param xmax it saw none from this ID on. Under one snapshot, it saw the one before.
- * @param delay its record's times are from when the primary's log ended at a position that the
- *     replica had surely replayed. A paced replay runs it so many microseconds later.
- * @param overdue whether the replica was so far behind that those times are later than that
+ * @param early so long before its record's start, the primary's log ended at a position that the
+ *     replica had replayed
+ * @param due a paced replay runs it so long after its record's start, which may be negative
  */
 public record Sight(
     boolean opens,
@@ -29,43 +31,56 @@ public record Sight(
     long seenBelow,
     long xmin,
     long xmax,
-    long delay,
-    boolean overdue) {
-  /** That of all other records. */
-  public static final Sight NONE = new Sight(false, 0, 0, 0, false, 0, 0, 0, 0, false);
+    long early,
+    long due) {
+  /** That of a primary's records. */
+  public static final Sight NONE = at(0);
 
-  static final Codec<Sight> CODEC =
-      new Codec<>(
-          (it, out) ->
-              out.int8((it.opens ? 1 : 0) | (it.drained ? 2 : 0) | (it.overdue ? 4 : 0))
-                  .varint(it.from)
-                  .varint(it.bound == 0 ? 0 : it.bound - it.from + 1)
-                  .varint(it.to == 0 ? 0 : it.to - it.from + 1)
-                  .varint(it.xmax)
-                  .signed(it.xmax - it.xmin)
-                  .signed(it.xmax - it.seenBelow)
-                  .varint(it.delay),
-          in -> {
-            int flags = in.int8();
-            long from = in.varint();
-            long bound = in.varint();
-            long to = in.varint();
-            long xmax = in.varint();
-            long xmin = xmax - in.signed();
-            return new Sight(
-                (flags & 1) != 0,
-                from,
-                bound == 0 ? 0 : from + bound - 1,
-                to == 0 ? 0 : from + to - 1,
-                (flags & 2) != 0,
-                xmax - in.signed(),
-                xmin,
-                xmax,
-                in.varint(),
-                (flags & 4) != 0);
-          });
+  /**
+   * The times in a replica's stream lag as the replica does, and are no further ahead of it than
+   * this. Only those of a replica that is overdue are.
+   */
+  public static final long MOST_AHEAD_MICROS = 2_000_000;
 
-  public Sight dated(long later, boolean tooFarBehind) {
-    return new Sight(opens, from, bound, to, drained, seenBelow, xmin, xmax, later, tooFarBehind);
+  static final Codec<Sight> CODEC = new Codec<>(Sight::write, Sight::read);
+
+  /** For a record with no snapshot, from when the replica had come this far. */
+  public static Sight at(long position) {
+    return new Sight(false, position, 0, 0, false, 0, 0, 0, 0, 0);
+  }
+
+  public Sight dated(long earlyMicros, long dueMicros) {
+    return new Sight(opens, from, bound, to, drained, seenBelow, xmin, xmax, earlyMicros, dueMicros);
+  }
+
+  /** How far the order takes its record's times back. */
+  public long ahead() {
+    return Math.min(early, MOST_AHEAD_MICROS);
+  }
+
+  private void write(ByteWriter out) {
+    out.int8((opens ? 1 : 0) | (drained ? 2 : 0)).varint(from);
+    out.varint(bound == 0 ? 0 : bound - from + 1).varint(to == 0 ? 0 : to - from + 1);
+    out.varint(xmax).signed(xmax - xmin).signed(xmax - seenBelow).varint(early).signed(due);
+  }
+
+  private static Sight read(ByteReader in) {
+    int flags = in.int8();
+    long from = in.varint();
+    long bound = in.varint();
+    long to = in.varint();
+    long xmax = in.varint();
+    long xmin = xmax - in.signed();
+    return new Sight(
+        (flags & 1) != 0,
+        from,
+        bound == 0 ? 0 : from + bound - 1,
+        to == 0 ? 0 : from + to - 1,
+        (flags & 2) != 0,
+        xmax - in.signed(),
+        xmin,
+        xmax,
+        in.varint(),
+        in.signed());
   }
 }

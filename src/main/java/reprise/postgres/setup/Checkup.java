@@ -32,6 +32,7 @@ public final class Checkup {
       if (production != null) {
         found.attempt(true, REACH, () -> ProductionCheck.ofServer(production, trustsOwners, found));
         ProductionCheck.ofGateways(env, cluster, vault, production, found);
+        cluster.replicas().forEach(replica -> ProductionCheck.ofReplica(production, replica, found));
       }
       checkTestSide(cluster, production, found);
     }

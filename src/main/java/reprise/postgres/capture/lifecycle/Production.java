@@ -182,7 +182,7 @@ public final class Production implements CaptureSource {
         folder,
         reader ->
             new Start(loop, vault, gateways, folder, reader, tries)
-                .run(patience, mostAdded, rowChanges, copy));
+                .run(patience, mostAdded, rowChanges, copy, cluster.replicas()));
   }
 
   @Override

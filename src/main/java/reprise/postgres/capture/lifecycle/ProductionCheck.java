@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.connection.Standby;
 import java.time.Duration;
 import java.util.List;
 import reprise.model.Failure;
@@ -91,6 +92,33 @@ public final class ProductionCheck {
               + " TO "
               + user
               + ". Where nobody may, replay once on an unchanged server first");
+    }
+  }
+
+  public static void ofReplica(Database production, String replica, Problems found) {
+    if (!Slot.obstacles(production).isEmpty() || production.isPooled()) {
+      found.blocks(
+          "the reads on " + replica + " are placed by row changes, which cannot be recorded",
+          "see docs/reference/postgres-row-changes.md");
+    }
+    try {
+      Standby.requireFit(production, replica);
+      for (String setting : Standby.otherSettings(production, replica)) {
+        found.weakens(
+            "a replay gives production's %s to the sessions of the replica %s, which has another"
+                .formatted(setting, replica),
+            "give both servers the same value, or have the clients set it");
+      }
+    } catch (Failure unfit) {
+      boolean away = unfit.kind == Failure.Kind.UNREACHABLE;
+      found
+          .problems()
+          .add(
+              new Problems.Problem(
+                  !away,
+                  Failure.describe(unfit),
+                  (away ? "start it" : "put its URL in cluster.toml right")
+                      + ", or drain its gateway and take that out of the file"));
     }
   }
 

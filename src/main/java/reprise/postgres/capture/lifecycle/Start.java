@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.connection.Standby;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -99,11 +100,12 @@ final class Start {
   }
 
   /** Waits this long, at most, for the transactions that it cannot record. */
-  Opening run(Duration patience, Duration mostAdded, boolean rowChanges, boolean copy) {
+  Opening run(Duration patience, Duration mostAdded, boolean rowChanges, boolean copy, List<String> replicas) {
     Database database = reader.present();
     requireNoPgpool(database);
     requireFit(database);
     gateways.requireTarget(Target.of(database));
+    replicas.forEach(replica -> requireFitIfUp(database, replica));
     Dump.requireEveryRow(database);
     Rivals.ofAll(database, reader.stakes, copy).requireNoneForbidden();
     gateways.callRoll();
@@ -115,6 +117,11 @@ final class Start {
     if (!copy && !noChanges.isEmpty()) {
       throw Failure.refused(
           "--no-copy needs row changes, which bring a clone to the capture's start, but %s. docs/reference/postgres-row-changes.md lists what they need"
+              .formatted(noChanges));
+    }
+    if (!replicas.isEmpty() && !noChanges.isEmpty()) {
+      throw Failure.refused(
+          "a replica's reads are placed by the row changes, but %s. docs/reference/postgres-row-changes.md lists what they need"
               .formatted(noChanges));
     }
     RecoveryPoint recovery = copy ? null : RecoveryPoints.set(loop, database, patience);
@@ -309,12 +316,24 @@ final class Start {
     return source.name().startsWith(ContentDigests.VIEW);
   }
 
+  /** One that is away may come back during the capture, and its gateway checks it then. */
+  private static void requireFitIfUp(Database production, String replica) {
+    try {
+      Standby.requireFit(production, replica);
+    } catch (Failure failure) {
+      if (failure.kind != Failure.Kind.UNREACHABLE) {
+        throw failure;
+      }
+      LOG.warn("{}", failure.getMessage());
+    }
+  }
+
   static void requireFit(Database database) {
     if (database.number("SHOW server_version_num") / 10_000 < OLDEST_VERSION) {
       throw Failure.badInput("a capture needs PostgreSQL " + OLDEST_VERSION + " or later");
     }
     if (database.text("SELECT pg_is_in_recovery()::text").equals("true")) {
-      throw Failure.badInput(database.url() + " is a standby: capture from the primary");
+      throw Failure.badInput(database.url() + " is a standby: capture from the primary, and give this URL as --replica");
     }
     if (database.text("SHOW track_counts").equals("off")) {
       throw Failure.badInput("a capture needs track_counts = on, to record sequences' values");

@@ -40,6 +40,9 @@ public final class Probes {
     /** The earliest that the server's clock can read now. */
     long earliestServerTime();
 
+    /** No later than the server's clock reads now. On a replica, both tell the primary's. */
+    long now();
+
     /** {@code floor} is the {@link #earliestServerTime} from when the probe was sent. */
     void observe(Snapshot snapshot, long floor);
 
@@ -67,6 +70,7 @@ public final class Probes {
    * @param logged where the WAL ends, if it asked, and the transaction has an ID and may be decoded
    * @param style how the session writes values, if it asked
    * @param tally of a sequence, if it asked
+   * @param point on a replica
    */
   public record Reading(
       Snapshot snapshot,
@@ -76,7 +80,8 @@ public final class Probes {
       long logged,
       Timing timing,
       Style style,
-      SnapshotProbe.@Nullable Tally tally) {
+      SnapshotProbe.@Nullable Tally tally,
+      ReplicaProgress.@Nullable Point point) {
     public boolean readCommitted() {
       return isolation.startsWith("read ");
     }
@@ -127,6 +132,12 @@ public final class Probes {
   private final Deallocation deallocation;
   private final Set<String> prepared = new HashSet<>();
 
+  /** The parts that each of its snapshot probes has. */
+  private final int always;
+
+  /** How far a replica's clock is ahead of the primary's, as its gateway knows that. */
+  private long clockAhead = Long.MIN_VALUE;
+
   /** The statements that {@link #keepCommand} has parsed, while that holds. */
   private List<ProbeStatement> kept = List.of();
 
@@ -136,7 +147,8 @@ public final class Probes {
   private String isolation = "";
   private String timeout = "0";
 
-  public Probes(Pipe pipe, Deallocation deallocation) {
+  public Probes(Pipe pipe, Deallocation deallocation, boolean onAReplica) {
+    always = onAReplica ? SnapshotProbe.REPLAYED : 0;
     this.pipe = pipe;
     this.deallocation = deallocation;
     draws = new DrawQueries(this, deallocation);
@@ -164,7 +176,7 @@ public final class Probes {
       endCommand();
       return;
     }
-    var needed = new ArrayList<>(List.of(SnapshotProbe.of(SnapshotProbe.ALL)));
+    var needed = new ArrayList<>(List.of(SnapshotProbe.of(SnapshotProbe.ALL | always)));
     if (countsDraws) {
       ProbeQuery.range(ProbeQuery.BEFORE_DRAW, ProbeQuery.AFTER_DRAWS).forEach(needed::add);
     }
@@ -185,9 +197,9 @@ public final class Probes {
   /** Parses ahead what a first recorded statement needs. */
   public void prepare(Consumer<Frame> failed) {
     prepare(
-        SnapshotProbe.of(SnapshotProbe.TRANSACTION | SnapshotProbe.TIMEOUT),
+        SnapshotProbe.of(SnapshotProbe.TRANSACTION | SnapshotProbe.TIMEOUT | always),
         listener(failed, _ -> {}));
-    prepare(SnapshotProbe.of(0), listener(failed, _ -> {}));
+    prepare(SnapshotProbe.of(always), listener(failed, _ -> {}));
   }
 
   /** {@code parts} are those of a {@link SnapshotProbe}. Most need no {@code sequence}. */
@@ -202,23 +214,33 @@ public final class Probes {
     var ahead = new LongArrayList(0);
     if (!keepsCommand() && observer.timesThisProbe()) {
       run(
-          SnapshotProbe.of(0),
+          SnapshotProbe.of(always),
           List.of(),
           listener(failed, row -> ahead.add(number(row.get(1), 0) + EPOCH_MICROS)));
     }
     run(
-        SnapshotProbe.of(sent),
+        SnapshotProbe.of(sent | always),
         sent <= SnapshotProbe.ALL ? List.of() : List.of(Long.toString(sequence).getBytes(UTF_8)),
         listener(
             failed,
             row -> {
-              Reading reading = read(sent, parts, row.iterator());
+              long clock = number(row.get(1), 0) + EPOCH_MICROS;
               if (!ahead.isEmpty()) {
-                observer.probeTook(reading.snapshot().clock() - ahead.getLong(0));
+                observer.probeTook(clock - ahead.getLong(0));
               }
+              long shift = always == 0 ? 0 : clockAhead(clock, floor, observer.now());
+              Reading reading = read(sent | always, parts, shift, row.iterator());
               observer.observe(reading.snapshot(), floor);
               found.accept(reading);
             }));
+  }
+
+  /** It keeps a replica's reading between the primary's clock when it was asked and answered. */
+  private long clockAhead(long clock, long asked, long answered) {
+    if (clockAhead < clock - answered || clockAhead > clock - asked) {
+      clockAhead = clock - answered;
+    }
+    return clockAhead;
   }
 
   /** Leaves a probe for the present transaction's commit to run. */
@@ -235,15 +257,17 @@ public final class Probes {
         ProbeQuery.ANSWER,
         List.of(),
         failed,
-        row -> found.accept(read(SnapshotProbe.ALL, parts, row.iterator())));
+        row -> found.accept(read(SnapshotProbe.ALL, parts, 0, row.iterator())));
     pipe.send(Frontend.Signal.SYNC, Pipe.UNHEARD);
     pipe.send(new Frontend.Close(true, ANSWER), Pipe.UNHEARD);
   }
 
-  private Reading read(int parts, int wanted, Iterator<byte @Nullable []> row) {
+  private Reading read(int parts, int wanted, long shift, Iterator<byte @Nullable []> row) {
     var snapshot = new ByteReader(Objects.requireNonNull(row.next()));
-    long clock = number(row.next(), 0) + EPOCH_MICROS;
+    long clock = number(row.next(), 0) + EPOCH_MICROS - shift;
     long xid = number(row.next(), 0);
+    ReplicaProgress.Point point =
+        (parts & SnapshotProbe.REPLAYED) == 0 ? null : point(snapshot.array(), row);
     if ((parts & SnapshotProbe.TRANSACTION) != 0) {
       now = number(row.next(), 0) + EPOCH_MICROS;
       isolation = text(row.next());
@@ -265,7 +289,17 @@ public final class Probes {
         (wanted & SnapshotProbe.LOG) == 0 ? 0 : logged,
         new Timing(clock, timeout),
         style,
-        parts <= SnapshotProbe.ALL ? null : tally(row));
+        (parts & ~always) <= SnapshotProbe.ALL ? null : tally(row),
+        point);
+  }
+
+  private static ReplicaProgress.Point point(byte[] snapshot, Iterator<byte @Nullable []> row) {
+    long replayed = number(row.next(), 0);
+    boolean drained = number(row.next(), 0) == replayed;
+    var bounds = new ByteReader(snapshot);
+    bounds.int32();
+    return new ReplicaProgress.Point(
+        replayed, drained, number(row.next(), 0) + EPOCH_MICROS, bounds.int64());
   }
 
   private static SnapshotProbe.Tally tally(Iterator<byte @Nullable []> row) {

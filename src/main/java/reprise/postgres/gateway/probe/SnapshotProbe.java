@@ -40,8 +40,11 @@ public final class SnapshotProbe {
    */
   public record Tally(long reads, String standing, @Nullable Long last) {}
 
+  /** How far a standby has replayed. Each probe there has this, and counts no draws. */
+  static final int REPLAYED = 64;
+
   private static final List<ProbeStatement> BY_PARTS =
-      IntStream.range(0, 2 * BEHIND_DRAWS)
+      IntStream.range(0, 2 * REPLAYED)
           .mapToObj(parts -> new ProbeStatement(ProbeStatement.PREFIX + "s" + parts, text(parts)))
           .toList();
 
@@ -64,6 +67,13 @@ public final class SnapshotProbe {
                 "pg_catalog.pg_current_snapshot()",
                 "pg_catalog.clock_timestamp()",
                 "pg_catalog.pg_current_xact_id_if_assigned()"));
+    if ((parts & REPLAYED) != 0) {
+      columns.addAll(
+          List.of(
+              "CASE WHEN pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_last_wal_replay_lsn() END",
+              "pg_catalog.pg_last_wal_receive_lsn()",
+              "pg_catalog.pg_last_xact_replay_timestamp()"));
+    }
     if ((parts & TRANSACTION) != 0) {
       columns.addAll(List.of("pg_catalog.now()", setting("transaction_isolation")));
     }

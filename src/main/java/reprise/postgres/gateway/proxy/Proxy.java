@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.proxy;
 
+import reprise.postgres.gateway.probe.ReplicaProgress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -68,6 +69,12 @@ public final class Proxy implements FrontDoor.Service {
 
   private final Env env;
   private final ServerUrl url;
+
+  /** Null unless that is a replica's. */
+  private final @Nullable ServerUrl primary;
+
+  private final ReplicaProgress progress = new ReplicaProgress();
+  private @Nullable ReplicaWatch replicaWatch;
   private final Dialer dialer;
   private final Incarnation incarnation;
   private final Vault vault;
@@ -111,17 +118,21 @@ public final class Proxy implements FrontDoor.Service {
 
   /**
    * @param loops those that serve sessions
+   * @param primary production's, if {@code url} is a replica's. A start then pauses no client here,
+   *     and waits for none, since none can commit.
    * @param database tells where a client goes who asks for the URL's database
    */
   public Proxy(
       Env env,
       List<Env> loops,
       ServerUrl url,
+      @Nullable ServerUrl primary,
       Incarnation incarnation,
       Vault vault,
       Supplier<CompletableFuture<String>> database) {
     this.env = env;
     this.url = url;
+    this.primary = primary;
     this.incarnation = incarnation;
     this.vault = vault;
     this.database = database;
@@ -131,7 +142,7 @@ public final class Proxy implements FrontDoor.Service {
     var statements = new StatementPool(env.heapBytes() / 3, budget::charge);
     var commons =
         new Worker.Commons(deallocation, veto, quoting, exposures, budget, statements, captured);
-    loops.forEach(loop -> loads.put(new Worker(loop, url, commons), 0));
+    loops.forEach(loop -> loads.put(new Worker(loop, url, commons, primary != null), 0));
   }
 
   /** Lets captures be started here. */
@@ -144,6 +155,13 @@ public final class Proxy implements FrontDoor.Service {
             "gateway_holds_run_out",
             "Pauses that ended with no capture started",
             () -> holdsRunOut);
+    if (primary != null) {
+      env.metrics()
+          .gauge(
+              "gateway_replica_lag_milliseconds",
+              "How far its replica is behind, during a capture",
+              () -> replicaWatch == null ? 0 : replicaWatch.lagMicros() / 1000);
+    }
     control
         .on(GatewayControl.OLDEST, _ -> oldest(false).thenApply(GatewayControl.Oldest::new))
         .answer(GatewayControl.SURVEY, this::survey)
@@ -163,7 +181,7 @@ public final class Proxy implements FrontDoor.Service {
         .answer(GatewayControl.QUOTING, quoting::hear)
         .answer(GatewayControl.BRAKE, why -> veto.pause(new Loss(Cause.OVERFLOW, why)))
         .on(GatewayControl.EXPOSED, news -> exposures.hear(news).thenApplyAsync(done -> done, env))
-        .answer(GatewayControl.RECORD_EARLY, this::recordEarly)
+        .answer(GatewayControl.RECORD_EARLY, it -> primary == null ? recordEarly(it) : Done.DONE)
         .on(GatewayControl.HOLD, this::hold)
         .answer(GatewayControl.REQUIRE_HOLD, this::requireHold)
         .answer(GatewayControl.RELEASE, this::release)
@@ -341,9 +359,13 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private void rehearse(GatewayControl.Survey next) {
-    var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal");
+    var writer = new RawWriter(env, vault, next.rehearsal(), "rehearsal", replica());
     writer.discard();
     shareOut(new Recording.Shared(next, writer.clock, next.seat()), writer, Worker::survey);
+  }
+
+  private @Nullable ReplicaProgress replica() {
+    return primary == null ? null : progress;
   }
 
   private CompletableFuture<Long> unsurveyed() {
@@ -354,6 +376,9 @@ public final class Proxy implements FrontDoor.Service {
 
   private CompletableFuture<String> hold(String folder) {
     requireNoOther(folder);
+    if (primary != null) {
+      return CompletableFuture.completedFuture(stream(folder));
+    }
     if (hold != null) {
       hold.end.cancel();
     }
@@ -387,6 +412,9 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private CompletableFuture<List<GatewayControl.Open>> oldest(boolean holdingUpOnly) {
+    if (primary != null && recording == null) {
+      return CompletableFuture.completedFuture(List.of());
+    }
     return askAll(worker -> CompletableFuture.completedFuture(worker.oldest(holdingUpOnly)))
         .thenApply(answers -> answers.stream().flatMap(List::stream).toList());
   }
@@ -463,13 +491,18 @@ public final class Proxy implements FrontDoor.Service {
     }
     if (recording == null) {
       LOG.info("recording into {}", start.folder());
-      recording = new RawWriter(env, vault, start, stream(start.folder()));
+      recording = new RawWriter(env, vault, start, stream(start.folder()), replica());
       shared =
           new Recording.Shared(
               survey, recording.clock, Objects.requireNonNullElse(taken, survey.seat()));
       shareOut(shared, recording, Worker::record);
       keepTellingDraws(recording);
-      if (survey.hazards().pooled()) {
+      if (primary != null) {
+        RawWriter mine = recording;
+        replicaWatch =
+            new ReplicaWatch(env, primary, url, progress, mine, () -> mine.equals(recording));
+        replicaWatch.start();
+      } else if (survey.hazards().pooled()) {
         keepTellingVisits(recording);
       }
       watchForMissedStop(recording, new Lease(env, vault, start.folder()));
@@ -478,7 +511,7 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private Done requireHold(String folder) {
-    if (hold == null || !hold.folder.equals(folder)) {
+    if (primary == null && (hold == null || !hold.folder.equals(folder))) {
       throw Failure.failed(Failure.Code.HOLD_FAILED, GatewayControl.LAPSED);
     }
     return Done.DONE;
@@ -531,7 +564,7 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private Done hearVisits(GatewayControl.Visits news) {
-    if (folder().equals(news.folder())) {
+    if (primary == null && folder().equals(news.folder())) {
       sharedFor(news.folder()).pooler().hear(news.times());
     }
     return Done.DONE;

@@ -176,7 +176,7 @@ final class ProxySession {
             });
     handshake = new LoginRelay(client, server);
     cancel = new PendingCancel(pipe);
-    probes = new Probes(pipe, worker.commons.deallocation());
+    probes = new Probes(pipe, worker.commons.deallocation(), worker.servesAReplica);
     known = new KnownState(probes, memory, login);
     idleQueries = new IdleQueries(pipe, probes, cancel);
     gapScreen = new GapScreen(worker, reported, this::advance);

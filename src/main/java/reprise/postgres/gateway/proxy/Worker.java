@@ -61,6 +61,9 @@ public final class Worker {
   final Env env;
   final Commons commons;
 
+  /** Whether its server is a standby of production. */
+  final boolean servesAReplica;
+
   Clearance clearance = _ -> Futures.done();
 
   private final ServerUrl url;
@@ -73,6 +76,11 @@ public final class Worker {
   private long heldSince;
 
   Worker(Env env, ServerUrl url, Commons commons) {
+    this(env, url, commons, false);
+  }
+
+  Worker(Env env, ServerUrl url, Commons commons, boolean servesAReplica) {
+    this.servesAReplica = servesAReplica;
     this.env = env;
     this.commons = commons;
     this.url = url;

@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.record;
 
+import reprise.postgres.gateway.probe.ReplicaProgress;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -199,6 +200,7 @@ public final class ProbedExecution {
       pipe.send(piece.frame(), relay(piece, _ -> {}));
       return;
     }
+    boolean probedBehind = shape.locksAsItReads();
     if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && shape.readsAtBind()) {
       ReadHistory history = shape.reads();
       read =
@@ -206,7 +208,9 @@ public final class ProbedExecution {
               ? null
               : new PlainRead(recorder.recording, history, transcript.arguments(exchange));
       // One that follows others with no round trip was let in as needing no pin.
-      if (read == null || (recorder.running == null && read.needsAPin())) {
+      probedBehind = read == null || (recorder.running == null && read.needsAPin());
+      // A conflict with recovery would end a session that waits for a pin, and not just its query.
+      if (probedBehind && !isOnAReplica()) {
         pin = new SnapshotPin(recorder, this, exchange, piece, bind.portal());
         pin.start(piece);
         return;
@@ -216,10 +220,14 @@ public final class ProbedExecution {
       probeBefore(piece);
     }
     pipe.send(piece.frame(), relay(piece, _ -> {}));
-    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && shape.locksAsItReads()) {
+    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && probedBehind) {
       probe(piece, it -> exchange.bound = it.readCommitted() ? it.snapshot() : null);
       limit.listen();
     }
+  }
+
+  private boolean isOnAReplica() {
+    return recorder.recording.replica != null;
   }
 
   /** Whether its Bind makes a plan that the server keeps for the next one. */
@@ -374,7 +382,7 @@ public final class ProbedExecution {
   }
 
   private void probeDraws(OutgoingMessage piece) {
-    boolean may = rules.isProbed() && !rules.mustComeFirst();
+    boolean may = rules.isProbed() && !rules.mustComeFirst() && !isOnAReplica();
     List<Long> sequences =
         may ? recorder.temporaryDraws.around(shape, recorder.recording.shapes) : List.of();
     TableSequences ofTarget = may ? shape.ofTarget() : null;
@@ -397,7 +405,7 @@ public final class ProbedExecution {
     }
     recorder.statementsSent++;
     recorder.running = this;
-    if (commitsItself && !needsNoProbe()) {
+    if (commitsItself && !needsNoProbe() && !isOnAReplica()) {
       queryAndCommit(piece);
       return;
     }
@@ -587,7 +595,7 @@ public final class ProbedExecution {
   }
 
   private boolean mayTally() {
-    return shape.loneDraw() != 0 && recorder.probes.draws.mayTally(shape.loneDraw());
+    return shape.loneDraw() != 0 && !isOnAReplica() && recorder.probes.draws.mayTally(shape.loneDraw());
   }
 
   private void probeAfter(OutgoingMessage piece) {
@@ -779,6 +787,9 @@ public final class ProbedExecution {
       exchange.set(Exchange.Flag.ABANDONED, true);
     }
     Outcome outcome = ResultDigest.failure(error, micros());
+    exchange.set(
+        Exchange.Flag.ONLY_A_STANDBY_REFUSES,
+        isOnAReplica() && ReplicaProgress.isOnlyAStandbys((Backend.Report) Backend.parse(error)));
     transcript.stale =
         outcome.sqlState().equals("0A000")
             && "RevalidateCachedQuery"
@@ -817,7 +828,7 @@ public final class ProbedExecution {
     end();
     sessionLog.finished(exchange);
     if (read != null) {
-      read.finished(exchange, pin != null);
+      read.finished(exchange, pin != null || exchange.bound != null);
     }
     dropArguments();
   }

@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.record;
 
+import reprise.postgres.gateway.probe.ReplicaProgress;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -32,6 +33,17 @@ final class ProbedTransaction {
 
   /** How many of its statements have rows left to fetch. */
   private int suspended;
+
+  private final @Nullable ReplicaSights sights;
+
+  /** {@code replica} is null on the primary. */
+  ProbedTransaction(@Nullable ReplicaProgress replica) {
+    sights = replica == null ? null : new ReplicaSights(replica);
+  }
+
+  boolean metAPromotion() {
+    return sights != null && sights.metAPromotion();
+  }
 
   @Nullable ProbedExecution portal(String name) {
     ProbedExecution latest = portals.get(name);
@@ -81,6 +93,9 @@ final class ProbedTransaction {
   /** Notes that a Parse, which may take the one snapshot, goes with no probe ahead of it. */
   void parsing(long start) {
     parsedAt = Math.min(parsedAt, start);
+    if (sights != null) {
+      sights.aheadOfASnapshot();
+    }
   }
 
   /** Whether it may have a snapshot that no probe has seen. */
@@ -91,6 +106,9 @@ final class ProbedTransaction {
   /** Notes that a probe is being sent at the given time, and returns that. */
   long probing(long start) {
     probed = true;
+    if (sights != null) {
+      sights.aheadOfASnapshot();
+    }
     return start;
   }
 
@@ -102,6 +120,9 @@ final class ProbedTransaction {
       unrecordedStart = Math.min(start, parsedAt);
     }
     latest = reading;
+    if (sights != null) {
+      sights.note(reading);
+    }
     return same;
   }
 
@@ -126,6 +147,9 @@ final class ProbedTransaction {
       exchange.before = unrecorded;
       exchange.start = unrecordedStart;
       unrecorded = null;
+    }
+    if (sights != null) {
+      sights.describe(exchange);
     }
   }
 }

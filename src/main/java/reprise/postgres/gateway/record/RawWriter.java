@@ -1,5 +1,8 @@
 package reprise.postgres.gateway.record;
 
+import reprise.postgres.raw.Snapshot;
+import reprise.postgres.gateway.probe.ReplicaProgress;
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,7 +71,20 @@ public final class RawWriter {
   private volatile long readersBefore;
   private boolean closed;
 
+  /** Null unless its gateway stands in front of a replica. */
+  private final @Nullable ReplicaClock lagging;
+
   public RawWriter(Env env, Vault vault, GatewayControl.Start start, String name) {
+    this(env, vault, start, name, null);
+  }
+
+  public RawWriter(
+      Env env,
+      Vault vault,
+      GatewayControl.Start start,
+      String name,
+      @Nullable ReplicaProgress replica) {
+    lagging = replica == null ? null : new ReplicaClock(replica, start.clock());
     this.env = env;
     this.vault = vault;
     this.name = name;
@@ -98,6 +114,22 @@ public final class RawWriter {
     }
   }
 
+  /** Its replica has replayed all that the primary had logged at the time {@code reached}. */
+  public void tick(long reached, @Nullable Snapshot ofPrimary) {
+    if (!closed && lagging != null) {
+      long horizon = horizon();
+      write(List.of(lagging.tick(clock.at(env.nanoTime()), reached, ofPrimary)), horizon);
+      lagging.forgetBefore(horizon);
+    }
+  }
+
+  /** For a cause that has held since the last tick. */
+  public void gap(Loss loss) {
+    if (!closed) {
+      markGap(loss, horizon());
+    }
+  }
+
   /** See {@link GatewayControl#FLUSH}. */
   public CompletableFuture<GatewayControl.Flushed> flush(GatewayControl.Flush request) {
     readersBefore = request.readersBefore();
@@ -107,7 +139,7 @@ public final class RawWriter {
                 Futures.sleep(env, POLL)
                     .thenApply(
                         _ ->
-                            horizonPastReaders() <= request.time()
+                            inStream(horizonPastReaders()) <= request.time()
                                 && env.nanoTime() - deadline < 0))
         .thenCompose(_ -> flushNow());
   }
@@ -117,7 +149,7 @@ public final class RawWriter {
       throw Failure.refused("the stream has ended");
     }
     long horizon = horizon();
-    long pastReaders = horizonPastReaders();
+    long pastReaders = inStream(horizonPastReaders());
     append(List.of(Exchange.heartbeat(horizon)), horizon);
     return stream
         .flush()
@@ -129,11 +161,23 @@ public final class RawWriter {
   }
 
   private void append(List<Exchange> batch, long horizon) {
+    if (lagging != null) {
+      batch.forEach(lagging::restate);
+    }
+    write(batch, horizon);
+  }
+
+  private long inStream(long time) {
+    return lagging == null ? time : lagging.timeAt(time);
+  }
+
+  private void write(List<Exchange> batch, long horizon) {
     int lead = leadMillis();
-    long pastReaders = horizonPastReaders() - horizon;
+    long inStream = inStream(horizon);
+    long pastReaders = inStream(horizonPastReaders()) - inStream;
     boolean kept = true;
     for (Exchange exchange : batch) {
-      exchange.horizon = horizon;
+      exchange.horizon = inStream;
       exchange.pastReaders = pastReaders;
       exchange.leadMillis = lead;
       beatAt = horizon;
@@ -263,6 +307,10 @@ public final class RawWriter {
     /** As in the latest {@link GatewayControl.Flush}, or 0. */
     long readersBefore() {
       return readersBefore;
+    }
+
+    @Nullable ReplicaProgress replica() {
+      return lagging == null ? null : lagging.progress;
     }
 
     MemoryBudget roomForCopies() {

@@ -1,5 +1,7 @@
 package reprise.postgres.gateway.record;
 
+import org.jspecify.annotations.Nullable;
+import reprise.postgres.gateway.probe.ReplicaProgress;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -80,6 +82,9 @@ public final class Recording implements Probes.Observer {
   public final StatementShapes shapes;
   public final ReceivedNotifications heard;
 
+  /** Null unless its gateway stands in front of a replica. */
+  final @Nullable ReplicaProgress replica;
+
   final SequencePositions positions;
   final HotResults hotResults;
   public final Pooler pooler;
@@ -122,6 +127,7 @@ public final class Recording implements Probes.Observer {
     latency = shared.latency;
     totals = AddedLatency.Totals.of(env.metrics());
     this.feed = feed;
+    replica = feed.replica();
     clock = shared.clock;
     seat = shared.seat;
     heard = new ReceivedNotifications(Long.toHexString(env.random().nextLong()), this::store);
@@ -141,7 +147,7 @@ public final class Recording implements Probes.Observer {
     advisoryLockers = lockers;
   }
 
-  /** No later than the server's clock reads now. */
+  @Override
   public long now() {
     return clock.at(env.nanoTime());
   }

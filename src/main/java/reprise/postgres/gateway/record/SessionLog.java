@@ -19,7 +19,7 @@ public final class SessionLog {
   /** The server may end an idle session, and free its locks, this long before its gateway hears. */
   private static final long UNHEARD_END_MICROS = 500_000;
 
-  ProbedTransaction transaction = new ProbedTransaction();
+  ProbedTransaction transaction;
 
   /** Whether a BEGIN is in force. The pipe's status tells that only after a Sync. */
   public boolean inBlock;
@@ -66,6 +66,7 @@ public final class SessionLog {
     this.running = running;
     this.recording = recording;
     this.session = session;
+    transaction = new ProbedTransaction(recording.replica);
     unrun = new UnrunStatements(recording, this);
     endsAfter = recording.now();
     drops = recording.drops();
@@ -200,6 +201,9 @@ public final class SessionLog {
     }
     exchange.end = exchange.end == 0 ? recording.now() : exchange.end;
     transaction.describe(exchange);
+    if (transaction.metAPromotion() && loss == null) {
+      gap(ReplicaClock.PROMOTED);
+    }
     last = exchange;
     if (exchange.is(Exchange.Flag.COMMITS) || exchange.is(Exchange.Flag.ROLLS_BACK)) {
       exchange.closing = Math.max(exchange.closing, exchange.start);
@@ -284,7 +288,7 @@ public final class SessionLog {
 
   private void endTransaction() {
     appendLast();
-    transaction = new ProbedTransaction();
+    transaction = new ProbedTransaction(recording.replica);
   }
 
   private void appendLast() {

@@ -178,6 +178,9 @@ public final class Doubts implements Tracker {
     if (EarlyTransactions.putsInDoubt(action)) {
       doubts.add(Doubt.BEFORE_BASE);
     }
+    if (action.call.misplaced && action.verb.isProbed()) {
+      doubts.add(Doubt.OFF_THE_LOG);
+    }
     if (action.verb == Verb.QUERY && action.call.is(Exchange.Flag.BOUND_EARLY)) {
       // Even under one snapshot, it misses its transaction's writes since its Bind.
       doubts.add(Doubt.CURSOR);

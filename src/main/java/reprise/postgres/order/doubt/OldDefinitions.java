@@ -197,6 +197,6 @@ public final class OldDefinitions implements Tracker {
 
   /** When its transaction did. */
   private static long began(Action action) {
-    return action.call.now == 0 ? action.call.start : action.call.now;
+    return action.call.now == 0 || action.call.isOnAReplica() ? action.call.start : action.call.now;
   }
 }

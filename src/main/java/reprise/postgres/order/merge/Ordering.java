@@ -1,5 +1,6 @@
 package reprise.postgres.order.merge;
 
+import reprise.postgres.raw.Exchange;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,6 +105,9 @@ public final class Ordering {
   private final SerialStage<Event> stamping;
   private final GroupPrefetch prefetch = new GroupPrefetch(false);
 
+  /** Null until a replica's stream shows up. */
+  private @Nullable ReplicaMerge replicas;
+
   private boolean asItself;
   private boolean changesSchema;
   private boolean deallocates;
@@ -151,7 +155,7 @@ public final class Ordering {
         new SerialStage<>("stamping", new GroupPrefetch(true), Event::firstUse, dispatcher::take);
     bypassWrites =
         rows == null ? null : new BypassWrites(schema, rows.index, rows.upkeep, recordedXids);
-    timeline = new Timeline(first, this::scheduleBypass, stamping::add);
+    timeline = new Timeline(first, this::scheduleBypass, this::fire);
     scheduler = new Scheduler(timeline, first);
   }
 
@@ -231,25 +235,53 @@ public final class Ordering {
         bypassWrites.upkeep.noteRecorded(transaction);
       }
     }
-    scheduler.add(arrival);
+    if ((arrival.client.id & Exchange.REPLICA_SESSION) == 0) {
+      scheduler.add(arrival);
+      return;
+    }
+    if (replicas == null) {
+      replicas = new ReplicaMerge(rows == null ? null : rows.index, first, timeline.current());
+    }
+    replicas.add(arrival);
+    Snapshot ofPrimary = arrival.tick == null ? null : arrival.tick.before;
+    if (ofPrimary != null && ofPrimary.finished() >= timeline.current().finished()) {
+      timeline.atSnapshot(
+          new Timeline.Line(), ofPrimary, ofPrimary.clock() - Tracker.PROBE_MICROS, null);
+    }
+  }
+
+  private void fire(Event event) {
+    if (replicas == null) {
+      stamping.add(event);
+    } else {
+      replicas.take(event);
+    }
+  }
+
+  private void mergeReplicas() {
+    if (replicas != null) {
+      replicas.advance(horizon, stamping::add);
+    }
   }
 
   /** Says that every transaction which began before this time, on any gateway, has been added. */
   public void advance(long time) {
     if (time > markAt) {
       timeline.advance(markAt);
-      stamping.add(new Event.Mark(markAt));
+      fire(new Event.Mark(markAt));
       markAt = Long.MAX_VALUE;
     }
     horizon = Math.max(horizon, time);
     timeline.advance(time);
+    mergeReplicas();
   }
 
   /** Waits until its other threads have nothing to do. No assembly may be running. */
   public Interim pause() {
     markAt = Long.MAX_VALUE;
     scheduler.endSegment();
-    stamping.add(new Event.Mark(timeline.current().clock()));
+    fire(new Event.Mark(timeline.current().clock()));
+    mergeReplicas();
     stamping.drain();
     if (indexing != null) {
       indexing.drain();
@@ -266,7 +298,8 @@ public final class Ordering {
 
   /** At a pause, no statement that has yet to be stamped began earlier. */
   public long oldestOpen() {
-    return Math.min(horizon, Math.min(timeline.oldestWaiting(), dispatcher.oldestOpen()));
+    long held = replicas == null ? horizon : Math.min(horizon, replicas.oldestWaiting());
+    return Math.min(held, Math.min(timeline.oldestWaiting(), dispatcher.oldestOpen()));
   }
 
   /** At a pause, whether a recorded transaction that has ended in the order had this ID. */
@@ -303,6 +336,9 @@ public final class Ordering {
   /** Ends the order at the last snapshot. What was open then is rolled back. */
   public Summary finish() {
     timeline.finish();
+    if (replicas != null) {
+      replicas.finish(timeline.end(), stamping::add);
+    }
     stamping.drain();
     dispatcher.finish(timeline.end());
     output.flush();

@@ -260,6 +260,7 @@ public final class Action {
     return OUTSIDE.matcher(call.outcome.sqlState()).matches()
         || (call.is(Exchange.Flag.PREPARED) && call.outcome.sqlState().equals(STALE_PLAN))
         || wasDeniedAnotherUser()
+        || call.is(Exchange.Flag.ONLY_A_STANDBY_REFUSES)
         || isSerializationHazard();
   }
 

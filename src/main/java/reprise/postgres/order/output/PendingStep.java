@@ -121,7 +121,7 @@ public final class PendingStep {
             kind,
             opens,
             closes,
-            times.elapsedAt(time),
+            times.elapsedAt(time + delayOnAReplica()),
             new Call(statement, arguments, directions.encode()),
             stamp.isEmpty() ? SCHEMA : stamp,
             reads,
@@ -129,6 +129,20 @@ public final class PendingStep {
             check);
     Request split = request.splitIfSlow();
     return split.snapshotNode() && !stamp.isEmpty() && restsOnItsSnapshot() ? split : request;
+  }
+
+  /** The order goes by earlier times than those at which a replica's statements are due. */
+  private long delayOnAReplica() {
+    if (transaction == null || (client.id & Exchange.REPLICA_SESSION) == 0) {
+      return 0;
+    }
+    Exchange call =
+        action != null
+            ? action.call
+            : transaction.end != null || transaction.actions.isEmpty()
+                ? transaction.end
+                : transaction.actions.getLast().call;
+    return call == null ? 0 : Math.max(0, call.sight.ahead() + call.sight.due());
   }
 
   /** Has a slow query's second queries bound with it, so that no commit need wait for its end. */

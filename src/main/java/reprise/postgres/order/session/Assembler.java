@@ -1,5 +1,6 @@
 package reprise.postgres.order.session;
 
+import reprise.postgres.sql.text.AccessMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -168,6 +169,8 @@ final class Assembler {
       transaction.xid = 0;
     }
     transaction.block |= transaction.continues || transaction.head != null;
+    // Its code may catch the refusal of a write, whatever its session has set.
+    transaction.block |= last.isOnAReplica() && statements.stream().anyMatch(Effects::mayWrite);
     session.routines.endTransaction(schema, transaction.committed);
     if (ended && ENDS_SESSION.matcher(last.outcome.sqlState()).matches()) {
       backdateLoss(session, transaction, records, statements.getLast().verb());
@@ -204,6 +207,7 @@ final class Assembler {
     }
     transaction.leftIdle = last.isAmidTransaction() && !last.outcome.failed();
     transaction.sessionEnded = ended;
+    transaction.accessMode = last.isOnAReplica() ? AccessMode.READ_ONLY : transaction.accessMode;
     return transaction.calls.isEmpty()
             && (transaction.head == null || transaction.continues)
             && transaction.end == null
@@ -300,6 +304,9 @@ final class Assembler {
       effects = schema.effects(session.prepared.expand(call.statement.text()));
       subject = withoutArguments(call);
     }
+    if (call.isOnAReplica() && isRefusedWrite(call, verb)) {
+      effects = schema.effects("");
+    }
     session.origins.follow(call, sql, effects);
     if (!failed && savepoints.isEmpty()) {
       modes.follow(ofText.settingChanges(), call);
@@ -349,6 +356,11 @@ final class Assembler {
     session.client.totals.advisoryLocks |= effects.takesAdvisoryLocks();
     session.client.totals.keptAdvisoryLocks |= effects.advisory.keeps;
     aborted = failed;
+  }
+
+  /** Such a one comes to no row. */
+  private static boolean isRefusedWrite(Exchange call, Verb verb) {
+    return verb != Verb.QUERY && call.outcome.sqlState().equals("25006");
   }
 
   /** Notes what a successful command did to the session. Returns whether replay needs it. */

@@ -1,5 +1,6 @@
 package reprise.postgres.order.session;
 
+import java.util.Map;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -43,6 +44,9 @@ public final class Intake {
     /** The record, if it is of a statement that was only prepared. */
     public final @Nullable Exchange prepared;
 
+    /** The record, if it is a tick of a replica's clock. Its session then stands for its stream. */
+    public final @Nullable Exchange tick;
+
     /** Whether the session connects at the capture's start, ahead of this. */
     public final boolean joins;
 
@@ -63,6 +67,7 @@ public final class Intake {
       type = record.type;
       time = record.start;
       earliest = record.isCutOff() ? time : record.closing;
+      tick = record.isHeartbeat() ? record : null;
       prepared = type == Exchange.Type.PREPARED ? record : null;
     }
   }
@@ -70,6 +75,10 @@ public final class Intake {
   private final Schema schema;
   private final long captureStart;
   private final EarlyTransactions earlyTransactions;
+  private final ReplicaRecords replicaRecords;
+  private final CapturedSession ofTicks =
+      new CapturedSession(
+          Exchange.REPLICA_SESSION, new SessionState("", Map.of(), Map.of(), List.of(), false));
   private final List<Long2ObjectMap<OpenSession>> shares =
       Stream.<Long2ObjectMap<OpenSession>>generate(Long2ObjectOpenHashMap::new)
           .limit(SHARES)
@@ -78,6 +87,7 @@ public final class Intake {
   /** {@code first} is the capture's first snapshot. */
   public Intake(Schema schema, Snapshot first) {
     earlyTransactions = new EarlyTransactions(schema, first);
+    replicaRecords = new ReplicaRecords(schema, first);
     this.schema = schema;
     captureStart = first.clock();
   }
@@ -118,9 +128,20 @@ public final class Intake {
 
   private @Nullable Arrival take(
       Exchange record, Long2ObjectMap<OpenSession> clients, SurvivingRows survivors) {
+    if (record.isHeartbeat()) {
+      return record.sight.from() == 0 ? null : new Arrival(ofTicks, record, null, false);
+    }
+    if (record.isOnAReplica()) {
+      replicaRecords.restate(record);
+    }
     if (record.type == Exchange.Type.HELLO) {
-      byte[] state = Objects.requireNonNull(record.arguments.getFirst());
-      var session = new OpenSession(record.session, SessionState.CODEC.decode(state), captureStart);
+      SessionState state =
+          SessionState.CODEC.decode(Objects.requireNonNull(record.arguments.getFirst()));
+      var session =
+          new OpenSession(
+              record.session,
+              record.isOnAReplica() ? ReplicaRecords.forReplay(state) : state,
+              captureStart);
       clients.put(record.session, session);
       session.arrived = !EarlyTransactions.hasSession(record.session);
       return session.arrived ? new Arrival(session.client, record, null, false) : null;
@@ -141,6 +162,9 @@ public final class Intake {
       return session.arrived ? new Arrival(client, record, null, false) : null;
     }
     if (record.type == Exchange.Type.STILL_OPEN) {
+      if (record.isOnAReplica() && !replicaRecords.sift(session)) {
+        return null;
+      }
       CapturedTransaction part = Assembler.assemblePart(schema, survivors, session);
       return part == null ? null : arrival(client, record, part, false);
     }
@@ -157,6 +181,11 @@ public final class Intake {
         return null;
       }
     }
+    if (record.isOnAReplica()
+        && !replicaRecords.sift(session)
+        && record.type != Exchange.Type.GOODBYE) {
+      return null;
+    }
     if (EarlyTransactions.hasSession(client.id)
         && !earlyTransactions.keeps(session)
         && !session.arrived) {
@@ -165,7 +194,7 @@ public final class Intake {
     boolean joins = !session.arrived;
     session.arrived = true;
     boolean ended = record.type == Exchange.Type.GOODBYE && !record.isCutOff();
-    session.endedUnheard = ended && record.isLateGoodbye();
+    session.endedUnheard = ended && !record.isOnAReplica() && record.isLateGoodbye();
     return arrival(client, record, Assembler.assemble(schema, survivors, session, ended), joins);
   }
 

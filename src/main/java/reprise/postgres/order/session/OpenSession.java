@@ -42,6 +42,9 @@ final class OpenSession {
   /** Whether one of those has changed a setting. */
   boolean droppedSetting;
 
+  /** Whether its open transaction, on a replica, has read older rows than the base. */
+  boolean precedesBase;
+
   /** That of its latest whole transaction. */
   long lastEnd;
 

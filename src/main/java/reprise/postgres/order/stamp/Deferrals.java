@@ -1,5 +1,6 @@
 package reprise.postgres.order.stamp;
 
+import reprise.model.Touch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +35,12 @@ final class Deferrals {
   void releaseOf(CapturedSession client) {
     if (!held.isEmpty()) {
       release(transaction -> transaction.client == client);
+    }
+  }
+
+  void releaseHolders(List<Touch> touches) {
+    if (!held.isEmpty()) {
+      release(it -> it.stamping.holds(touches));
     }
   }
 

@@ -1,5 +1,6 @@
 package reprise.postgres.order.stamp;
 
+import reprise.model.Touch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.changes.logical.Edit;
@@ -46,6 +47,9 @@ public sealed interface Event {
 
   /** A commit that bypassed the gateways. {@code steps} holds the {@link Edit}s of each step. */
   record Apply(CapturedTransaction transaction, List<byte[]> steps) implements Event {}
+
+  /** A statement on a replica may have seen all commits so far that change what it reads. */
+  record MaySee(List<Touch> reads) implements Event {}
 
   /** The earliest that a session can have ended. */
   record MayHaveLeft(CapturedSession client) implements Event {}

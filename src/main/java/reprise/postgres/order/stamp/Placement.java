@@ -109,7 +109,11 @@ final class Placement {
       return;
     }
     raced = true;
-    boolean unordered = lastRace == batch && !(action.isUnpinnedRead && saw(source, lastRacer));
+    // A replica shows commits in the log's order.
+    boolean unordered =
+        action.call.isOnAReplica()
+            ? lastRace >= 0 && action.call.misplaced
+            : lastRace == batch && !(action.isUnpinnedRead && saw(source, lastRacer));
     mayFitNowhere |= unordered || action.footprint.effects.seesOwnWrites();
     lastRace = batch;
     lastRacer = source.xid;

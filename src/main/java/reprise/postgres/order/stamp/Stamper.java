@@ -125,6 +125,11 @@ public final class Stamper {
     }
   }
 
+  /** Gives their places to the deferred commits that change these. */
+  void endCommitsOf(List<Touch> reads) {
+    deferrals.releaseHolders(reads);
+  }
+
   long oldestOpen() {
     return Math.min(open.oldest(), running.oldest());
   }

@@ -103,6 +103,7 @@ public final class Repeatable {
           || (sql.is(i, "nextval", "(") && !sql.namesRelation(i))
           || database.mayChangeUserByName(sql, i)
           || (database.known() && QueryRunners.hasStandInAt(sql, i))
+          || (database.known() && sql.is(i, "pg_is_in_recovery", "(", ")"))
           || (database.known() && sql.is(i, "has_database_privilege", "("))) {
         first -= sql.is(i - 2, "pg_catalog", ".") ? 2 : 0;
         String written = text.substring(sql.get(first).start(), token.end());

@@ -32,6 +32,11 @@ CREATE OR REPLACE FUNCTION reprise."session_user"() RETURNS name LANGUAGE sql ST
   SELECT coalesce(pg_catalog.current_setting('reprise.borrowed', true)::name, session_user)
 $$;
 
+-- A session that was on a replica is told so.
+CREATE OR REPLACE FUNCTION reprise.pg_is_in_recovery() RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE AS $$
+  SELECT coalesce(pg_catalog.current_setting('reprise.replica', true) OPERATOR(pg_catalog.=) 'on', false)
+$$;
+
 -- A question about production's database is one about this one.
 DO $$
 DECLARE

@@ -77,7 +77,7 @@ public class ProxyTest {
           () -> {
             var control = new RpcServer(env);
             var url = ServerUrl.parse("postgresql://localhost");
-            new Proxy(env, List.of(env), url, new Incarnation("gateway.1"), vault, null)
+            new Proxy(env, List.of(env), url, null, new Incarnation("gateway.1"), vault, null)
                 .answer(
                     control,
                     new GatewayPeers(
