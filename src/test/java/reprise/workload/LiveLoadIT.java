@@ -46,6 +46,7 @@ class LiveLoadIT {
           new LiveLoad(
               new ReferenceTraffic(workload),
               List.of(url),
+              List.of(),
               url,
               new PrintWriter(intervals),
               Progress.NONE);
@@ -79,7 +80,7 @@ class LiveLoadIT {
       Supplier<LiveLoad> load =
           () ->
               new LiveLoad(
-                  new ReferenceTraffic(workload), List.of(url), url, unread, Progress.NONE);
+                  new ReferenceTraffic(workload), List.of(url), List.of(), url, unread, Progress.NONE);
       load.get().initialise();
       var sql = connection.createStatement();
       sql.execute(

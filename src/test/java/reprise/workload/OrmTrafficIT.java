@@ -34,6 +34,15 @@ class OrmTrafficIT {
     }
 
     @Override
+    public Connection connectToReplica(Map<String, String> properties) throws SQLException {
+      Connection readOnly = server.connect();
+      try (var statement = readOnly.createStatement()) {
+        statement.execute("SET default_transaction_read_only = on");
+      }
+      return readOnly;
+    }
+
+    @Override
     public void answered(long sent) {
       requests++;
     }
