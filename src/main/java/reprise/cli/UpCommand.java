@@ -1,6 +1,5 @@
 package reprise.cli;
 
-import reprise.postgres.connection.Standby;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -21,6 +20,7 @@ import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.connection.Standby;
 import reprise.postgres.replay.database.ControlServer;
 import reprise.postgres.replay.database.OldRestores;
 import reprise.runtime.Cluster;

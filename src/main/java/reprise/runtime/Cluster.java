@@ -1,10 +1,10 @@
 package reprise.runtime;
 
-import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 

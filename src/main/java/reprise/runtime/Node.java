@@ -19,7 +19,8 @@ public record Node(
     @Nullable String replica) {
   public static final int PORTS = 3;
 
-  public Node(String name, Role role, @Nullable Side side, int testDatabase, String host, int port) {
+  public Node(
+      String name, Role role, @Nullable Side side, int testDatabase, String host, int port) {
     this(name, role, side, testDatabase, host, port, null);
   }
 

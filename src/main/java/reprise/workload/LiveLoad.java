@@ -1,6 +1,5 @@
 package reprise.workload;
 
-import org.jspecify.annotations.Nullable;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -22,6 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import reprise.host.deploy.PostgresUrl;
 import reprise.model.Failure;
 import reprise.report.Speed.Latency;
@@ -179,7 +179,9 @@ public final class LiveLoad {
     @Override
     public @Nullable Connection connectToReplica(Map<String, String> properties)
         throws SQLException, InterruptedException {
-      return replicas.isEmpty() ? null : connectTo(replicas.get(number % replicas.size()), properties);
+      return replicas.isEmpty()
+          ? null
+          : connectTo(replicas.get(number % replicas.size()), properties);
     }
 
     @Override

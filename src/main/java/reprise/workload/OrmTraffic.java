@@ -97,7 +97,8 @@ public final class OrmTraffic implements Traffic {
     var style = OrmSession.Style.values()[Integer.bitCount(number) % 2];
     Connection primary = driver.connect(style.properties());
     return new Paced(
-        new OrmSession(number, primary, driver.connectToReplica(style.properties()), style, driver, random),
+        new OrmSession(
+            number, primary, driver.connectToReplica(style.properties()), style, driver, random),
         () -> draw(random),
         requests -> 1e9 * requests * users / rate);
   }

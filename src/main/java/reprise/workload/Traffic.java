@@ -1,10 +1,10 @@
 package reprise.workload;
 
-import org.jspecify.annotations.Nullable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What the sessions of a {@link LiveLoad} send. */
 public interface Traffic {

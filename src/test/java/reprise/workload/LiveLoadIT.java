@@ -80,7 +80,12 @@ class LiveLoadIT {
       Supplier<LiveLoad> load =
           () ->
               new LiveLoad(
-                  new ReferenceTraffic(workload), List.of(url), List.of(), url, unread, Progress.NONE);
+                  new ReferenceTraffic(workload),
+                  List.of(url),
+                  List.of(),
+                  url,
+                  unread,
+                  Progress.NONE);
       load.get().initialise();
       var sql = connection.createStatement();
       sql.execute(

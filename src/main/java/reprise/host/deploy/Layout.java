@@ -92,7 +92,13 @@ public record Layout(
     folder.add(
         List.of(
             new Node(
-                name, Node.Role.GATEWAY, Node.Side.PRODUCTION, 0, host, freeAfter(nodes, 1), url.toString())));
+                name,
+                Node.Role.GATEWAY,
+                Node.Side.PRODUCTION,
+                0,
+                host,
+                freeAfter(nodes, 1),
+                url.toString())));
   }
 
   public boolean changesTestServer(Settings settings) {

@@ -20,7 +20,16 @@ public record NodeSettings(
       }
     }
     table.allowOnly(
-        "name", "role", "side", "test_database", "replica", "host", "port", "dir", "heap_mib", "poll_micros");
+        "name",
+        "role",
+        "side",
+        "test_database",
+        "replica",
+        "host",
+        "port",
+        "dir",
+        "heap_mib",
+        "poll_micros");
     String name = table.text("name").orElseThrow(() -> table.missing("name"));
     if (!name.matches("[A-Za-z0-9][\\w.-]{0,63}")) {
       throw table.problem("\"name\" must be up to 64 letters, digits, dots, dashes or underscores");
@@ -62,7 +71,14 @@ public record NodeSettings(
               + " expanded");
     }
     return new NodeSettings(
-        new Node(name, role, side.orElse(null), database.orElse(tests ? 1 : 0), host, port, replica.map(PostgresUrl::toString).orElse(null)),
+        new Node(
+            name,
+            role,
+            side.orElse(null),
+            database.orElse(tests ? 1 : 0),
+            host,
+            port,
+            replica.map(PostgresUrl::toString).orElse(null)),
         dir,
         // Holds more rows and history. Unset, since Sizing shares the machine among its nodes. Set
         // it when a store is full, or the machine has other work. See journal/memory-budget.md.

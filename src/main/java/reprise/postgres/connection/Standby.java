@@ -65,8 +65,8 @@ public final class Standby {
     }
     if (!server.text("SELECT pg_is_in_recovery()").equals("t")) {
       return Optional.of(
-          "is no standby: it is a primary, a promoted standby or a logical subscriber, and only a physical"
-              + " standby's reads can be placed");
+          "is no standby: it is a primary, a promoted standby or a logical subscriber, and only a"
+              + " physical standby's reads can be placed");
     }
     if (!server.text(SYSTEM).equals(production.text(SYSTEM))) {
       return Optional.of("is a standby of another cluster than production");

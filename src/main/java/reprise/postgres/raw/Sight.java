@@ -50,7 +50,8 @@ public record Sight(
   }
 
   public Sight dated(long earlyMicros, long dueMicros) {
-    return new Sight(opens, from, bound, to, drained, seenBelow, xmin, xmax, earlyMicros, dueMicros);
+    return new Sight(
+        opens, from, bound, to, drained, seenBelow, xmin, xmax, earlyMicros, dueMicros);
   }
 
   /** How far the order takes its record's times back. */

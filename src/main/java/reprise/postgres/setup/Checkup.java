@@ -32,7 +32,9 @@ public final class Checkup {
       if (production != null) {
         found.attempt(true, REACH, () -> ProductionCheck.ofServer(production, trustsOwners, found));
         ProductionCheck.ofGateways(env, cluster, vault, production, found);
-        cluster.replicas().forEach(replica -> ProductionCheck.ofReplica(production, replica, found));
+        cluster
+            .replicas()
+            .forEach(replica -> ProductionCheck.ofReplica(production, replica, found));
       }
       checkTestSide(cluster, production, found);
     }

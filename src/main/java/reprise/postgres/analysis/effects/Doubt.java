@@ -91,7 +91,8 @@ public enum Doubt {
   UNSURE_SETTING(
       "runs under a role, a time zone or another setting that an undecidable request may have set",
       Reach.SCHEMA),
-  OFF_THE_LOG("ran on a replica, and may have seen commits that no place in the order has together");
+  OFF_THE_LOG(
+      "ran on a replica, and may have seen commits that no place in the order has together");
 
   /** What a cause can alter. */
   private enum Reach {

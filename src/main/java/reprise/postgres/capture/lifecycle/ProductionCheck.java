@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.connection.Standby;
 import java.time.Duration;
 import java.util.List;
 import reprise.model.Failure;
@@ -12,6 +11,7 @@ import reprise.postgres.changes.logical.Slot;
 import reprise.postgres.changes.wal.WalFiles;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.Problems;
+import reprise.postgres.connection.Standby;
 import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.PlannedCode;

@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.connection.Standby;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +35,7 @@ import reprise.postgres.changes.wal.ServingNotice;
 import reprise.postgres.changes.wal.WalCommits;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.Standby;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Hints;
@@ -100,7 +100,12 @@ final class Start {
   }
 
   /** Waits this long, at most, for the transactions that it cannot record. */
-  Opening run(Duration patience, Duration mostAdded, boolean rowChanges, boolean copy, List<String> replicas) {
+  Opening run(
+      Duration patience,
+      Duration mostAdded,
+      boolean rowChanges,
+      boolean copy,
+      List<String> replicas) {
     Database database = reader.present();
     requireNoPgpool(database);
     requireFit(database);
@@ -333,7 +338,9 @@ final class Start {
       throw Failure.badInput("a capture needs PostgreSQL " + OLDEST_VERSION + " or later");
     }
     if (database.text("SELECT pg_is_in_recovery()::text").equals("true")) {
-      throw Failure.badInput(database.url() + " is a standby: capture from the primary, and give this URL as --replica");
+      throw Failure.badInput(
+          database.url()
+              + " is a standby: capture from the primary, and give this URL as --replica");
     }
     if (database.text("SHOW track_counts").equals("off")) {
       throw Failure.badInput("a capture needs track_counts = on, to record sequences' values");

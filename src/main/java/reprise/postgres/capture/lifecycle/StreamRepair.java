@@ -117,7 +117,9 @@ final class StreamRepair {
     boolean again = interrupted.contains(hello.session);
     long id =
         again ? GREETED_AGAIN | Seat.unmarked(place) | hello.session % Seat.COUNT : hello.session;
-    sessions.put(hello.session, new Followed(id | (hello.session & (Exchange.EARLY_SESSION | Exchange.REPLICA_SESSION))));
+    sessions.put(
+        hello.session,
+        new Followed(id | (hello.session & (Exchange.EARLY_SESSION | Exchange.REPLICA_SESSION))));
     if (again
         && SessionState.CODEC.decode(Objects.requireNonNull(hello.arguments.getFirst())).hidden()) {
       lapses.add(new Lapse(hello.start, Long.MAX_VALUE));

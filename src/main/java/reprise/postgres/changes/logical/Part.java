@@ -2,8 +2,6 @@ package reprise.postgres.changes.logical;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import reprise.postgres.raw.Snapshot;
-import java.util.Comparator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -12,6 +10,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,11 +18,12 @@ import java.util.function.IntUnaryOperator;
 import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
 import reprise.model.ByteWriter;
+import reprise.postgres.raw.Snapshot;
 
 /**
- * A stretch of the change stream, as one blob with sections. The first has the low 32 bits of
- * its transactions' IDs. The second has each one's lines, and then an empty line. A line is its
- * LSN, and the plugin's text. A large transaction goes on in the next part. Since format 14, a third
+ * A stretch of the change stream, as one blob with sections. The first has the low 32 bits of its
+ * transactions' IDs. The second has each one's lines, and then an empty line. A line is its LSN,
+ * and the plugin's text. A large transaction goes on in the next part. Since format 14, a third
  * section has the commits that changed no rows, such as a migration's.
  */
 final class Part {

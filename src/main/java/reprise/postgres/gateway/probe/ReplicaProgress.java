@@ -6,7 +6,9 @@ import reprise.pgwire.Backend;
 
 /** How far a gateway's replica has come, by all its probes. Any loop may call it. */
 public final class ReplicaProgress {
-  /** The server's routines that refuse what only a standby cannot do. Messages may be translated. */
+  /**
+   * The server's routines that refuse what only a standby cannot do. Messages may be translated.
+   */
   private static final Set<String> REFUSING =
       Set.of(
           "PreventCommandDuringRecovery",

@@ -70,7 +70,8 @@ public final class SnapshotProbe {
     if ((parts & REPLAYED) != 0) {
       columns.addAll(
           List.of(
-              "CASE WHEN pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_last_wal_replay_lsn() END",
+              "CASE WHEN pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_last_wal_replay_lsn()"
+                  + " END",
               "pg_catalog.pg_last_wal_receive_lsn()",
               "pg_catalog.pg_last_xact_replay_timestamp()"));
     }

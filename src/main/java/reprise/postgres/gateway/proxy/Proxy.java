@@ -1,6 +1,5 @@
 package reprise.postgres.gateway.proxy;
 
-import reprise.postgres.gateway.probe.ReplicaProgress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -38,6 +37,7 @@ import reprise.postgres.gateway.probe.DeferredReaders;
 import reprise.postgres.gateway.probe.Loss;
 import reprise.postgres.gateway.probe.NewQuoting;
 import reprise.postgres.gateway.probe.ProbeVeto;
+import reprise.postgres.gateway.probe.ReplicaProgress;
 import reprise.postgres.gateway.record.RawWriter;
 import reprise.postgres.gateway.record.Recording;
 import reprise.postgres.gateway.redact.PasswordExposures;

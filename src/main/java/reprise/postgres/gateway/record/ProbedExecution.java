@@ -1,6 +1,5 @@
 package reprise.postgres.gateway.record;
 
-import reprise.postgres.gateway.probe.ReplicaProgress;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -13,6 +12,7 @@ import reprise.pgwire.Frame;
 import reprise.pgwire.Frontend;
 import reprise.postgres.connection.Pipe;
 import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.gateway.probe.ReplicaProgress;
 import reprise.postgres.gateway.probe.SnapshotProbe;
 import reprise.postgres.gateway.statement.ParsedStatement;
 import reprise.postgres.gateway.statement.ReadHistory;
@@ -595,7 +595,9 @@ public final class ProbedExecution {
   }
 
   private boolean mayTally() {
-    return shape.loneDraw() != 0 && !isOnAReplica() && recorder.probes.draws.mayTally(shape.loneDraw());
+    return shape.loneDraw() != 0
+        && !isOnAReplica()
+        && recorder.probes.draws.mayTally(shape.loneDraw());
   }
 
   private void probeAfter(OutgoingMessage piece) {

@@ -1,12 +1,12 @@
 package reprise.postgres.gateway.record;
 
-import reprise.postgres.gateway.probe.ReplicaProgress;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.gateway.probe.ReplicaProgress;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;

@@ -1,7 +1,5 @@
 package reprise.postgres.gateway.record;
 
-import org.jspecify.annotations.Nullable;
-import reprise.postgres.gateway.probe.ReplicaProgress;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.Seat;
 import reprise.model.ByteWriter;
@@ -23,6 +22,7 @@ import reprise.postgres.gateway.probe.PileUp;
 import reprise.postgres.gateway.probe.Pooler;
 import reprise.postgres.gateway.probe.ProbeVeto;
 import reprise.postgres.gateway.probe.Probes;
+import reprise.postgres.gateway.probe.ReplicaProgress;
 import reprise.postgres.gateway.probe.SequencePositions;
 import reprise.postgres.gateway.probe.ServerClock;
 import reprise.postgres.gateway.redact.PasswordExposures;

@@ -67,7 +67,8 @@ final class ReplicaSights {
     Probes.Reading after = readingOf(record.after);
     return after == null
         ? new Sight(true, first.replayed(), 0, 0, false, first.xmin(), 0, 0, 0, 0)
-        : sight(first.replayed(), first.xmin(), bound == null ? 0 : pointOf(bound).replayed(), after);
+        : sight(
+            first.replayed(), first.xmin(), bound == null ? 0 : pointOf(bound).replayed(), after);
   }
 
   private static Sight sight(long from, long seenBelow, long bound, Probes.Reading last) {

@@ -181,7 +181,8 @@ final class HeldEvents {
     }
     Action statement = statementOf(other);
     boolean ends = statement == null || other instanceof Event.RunAndCommit;
-    List<Touch> locks = statement == null || statement.failed() ? theirs.heldAtEnd : statement.locks();
+    List<Touch> locks =
+        statement == null || statement.failed() ? theirs.heldAtEnd : statement.locks();
     if (!onlyBeginsToWait(other)
         && (TouchSet.conflict(uses, locks) || TouchSet.conflict(usedBy(other), commit.heldAtEnd))) {
       return false;
@@ -254,7 +255,8 @@ final class HeldEvents {
     for (int i = 0; i < size(); i++) {
       Action action = statementOf(get(i).event);
       CapturedTransaction transaction = transactionOf(get(i).event);
-      long time = action != null ? action.call.start : transaction != null ? transaction.closing : 0;
+      long time =
+          action != null ? action.call.start : transaction != null ? transaction.closing : 0;
       oldest = time > 0 ? Math.min(oldest, time) : oldest;
     }
     return oldest;

@@ -21,7 +21,9 @@ record LogWindow(long low, long probed, long high, List<Touch> reads) {
   /** The record of a commit with no subtransaction that changed no catalog, across a page's end. */
   private static final int PLAIN_COMMIT_BYTES = 112;
 
-  /** No probe follows a failure. It saw nothing that was logged this long after it was due to end. */
+  /**
+   * No probe follows a failure. It saw nothing that was logged this long after it was due to end.
+   */
   private static final long AFTER_A_FAILURE_MICROS = 50_000;
 
   /** No row's value decides these: a refused write, a missing object or right, a bad syntax. */

@@ -1,6 +1,5 @@
 package reprise.postgres.order.merge;
 
-import reprise.postgres.raw.Exchange;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +41,7 @@ import reprise.postgres.order.stamp.Dispatcher;
 import reprise.postgres.order.stamp.Event;
 import reprise.postgres.order.stamp.Stamper;
 import reprise.postgres.raw.ClockJumps;
+import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.cut.CutIndexWriter;
 import reprise.postgres.state.describe.Needs;

@@ -1,6 +1,5 @@
 package reprise.postgres.order.session;
 
-import reprise.postgres.sql.text.AccessMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +29,7 @@ import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.TwoPhaseCommits;
 import reprise.postgres.result.NoticeDigest;
 import reprise.postgres.result.Warnings;
+import reprise.postgres.sql.text.AccessMode;
 import reprise.postgres.sql.text.PreparedTexts;
 import reprise.postgres.sql.text.SetCommand;
 import reprise.postgres.sql.text.Tokens;

@@ -1,16 +1,16 @@
 package reprise.postgres.order.session;
 
-import reprise.postgres.sql.text.Tokens;
 import java.util.EnumSet;
-import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
 import reprise.postgres.raw.Sight;
 import reprise.postgres.raw.Snapshot;
+import reprise.postgres.sql.text.Tokens;
 import reprise.postgres.sql.text.Verb;
 
 /**
@@ -33,9 +33,8 @@ record ReplicaRecords(Schema schema, Snapshot first) {
   }
 
   /**
-   * Afterwards the replica had
-   * replayed the log as it was at the record's start, and each snapshot sees at least as much as the
-   * true one did.
+   * Afterwards the replica had replayed the log as it was at the record's start, and each snapshot
+   * sees at least as much as the true one did.
    */
   void restate(Exchange record) {
     if (record.isCutOff()) {

@@ -1,10 +1,10 @@
 package reprise.postgres.order.stamp;
 
-import reprise.model.Touch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import reprise.model.Touch;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;

@@ -1,8 +1,8 @@
 package reprise.postgres.order.stamp;
 
-import reprise.model.Touch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Touch;
 import reprise.postgres.changes.logical.Edit;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
