@@ -24,6 +24,7 @@
   <div class="${report.mismatches() > 0 ? "bad" : "plain"}"><b>${Words.count(report.mismatches())}</b>mismatched</div><i>+</i>
   <div><b>${Words.count(report.undecidable())}</b>undecidable</div><i>+</i>
   <div title="Failed in production from outside the data, as by a cancel"><b>${Words.count(report.interrupted())}</b>interrupted</div><i>+</i>
+  @if(!report.exclusions().isEmpty())<div><b>${Words.count(report.excluded())}</b>left out</div><i>+</i>@endif
   <div><b>${Words.count(report.notReplayed())}</b>not replayed</div>
 </div>
 <p class="note">

@@ -1,5 +1,8 @@
 package reprise.cli;
 
+import reprise.run.Exclusion;
+import java.util.List;
+import java.util.ArrayList;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.stream.Stream;
@@ -145,6 +148,16 @@ final class ReplayOptions {
           "Name the run in lists and reports. Commands that read a run also take its label.")
   @Nullable String label;
 
+  // Keeps a client such as a monitor out of the verdict and the load. Off, since its reads are then
+  // not tested. Turn it on for one that is tested in another way. See journal/excluding-clients.md.
+  @Option(
+      names = "--exclude",
+      paramLabel = "CLIENT",
+      description =
+          "On PostgreSQL, leave out the reads of user=NAME or application=NAME. Its writes still"
+              + " run. It can be repeated.")
+  List<String> excluded = new ArrayList<>();
+
   @Mixin Waive waive = new Waive();
 
   @Mixin ReplayCommands.Trust trust = new ReplayCommands.Trust();
@@ -195,6 +208,9 @@ final class ReplayOptions {
   void check(Cluster cluster) {
     checkLabel();
     waive.waivers();
+    if (!exclusions().isEmpty() && !cluster.usesPostgres()) {
+      throw Failure.badInput("--exclude is for PostgreSQL: the store's captures name no clients");
+    }
     speedFactor();
     checkSlices();
     if (!(allowUndecidable >= 0 && allowUndecidable <= 100)) {
@@ -242,6 +258,10 @@ final class ReplayOptions {
     }
   }
 
+  private List<Exclusion> exclusions() {
+    return excluded.stream().map(Exclusion::parse).distinct().toList();
+  }
+
   /** 0 for flat out. */
   private double speedFactor() {
     if (speed == null) {
@@ -262,6 +282,7 @@ final class ReplayOptions {
             || (!fault.isEmpty() && !fault.equals(info.fault()))
             || (allowUndecidable != 0 && allowUndecidable != info.allowUndecidable())
             || (label != null && !label.equals(info.label()))
+            || (!excluded.isEmpty() && !exclusions().equals(info.exclusions()))
             || (unordered && !info.unordered())
             || (asyncCommit && !info.asyncCommit())
             || (skipIdle && !info.skipIdle())
@@ -299,6 +320,6 @@ final class ReplayOptions {
             fault,
             allowUndecidable)
         .withAsyncCommit(asyncCommit)
-        .withLabel(label);
+        .excluding(exclusions()).withLabel(label);
   }
 }

@@ -1,5 +1,6 @@
 package reprise.cli;
 
+import reprise.run.Exclusion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Gap;
@@ -29,6 +30,8 @@ record ReplaySummary(
     long mismatches,
     long undecidable,
     long interrupted,
+    long excluded,
+    List<String> exclusions,
     @Nullable Double reachPercent,
     RunResult.FinalState finalState,
     double seconds,
@@ -56,7 +59,7 @@ record ReplaySummary(
         counts.readsCompared(),
         counts.mismatches(),
         counts.undecidable(),
-        counts.interrupted(),
+        counts.interrupted(), counts.excluded(), written.content().exclusions(),
         written.content().reachPercent(),
         written.content().finalState(),
         result.seconds(),
@@ -86,7 +89,7 @@ record ReplaySummary(
         counts.readsCompared(),
         counts.mismatches(),
         counts.undecidable(),
-        counts.interrupted(),
+        counts.interrupted(), counts.excluded(), info.exclusions().stream().map(Exclusion::toString).toList(),
         null,
         result.finalState(),
         result.seconds(),
@@ -115,6 +118,8 @@ record ReplaySummary(
         0,
         0,
         0,
+        0,
+        List.of(),
         null,
         RunResult.FinalState.UNKNOWN,
         0,

@@ -20,6 +20,9 @@ public record Outcome(String sqlState, long rowCount, long digest, byte[] sample
   /** What a slice answers for a request that another slice judges. */
   public static final Outcome ELSEWHERE = new Outcome("-", 0, 0, new byte[0], 0);
 
+  /** What a run answers for a read that it was told to leave out. */
+  public static final Outcome EXCLUDED = new Outcome("x", 0, 0, new byte[0], 0);
+
   public static Outcome readFrom(ByteReader in) {
     return new Outcome(in.string(), in.varint(), in.int64(), in.bytes(), in.varint());
   }
@@ -74,6 +77,10 @@ public record Outcome(String sqlState, long rowCount, long digest, byte[] sample
 
   public boolean isElsewhere() {
     return sqlState.equals(ELSEWHERE.sqlState);
+  }
+
+  public boolean isExcluded() {
+    return sqlState.equals(EXCLUDED.sqlState);
   }
 
   public boolean sameResultAs(Outcome other) {

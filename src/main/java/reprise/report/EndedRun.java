@@ -1,5 +1,6 @@
 package reprise.report;
 
+import reprise.run.Exclusion;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
@@ -78,6 +79,8 @@ record EndedRun(
         counts.mismatches(),
         counts.undecidable(),
         counts.interrupted(),
+        counts.excluded(),
+        info.exclusions().stream().map(Exclusion::toString).toList(),
         counts.reads(),
         counts.readsCompared(),
         closing.placedReads(),

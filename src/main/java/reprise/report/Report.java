@@ -16,7 +16,7 @@ import reprise.run.Slice;
 /**
  * All that is reported of one run: the content of {@code report.json}, and what the other outputs
  * are drawn from. {@code captured = requests + notReplayed}, and {@code requests = matched +
- * mismatches + undecidable + interrupted}.
+ * mismatches + undecidable + interrupted + excluded}.
  *
  * @param version of this format
  * @param reason why the run is inconclusive, or else a note to read the verdict with, or empty
@@ -24,6 +24,7 @@ import reprise.run.Slice;
  * @param slices how many the capture was cut into, or 0 if it was replayed whole
  * @param pace how the run was paced, in words
  * @param fault what {@code --inject} planted, or empty
+ * @param exclusions the clients whose reads were left out, as {@code --exclude} names them
  * @param values false if parameters, literals, rows and error messages are left out
  * @param placedReads those of the whole capture that may match in any of several places
  * @param reachPercent the least share of requests in which a difference would have counted
@@ -57,6 +58,8 @@ public record Report(
     long mismatches,
     long undecidable,
     long interrupted,
+    long excluded,
+    List<String> exclusions,
     long reads,
     long readsCompared,
     long placedReads,
@@ -157,7 +160,7 @@ public record Report(
     String grounds =
         switch (verdict) {
           case CONSISTENT ->
-              undecidable == 0
+              undecidable == 0 && excluded == 0
                   ? "Every read returned what it did in production"
                       + butWaived
                       + ", and the final state is "
@@ -166,14 +169,12 @@ public record Report(
                       + butWaived
                       + ", and the final state is "
                       + state
-                      + " "
-                      + Words.count(undecidable)
-                      + " could not be judged.";
+                      + (undecidable == 0 ? "" : " " + Words.count(undecidable) + " could not be judged.");
           case REGRESSIONS -> regressions();
           case REFUSED, INCONCLUSIVE -> "The run neither shows a regression nor rules one out.";
         };
     return Stream.of(
-            stretchNote(), grounds, untestedNote(), slicesNote(), Words.missing(missing).strip())
+            stretchNote(), grounds, exclusionsNote(), untestedNote(), slicesNote(), Words.missing(missing).strip())
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
   }
@@ -183,6 +184,12 @@ public record Report(
         Locale.ROOT,
         "A difference would have counted in at least %.1f%% of requests.",
         reachPercent);
+  }
+
+  private String exclusionsNote() {
+    return exclusions.isEmpty()
+        ? ""
+        : "Left out: %s of %s.".formatted(Words.count(excluded, "read", "reads"), Words.visible(String.join(", ", exclusions)));
   }
 
   public String title() {

@@ -45,7 +45,7 @@ public final class TerminalText {
     line(
         out,
         "Run %s replayed %,d of %,d requests in %.1f s: %,d matched, %,d mismatched, %,d"
-            + " undecidable, %,d interrupted.",
+            + " undecidable, %,d interrupted%s.",
         report.title(),
         report.requests(),
         report.captured(),
@@ -53,7 +53,8 @@ public final class TerminalText {
         report.matched(),
         report.mismatches(),
         report.undecidable(),
-        report.interrupted());
+        report.interrupted(),
+ report.excluded() == 0 ? "" : ", " + Words.count(report.excluded()) + " left out");
     line(
         out,
         "Reads compared: %,d of %,d. Final state: %s%s.",

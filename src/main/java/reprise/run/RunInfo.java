@@ -18,6 +18,7 @@ import reprise.plan.format.Plan;
  * @param cuts in a sliced run, where each slice begins and then where the last ends; else empty
  * @param timing rises whenever a release changes what a request's latency includes
  * @param seats how many slices run at once on each test database's server
+ * @param exclusions the clients whose reads it leaves out
  * @param label what the user calls it
  */
 public record RunInfo(
@@ -36,6 +37,7 @@ public record RunInfo(
     Boolean asyncCommit,
     Integer timing,
     Integer seats,
+    List<Exclusion> exclusions,
     @Nullable String label) {
   /** From here on, a latency on the store has no gateway's hops. */
   public static final int TIMED_BESIDE_SEQUENCER = 2;
@@ -43,11 +45,12 @@ public record RunInfo(
   /** From here on, a latency on PostgreSQL leaves out the time for mending. */
   public static final int TIMED_WITHOUT_MENDING = 3;
 
-  /** A run of an earlier release lacks some of the last four. */
+  /** A run of an earlier release lacks some of the last five. */
   public RunInfo {
     // Asynchronous commits came with the replay beside the sequencer.
     timing = Objects.requireNonNullElse(timing, asyncCommit == null ? 1 : TIMED_BESIDE_SEQUENCER);
     seats = Objects.requireNonNullElse(seats, 1);
+    exclusions = Objects.requireNonNullElse(exclusions, List.of());
     cuts = Objects.requireNonNullElse(cuts, List.of());
     asyncCommit = Objects.requireNonNullElse(asyncCommit, false);
   }
@@ -80,6 +83,7 @@ public record RunInfo(
         false,
         TIMED_WITHOUT_MENDING,
         1,
+        List.of(),
         null);
   }
 
@@ -115,6 +119,7 @@ public record RunInfo(
         asyncCommit,
         timing,
         seats,
+        exclusions,
         label);
   }
 
@@ -135,7 +140,12 @@ public record RunInfo(
         asyncCommit,
         timing,
         seats,
+        exclusions,
         text);
+  }
+
+  public RunInfo excluding(List<Exclusion> clients) {
+    return new RunInfo(run, capture, plan, started, restore, speed, skipIdle, unordered, fault, allowUndecidable, slice, cuts, asyncCommit, timing, seats, clients, label);
   }
 
   public RunInfo withAsyncCommit(boolean async) {
@@ -155,6 +165,7 @@ public record RunInfo(
         async,
         timing,
         seats,
+        exclusions,
         label);
   }
 
@@ -179,6 +190,7 @@ public record RunInfo(
         asyncCommit,
         timing,
         atOnce,
+        exclusions,
         label);
   }
 
@@ -201,6 +213,7 @@ public record RunInfo(
         asyncCommit,
         timing,
         seats,
+        exclusions,
         label);
   }
 
@@ -222,6 +235,7 @@ public record RunInfo(
         asyncCommit,
         timing,
         seats,
+        exclusions,
         label);
   }
 }

@@ -136,6 +136,10 @@ final class LaneJudge {
   private void count(StepOutline<StatementText> step, Outcome actual) {
     Outcome expected = step.expected();
     long read = Flags.kind(step.flags()) == Request.Kind.READ ? 1 : 0;
+    if (actual.isExcluded()) {
+      unmatched = unmatched.plus(new Counts(1, read, 0, 0, 0, 0, 0, 1L));
+      return;
+    }
     if (Flags.check(step.flags()) == Request.Check.INTERRUPTED
         && !actual.isUndecided()
         && !actual.isRefusal()) {

@@ -206,7 +206,7 @@ public final class Control {
               false,
               false,
               "",
-              0);
+              0).excluding(info.exclusions());
       // A restore would wait minutes for a server that is gone.
       return database
           .checkReady(capture)

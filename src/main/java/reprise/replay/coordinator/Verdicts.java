@@ -168,7 +168,7 @@ public final class Verdicts {
       return "writes that cannot be repeated exactly may be why these tables differ: "
           + String.join(", ", differing);
     }
-    if (counts.requests() == counts.interrupted()) {
+    if (counts.requests() == counts.interrupted() + counts.excluded()) {
       if (info.triesASlice()) {
         // The sliced run asks this of all its slices together.
         return "";

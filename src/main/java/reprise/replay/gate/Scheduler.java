@@ -415,7 +415,7 @@ final class Scheduler {
     }
     if (!isLive()) {
       return false;
-    } else if (!outcome.isElsewhere()) {
+    } else if (!outcome.isElsewhere() && !outcome.isExcluded()) {
       times.latency.recordValue(outcome.micros());
       times.databaseMicros += outcome.micros();
       onReplayed.run();

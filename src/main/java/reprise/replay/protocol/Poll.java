@@ -48,9 +48,10 @@ public record Poll(
                   .varint(counts.matched())
                   .varint(counts.mismatches())
                   .varint(counts.undecidable())
-                  .varint(counts.interrupted()),
+                  .varint(counts.interrupted()).varint(counts.excluded()),
           in ->
               new Counts(
+                  in.varint(),
                   in.varint(),
                   in.varint(),
                   in.varint(),

@@ -1,5 +1,6 @@
 package reprise.postgres.replay.coordinate;
 
+import reprise.run.Exclusion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,8 +158,16 @@ final class Preparation {
             && loop.call(() -> runs.hasNote(asked.wholeRun(), Runs.HAS_CUTS)),
         sessions.deallocates(),
         WarmUp.rateOf(manifest, asked.speed()),
+        exclusions(captured.user()),
         recording ? sessions.premises() : null,
         slice);
+  }
+
+  /** A captured session of the URL's user may lack that name. */
+  private List<Exclusion> exclusions(String userOfUrl) {
+    return asked.exclusions().contains(new Exclusion(Exclusion.By.USER, userOfUrl))
+        ? Stream.concat(asked.exclusions().stream(), Stream.of(new Exclusion(Exclusion.By.USER, ""))).toList()
+        : asked.exclusions();
   }
 
   /** Guards the database for this attempt. Returns whether its tables need no scan. */

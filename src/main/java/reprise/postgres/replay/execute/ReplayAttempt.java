@@ -1,5 +1,6 @@
 package reprise.postgres.replay.execute;
 
+import reprise.run.Exclusion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -81,6 +82,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
    * @param resumable whether the run can go on from a cut, once its server has crashed
    * @param deallocates whether code may drop prepared statements, which no reply would show
    * @param pacedRate the mean requests a second at the run's pace, or 0 flat out
+   * @param exclusions the run's, where the empty name is that of production's URL's user
    * @param premises what it assumes of the segments to come, or null if the capture had stopped
    * @param slice null in a whole replay's first attempt
    */
@@ -112,6 +114,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
       Boolean resumable,
       Boolean deallocates,
       Long pacedRate,
+      List<Exclusion> exclusions,
       @Nullable Map<String, String> premises,
       @Nullable Slice slice) {
     /** A run that an earlier release began lacks some. */
@@ -129,6 +132,7 @@ public final class ReplayAttempt implements ReplayBackend.Sessions {
       unchanged = Objects.requireNonNullElse(unchanged, false);
       unordered = Objects.requireNonNullElse(unordered, false);
       onControl = Objects.requireNonNullElse(onControl, false);
+      exclusions = Objects.requireNonNullElse(exclusions, List.of());
       pacedRate = Objects.requireNonNullElse(pacedRate, 0L);
       deallocates = Objects.requireNonNullElse(deallocates, false);
       resumable = Objects.requireNonNullElse(resumable, false);

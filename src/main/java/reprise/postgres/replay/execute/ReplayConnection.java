@@ -91,6 +91,9 @@ public final class ReplayConnection implements Wire.Handler {
   private final ArrayDeque<RoundTrip> unanswered = new ArrayDeque<>();
   private String lastWords = "it closed the connection";
 
+  /** The session's {@code application_name}, as the server last reported it. */
+  String application = "";
+
   /** If so, no request that was running is to blame. */
   private boolean endedByAdministrator;
 
@@ -360,6 +363,11 @@ public final class ReplayConnection implements Wire.Handler {
   @Override
   public void message(Frame frame) {
     noteFatal(frame);
+    if (frame.type() == 'S'
+        && Backend.parse(frame) instanceof Backend.ParameterStatus status
+        && status.name().equals(ExcludedReads.APPLICATION)) {
+      application = status.value();
+    }
     if (frame.type() == 'E' && showsUnforeseenDeallocation(frame)) {
       abandon(
           "the database's code had dropped the replay's prepared statements by "

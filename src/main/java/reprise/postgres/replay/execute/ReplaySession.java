@@ -47,6 +47,7 @@ final class ReplaySession implements ReplayBackend.Session {
   private final SessionTrail trail = new SessionTrail();
   private @Nullable ReplayConnection connection;
   private @Nullable SessionState state;
+  private @Nullable ExcludedReads excluded;
   private PreparedTexts prepared = new PreparedTexts(List.of());
 
   /** The try of the current statement that gave production's result. */
@@ -74,12 +75,19 @@ final class ReplaySession implements ReplayBackend.Session {
 
   @Override
   public CompletableFuture<Outcome> execute(long position, Step.Work work) {
-    return run(position, work, null);
+    return runUnlessExcluded(position, work, null);
   }
 
   @Override
   public CompletableFuture<Outcome> execute(long position, Step.Work read, Runnable onSnapshot) {
-    return run(position, read, onSnapshot);
+    return runUnlessExcluded(position, read, onSnapshot);
+  }
+
+  private CompletableFuture<Outcome> runUnlessExcluded(
+      long position, Step.Work work, @Nullable Runnable onSnapshot) {
+    return excluded == null || !sentAhead.isEmpty()
+        ? run(position, work, onSnapshot)
+        : excluded.run(work, () -> run(position, work, onSnapshot));
   }
 
   private CompletableFuture<Outcome> run(
@@ -167,7 +175,7 @@ final class ReplaySession implements ReplayBackend.Session {
   @Override
   public boolean sendAhead(long position, Step.Work work) {
     ReplayConnection link = connection;
-    if (followable == null || link == null || link.isPreparing()) {
+    if (followable == null || link == null || link.isPreparing() || (excluded != null && !excluded.letsAhead(work))) {
       return false;
     }
     Directions directions = Directions.decode(work.call().context());
@@ -391,6 +399,10 @@ final class ReplaySession implements ReplayBackend.Session {
         .thenCompose(
             link -> {
               connection = link;
+              link.application = captured.askedFor().getOrDefault(ExcludedReads.APPLICATION, "");
+              if (!attempt.ticket.exclusions().isEmpty()) {
+                excluded = new ExcludedReads(attempt, captured.user(), link);
+              }
               link.keepsOwnStatements = !attempt.ticket.deallocates();
               link.onLoss = attempt::noteLoss;
               if (closed) {
