@@ -44,7 +44,7 @@ record RunFolder(Env env, Vault vault, String run) {
   private static final String TRIES = "try/";
 
   private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
-  private static final int FORMAT = 11;
+  private static final int FORMAT = 12;
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** A checkpoint and the key of the one before it, which is empty for the first. */
