@@ -25,6 +25,7 @@ grep -q 'AS shop' "$W/test.log" && ! grep -q 'AS lone' "$W/test.log" || fail "an
 
 alter
 r replay c --no-restore --speed max --exclude user=monitor --exclude application=exporter --exclude application=shop --until 2 >/dev/null 2>&1
+restored=
 r replay c --resume >"$W/run.txt" 2>&1 || fail "the resumed run: $(tail -3 "$W/run.txt")"
 grep -q '^CONSISTENT.*4 reads .*user=monitor, application=exporter, application=shop' "$W/run.txt" || fail "the verdict does not name what was left out: $(tail -3 "$W/run.txt")"
 
