@@ -1,10 +1,9 @@
 package reprise.cli;
 
-import reprise.run.Exclusion;
-import java.util.List;
-import java.util.ArrayList;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
@@ -15,6 +14,7 @@ import reprise.model.Failure;
 import reprise.plan.format.Plan;
 import reprise.replay.fleet.Fleet;
 import reprise.report.Words;
+import reprise.run.Exclusion;
 import reprise.run.RunInfo;
 import reprise.run.Runs;
 import reprise.run.Slice;
@@ -320,6 +320,7 @@ final class ReplayOptions {
             fault,
             allowUndecidable)
         .withAsyncCommit(asyncCommit)
-        .excluding(exclusions()).withLabel(label);
+        .excluding(exclusions())
+        .withLabel(label);
   }
 }

@@ -1,6 +1,5 @@
 package reprise.cli;
 
-import reprise.run.Exclusion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Gap;
@@ -8,6 +7,7 @@ import reprise.model.Sensitive;
 import reprise.report.Report;
 import reprise.report.Reports;
 import reprise.run.Counts;
+import reprise.run.Exclusion;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
@@ -59,7 +59,9 @@ record ReplaySummary(
         counts.readsCompared(),
         counts.mismatches(),
         counts.undecidable(),
-        counts.interrupted(), counts.excluded(), written.content().exclusions(),
+        counts.interrupted(),
+        counts.excluded(),
+        written.content().exclusions(),
         written.content().reachPercent(),
         written.content().finalState(),
         result.seconds(),
@@ -89,7 +91,9 @@ record ReplaySummary(
         counts.readsCompared(),
         counts.mismatches(),
         counts.undecidable(),
-        counts.interrupted(), counts.excluded(), info.exclusions().stream().map(Exclusion::toString).toList(),
+        counts.interrupted(),
+        counts.excluded(),
+        info.exclusions().stream().map(Exclusion::toString).toList(),
         null,
         result.finalState(),
         result.seconds(),

@@ -1,6 +1,5 @@
 package reprise.report;
 
-import reprise.run.Exclusion;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,6 +9,7 @@ import reprise.plan.read.PathDescription;
 import reprise.report.Comparison.Measure;
 import reprise.run.Counts;
 import reprise.run.Environment;
+import reprise.run.Exclusion;
 import reprise.run.Profile;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;

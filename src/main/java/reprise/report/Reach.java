@@ -20,7 +20,8 @@ final class Reach {
         caveats.stream().filter(it -> !it.comparesRows()).mapToLong(Caveat::requests).sum();
     long lost =
         Math.max(run.undecidable(), (long) Math.ceil((double) inDoubt * run.requests() / captured));
-    long tenths = 1000 * (run.requests() - lost - run.interrupted() - run.excluded()) / run.requests();
+    long tenths =
+        1000 * (run.requests() - lost - run.interrupted() - run.excluded()) / run.requests();
     return Math.max(0, tenths) / 10.0;
   }
 }

@@ -169,12 +169,19 @@ public record Report(
                       + butWaived
                       + ", and the final state is "
                       + state
-                      + (undecidable == 0 ? "" : " " + Words.count(undecidable) + " could not be judged.");
+                      + (undecidable == 0
+                          ? ""
+                          : " " + Words.count(undecidable) + " could not be judged.");
           case REGRESSIONS -> regressions();
           case REFUSED, INCONCLUSIVE -> "The run neither shows a regression nor rules one out.";
         };
     return Stream.of(
-            stretchNote(), grounds, exclusionsNote(), untestedNote(), slicesNote(), Words.missing(missing).strip())
+            stretchNote(),
+            grounds,
+            exclusionsNote(),
+            untestedNote(),
+            slicesNote(),
+            Words.missing(missing).strip())
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
   }
@@ -189,7 +196,10 @@ public record Report(
   private String exclusionsNote() {
     return exclusions.isEmpty()
         ? ""
-        : "Left out: %s of %s.".formatted(Words.count(excluded, "read", "reads"), Words.visible(String.join(", ", exclusions)));
+        : "Left out: %s of %s."
+            .formatted(
+                Words.count(excluded, "read", "reads"),
+                Words.visible(String.join(", ", exclusions)));
   }
 
   public String title() {

@@ -54,7 +54,7 @@ public final class TerminalText {
         report.mismatches(),
         report.undecidable(),
         report.interrupted(),
- report.excluded() == 0 ? "" : ", " + Words.count(report.excluded()) + " left out");
+        report.excluded() == 0 ? "" : ", " + Words.count(report.excluded()) + " left out");
     line(
         out,
         "Reads compared: %,d of %,d. Final state: %s%s.",

@@ -26,7 +26,14 @@ public record Counts(
     excluded = Objects.requireNonNullElse(excluded, 0L);
   }
 
-  public Counts(long requests, long reads, long readsCompared, long matched, long mismatches, long undecidable, long interrupted) {
+  public Counts(
+      long requests,
+      long reads,
+      long readsCompared,
+      long matched,
+      long mismatches,
+      long undecidable,
+      long interrupted) {
     this(requests, reads, readsCompared, matched, mismatches, undecidable, interrupted, 0L);
   }
 
@@ -35,7 +42,14 @@ public record Counts(
     long moved = Math.min(matched, all - mismatches);
     long added = all - mismatches - moved;
     return new Counts(
-        requests + added, reads, readsCompared, matched - moved, all, undecidable, interrupted, excluded);
+        requests + added,
+        reads,
+        readsCompared,
+        matched - moved,
+        all,
+        undecidable,
+        interrupted,
+        excluded);
   }
 
   public Counts plus(Counts other) {
@@ -47,6 +61,6 @@ public record Counts(
         mismatches + other.mismatches,
         undecidable + other.undecidable,
         interrupted + other.interrupted,
- excluded + other.excluded);
+        excluded + other.excluded);
   }
 }

@@ -145,7 +145,24 @@ public record RunInfo(
   }
 
   public RunInfo excluding(List<Exclusion> clients) {
-    return new RunInfo(run, capture, plan, started, restore, speed, skipIdle, unordered, fault, allowUndecidable, slice, cuts, asyncCommit, timing, seats, clients, label);
+    return new RunInfo(
+        run,
+        capture,
+        plan,
+        started,
+        restore,
+        speed,
+        skipIdle,
+        unordered,
+        fault,
+        allowUndecidable,
+        slice,
+        cuts,
+        asyncCommit,
+        timing,
+        seats,
+        clients,
+        label);
   }
 
   public RunInfo withAsyncCommit(boolean async) {

@@ -180,7 +180,8 @@ public final class Runs {
                         .filter(
                             info ->
                                 info.restore()
-                                    && info.fault().isEmpty() && info.exclusions().isEmpty()
+                                    && info.fault().isEmpty()
+                                    && info.exclusions().isEmpty()
                                     && info.slice() == null
                                     && info.slices() == 0)
                         .map(

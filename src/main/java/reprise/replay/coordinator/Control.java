@@ -197,16 +197,17 @@ public final class Control {
     private CompletableFuture<RunResult> replay() {
       var flatOut =
           new RunInfo(
-              controlRun,
-              info.capture(),
-              info.plan(),
-              info.started(),
-              true,
-              0,
-              false,
-              false,
-              "",
-              0).excluding(info.exclusions());
+                  controlRun,
+                  info.capture(),
+                  info.plan(),
+                  info.started(),
+                  true,
+                  0,
+                  false,
+                  false,
+                  "",
+                  0)
+              .excluding(info.exclusions());
       // A restore would wait minutes for a server that is gone.
       return database
           .checkReady(capture)

@@ -48,7 +48,8 @@ public record Poll(
                   .varint(counts.matched())
                   .varint(counts.mismatches())
                   .varint(counts.undecidable())
-                  .varint(counts.interrupted()).varint(counts.excluded()),
+                  .varint(counts.interrupted())
+                  .varint(counts.excluded()),
           in ->
               new Counts(
                   in.varint(),

@@ -1,6 +1,5 @@
 package reprise.postgres.replay.coordinate;
 
-import reprise.run.Exclusion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +47,7 @@ import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.SegmentFacts;
 import reprise.replay.Cut;
 import reprise.run.Environment;
+import reprise.run.Exclusion;
 import reprise.run.RunInfo;
 import reprise.run.Runs;
 import reprise.run.Slice;
@@ -166,7 +166,9 @@ final class Preparation {
   /** A captured session of the URL's user may lack that name. */
   private List<Exclusion> exclusions(String userOfUrl) {
     return asked.exclusions().contains(new Exclusion(Exclusion.By.USER, userOfUrl))
-        ? Stream.concat(asked.exclusions().stream(), Stream.of(new Exclusion(Exclusion.By.USER, ""))).toList()
+        ? Stream.concat(
+                asked.exclusions().stream(), Stream.of(new Exclusion(Exclusion.By.USER, "")))
+            .toList()
         : asked.exclusions();
   }
 

@@ -1,18 +1,18 @@
 package reprise.postgres.replay.execute;
 
-import reprise.postgres.sql.text.Verb;
-import java.util.regex.Pattern;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import reprise.model.Outcome;
 import reprise.model.Request;
 import reprise.plan.format.Step;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.raw.Exchange;
+import reprise.postgres.sql.text.Verb;
 import reprise.run.Exclusion;
 
 /** Leaves out one session's reads, while it is that of an excluded client. */

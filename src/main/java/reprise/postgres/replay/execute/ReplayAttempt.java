@@ -1,6 +1,5 @@
 package reprise.postgres.replay.execute;
 
-import reprise.run.Exclusion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -43,6 +42,7 @@ import reprise.postgres.sql.text.DatabaseName;
 import reprise.postgres.state.cut.Crossing;
 import reprise.postgres.state.describe.Beginning;
 import reprise.replay.ReplayBackend;
+import reprise.run.Exclusion;
 import reprise.run.Runs;
 import reprise.run.Slice;
 import reprise.run.StatementName;

@@ -175,7 +175,10 @@ final class ReplaySession implements ReplayBackend.Session {
   @Override
   public boolean sendAhead(long position, Step.Work work) {
     ReplayConnection link = connection;
-    if (followable == null || link == null || link.isPreparing() || (excluded != null && !excluded.letsAhead(work))) {
+    if (followable == null
+        || link == null
+        || link.isPreparing()
+        || (excluded != null && !excluded.letsAhead(work))) {
       return false;
     }
     Directions directions = Directions.decode(work.call().context());
