@@ -124,11 +124,21 @@ public interface TestDatabase {
     return Futures.done();
   }
 
+  /** Comes once a run's sessions are given up before its end. It never fails. */
+  default CompletableFuture<Done> release() {
+    return Futures.done();
+  }
+
   /**
-   * What {@link #finish} will give, unless rows that nobody wrote have changed. Empty if it cannot
-   * tell that without scanning them.
+   * What {@link #finish} will give, unless rows that nobody wrote have changed.
+   *
+   * @param undecided the tables that only scans can judge. The state has them as differing, and in
+   *     doubt.
    */
-  default CompletableFuture<Optional<FinalState>> finishWrittenRows(
+  record BeforeScans(FinalState state, List<String> undecided) {}
+
+  /** Empty if {@link #finish} waits for no scan of production. */
+  default CompletableFuture<Optional<BeforeScans>> finishWrittenRows(
       Manifest capture, String attempt) {
     return CompletableFuture.completedFuture(Optional.empty());
   }

@@ -1,5 +1,7 @@
 package reprise.report;
 
+import reprise.capture.CaptureSource.Caveat;
+import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
@@ -49,13 +51,15 @@ record EndedRun(
     return new EndedRun(info, result, timings, criticalPath, hops, finished, profile);
   }
 
+  /** {@code closing} is null while the capture records. */
   Report report(
-      Closing closing,
+      @Nullable Closing closing,
       Tally tally,
       UndecidableList undecidable,
       PathDescription path,
       Decoder decoder) {
     Counts counts = result.counts();
+    List<Caveat> caveats = closing == null ? List.of() : closing.caveats();
     TimeSpent time = with(path).time();
     return new Report(
         Report.VERSION,
@@ -83,9 +87,9 @@ record EndedRun(
         info.exclusions().stream().map(Exclusion::toString).toList(),
         counts.reads(),
         counts.readsCompared(),
-        closing.placedReads(),
-        Reach.percent(closing.caveats(), result.captured(), counts),
-        closing.endsEarly() && result.finalState() == RunResult.FinalState.EQUAL
+        closing == null ? 0 : closing.placedReads(),
+        Reach.percent(caveats, result.captured(), counts),
+        closing != null && closing.endsEarly() && result.finalState() == RunResult.FinalState.EQUAL
             ? RunResult.FinalState.UNKNOWN
             : result.finalState(),
         result.differingTables(),
@@ -101,10 +105,10 @@ record EndedRun(
         undecidable.untested,
         decoder.onStore() ? List.of() : List.of(Report.LOGINS),
         undecidable.file(),
-        closing.caveats().stream()
+        caveats.stream()
             .map(it -> new Report.Caveat(it.reason(), decoder.label(it.example()), it.requests()))
             .toList(),
-        closing.missing(),
+        closing == null ? List.of() : closing.missing(),
         Speed.of(timings, limit(time), time, !decoder.onStore(), decoder::label),
         PathMakeup.of(path));
   }

@@ -29,7 +29,10 @@ import reprise.plan.read.Plans;
 import reprise.plan.read.Trace;
 import reprise.report.Tracing.Traced;
 import reprise.run.Acceptance;
+import reprise.run.Checkpoint;
 import reprise.run.Environment;
+import reprise.run.Ground;
+import reprise.run.Judgement;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.Runs;
@@ -91,8 +94,8 @@ public final class Reports {
   }
 
   /**
-   * Writes the reports, and the list of undecidable statements, for a run whose result has been
-   * saved.
+   * Writes the reports, and the list of undecidable statements, for a run that follows a capture or
+   * whose result has been saved.
    */
   public CompletableFuture<Written<Report>> write(String run, boolean values, Progress progress) {
     return read(run, values, progress).thenCompose(this::write);
@@ -162,11 +165,7 @@ public final class Reports {
                                 .thenApply(
                                     judged ->
                                         judged.report(
-                                            requireNonNull(capture.closing()),
-                                            tally,
-                                            undecidable,
-                                            path,
-                                            decoder)))
+                                            capture.closing(), tally, undecidable, path, decoder)))
                     .thenCompose(Function.identity()));
   }
 
@@ -212,25 +211,24 @@ public final class Reports {
     return runs.info(run)
         .thenCompose(
             info ->
-                plans
-                    .finished(info.plan())
-                    .thenApply(plan -> info.again(info.run(), info.started(), plan)))
-        .thenCompose(
-            info ->
                 capture(info)
                     .thenCompose(
                         it ->
-                            explain(
-                                info,
-                                it,
-                                request,
-                                Decoder.of(values && mayShowValues, info, it, false, clients))));
+                            plans
+                                .requests(info.plan(), it)
+                                .thenCompose(
+                                    last ->
+                                        explain(
+                                            info,
+                                            it,
+                                            request,
+                                            last,
+                                            Decoder.of(values && mayShowValues, info, it, false, clients)))));
   }
 
   private CompletableFuture<Explanation> explain(
-      RunInfo info, Manifest capture, long request, Decoder decoder) {
+      RunInfo info, Manifest capture, long request, long last, Decoder decoder) {
     String run = info.run();
-    long last = info.plan().requests();
     if (request < 1 || request > last) {
       throw Failure.badInput(
           "run " + run + " has no request " + request + ": its IDs are 1 to " + last);
@@ -337,7 +335,32 @@ public final class Reports {
 
   /** A run's report, which is not written. */
   public CompletableFuture<Report> read(String run, boolean values, Progress progress) {
-    return report(ended(run), runs.accepted(run), values, progress);
+    return report(runs.info(run).thenCompose(this::soFar), runs.accepted(run), values, progress);
+  }
+
+  /** A follower may run for hours, so it has a provisional report meanwhile. */
+  private CompletableFuture<EndedRun> soFar(RunInfo info) {
+    return runs.result(info.run())
+        .thenCompose(
+            result ->
+                result.isPresent() || !info.plan().growing()
+                    ? completedFuture(result)
+                    : runs.standing(info.run())
+                        .thenCombine(
+                            capture(info),
+                            (standing, capture) -> standing.map(it -> provisional(it, capture))))
+        .thenCompose(result -> ended(info, result.orElseThrow(() -> unfinished(info))));
+  }
+
+  private static RunResult provisional(Checkpoint.Standing standing, Manifest capture) {
+    return RunResult.of(
+        Judgement.of(
+            Ground.Kind.SPOILS.as("the run has not ended, so all that it shows is provisional")),
+        capture.closing() == null ? standing.counts().requests() : capture.requests(),
+        standing,
+        RunResult.FinalState.UNKNOWN,
+        List.of(),
+        false);
   }
 
   /** Where a run's reports go. */
@@ -499,8 +522,12 @@ public final class Reports {
   /** A group holds no text, so its first request is looked up in the capture. */
   private CompletableFuture<Done> fill(UndecidableList list, RunInfo info, Manifest capture) {
     var actual = new HashMap<Long, Outcome>();
-    return runs.undecidableResults(info.run(), kept -> actual.put(kept.request(), kept.actual()))
-        .thenCompose(_ -> runs.undecidableGroups(info.run()))
+    // The groups come first, since a run that goes on may add one.
+    return runs.undecidableGroups(info.run())
+        .thenCompose(
+            groups ->
+                runs.undecidableResults(info.run(), it -> actual.put(it.request(), it.actual()))
+                    .thenApply(_ -> groups))
         .thenCompose(
             groups -> {
               long[] ids = groups.stream().mapToLong(Undecidable.Group::firstRequest).toArray();

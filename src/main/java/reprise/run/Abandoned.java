@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import reprise.run.Ground.Kind;
 import reprise.run.RunResult.FinalState;
 import reprise.run.RunResult.Verdict;
 import reprise.runtime.Futures;
@@ -40,8 +41,8 @@ final class Abandoned {
                 return result;
               }
               return all.equals(sure) && result.verdict() != Verdict.INCONCLUSIVE
-                  ? with(all, Verdict.REGRESSIONS, result.reason())
-                  : with(all, Verdict.INCONCLUSIVE, unproved(all));
+                  ? with(all, Judgement.of(Kind.REGRESSION.as(result.reason())))
+                  : with(all, Judgement.of(Kind.DOUBTED.as(unproved(all))));
             });
   }
 
@@ -86,10 +87,10 @@ final class Abandoned {
         + (result.reason().isEmpty() ? "" : "; " + result.reason());
   }
 
-  private RunResult with(Seen all, Verdict verdict, String reason) {
+  private RunResult with(Seen all, Judgement judgement) {
     return new RunResult(
-        verdict,
-        reason,
+        judgement.verdict(),
+        judgement.reason(),
         result.captured(),
         result.counts().withMismatches(all.mismatches),
         result.finished() && !all.tables.isEmpty() ? FinalState.DIFFERENT : result.finalState(),

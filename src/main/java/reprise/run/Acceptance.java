@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import reprise.run.Ground.Kind;
 import reprise.run.RunResult.Verdict;
 
 /** What a run's undecidable requests and untested parts do to its verdict. */
@@ -77,8 +78,9 @@ public final class Acceptance {
       return result.withReason(
           hasNoCause ? "only a new replay can judge this run again" + reason : reason);
     }
-    return objection.isEmpty()
-        ? result.with(Verdict.CONSISTENT, note, note)
-        : result.with(Verdict.INCONCLUSIVE, objection + (note.isEmpty() ? "" : ". " + note), note);
+    return result.with(
+        objection.isEmpty()
+            ? Judgement.of(Kind.NOTE.as(note))
+            : Judgement.of(Kind.UNACCEPTED.as(objection), Kind.NOTE.as(note)));
   }
 }

@@ -2,16 +2,16 @@ package reprise.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import reprise.model.Codec;
-import reprise.model.Done;
 import reprise.runtime.Futures;
 
 /**
@@ -75,33 +75,42 @@ record Chain(String run, String head, long from) {
     return any.named(run).get(key, RunFolder.Entry.CODEC);
   }
 
-  /** The keys come oldest first. */
-  CompletableFuture<Deque<String>> keysWithFindings(RunFolder any) {
-    var keys = new ArrayDeque<String>();
-    return walkBack(
-            any,
-            (key, checkpoint) -> {
-              if (!checkpoint.findings().isEmpty()) {
-                keys.addFirst(key);
+  /** The keys of all that may have a kind of result, oldest first. {@code count} is its total. */
+  CompletableFuture<List<String>> keysWith(RunFolder any, ToLongFunction<Counts> count) {
+    RunFolder folder = any.named(run);
+    return read(any, head)
+        .thenCompose(
+            last -> {
+              if (count.applyAsLong(last.checkpoint().standing().counts()) == 0) {
+                return completedFuture(List.of());
               }
-              return checkpoint.standing().counts().mismatches() > 0;
-            })
-        .thenApply(_ -> keys);
+              return last.parent().isEmpty()
+                  ? completedFuture(List.of(head))
+                  : folder
+                      .keys(RunFolder.CHECKPOINTS)
+                      .thenCompose(all -> lineage(folder, all, last));
+            });
   }
 
-  /** Visits the checkpoints from the head on, for as long as the visitor returns true. */
-  CompletableFuture<Done> walkBack(RunFolder any, BiPredicate<String, Checkpoint> visitor) {
-    String[] next = {head};
+  /** Gives those checkpoints by their indexes. */
+  CheckpointReader reader(RunFolder any, List<String> keys) {
+    return new CheckpointReader(any.named(run), keys, 32, 256 << 10);
+  }
+
+  private CompletableFuture<List<String>> lineage(
+      RunFolder folder, List<String> all, RunFolder.Entry last) {
+    List<String> newestFirst = all.reversed();
+    var reader = new CheckpointReader(folder, newestFirst, 256, 128);
+    var keys = new ArrayList<>(List.of(head, last.parent()));
     return Futures.repeat(
-        () ->
-            next[0].isEmpty()
-                ? completedFuture(false)
-                : read(any, next[0])
-                    .thenApply(
-                        entry -> {
-                          String key = next[0];
-                          next[0] = entry.parent();
-                          return visitor.test(key, entry.checkpoint());
-                        }));
+            () -> {
+              int index =
+                  Collections.binarySearch(newestFirst, keys.getLast(), Comparator.reverseOrder());
+              return (index < 0
+                      ? read(folder, keys.getLast()).thenApply(RunFolder.Entry::parent)
+                      : reader.parent(index))
+                  .thenApply(parent -> !parent.isEmpty() && keys.add(parent));
+            })
+        .thenApply(_ -> keys.reversed());
   }
 }

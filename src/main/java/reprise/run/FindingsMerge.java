@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +16,6 @@ final class FindingsMerge {
   private static final int BATCH = 32_768;
   private static final int CHAINS_AT_ONCE = 16;
 
-  private final RunFolder folder;
   private final Function<List<Finding>, CompletableFuture<?>> consumer;
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparingLong(Cursor::through));
@@ -29,14 +27,15 @@ final class FindingsMerge {
   private long left;
   private long lastRequest;
 
-  /** The unread checkpoints of a chain have no finding up to {@code through}. */
-  private record Cursor(Chain chain, int rank, Deque<String> unread, long through) {}
+  /**
+   * A chain's checkpoints from {@code next} up to {@code end} have no finding up to {@code
+   * through}.
+   */
+  private record Cursor(CheckpointReader reader, int rank, int next, int end, long through) {}
 
   private record Ranked(Finding finding, int rank) {}
 
-  private FindingsMerge(
-      RunFolder folder, long most, Function<List<Finding>, CompletableFuture<?>> consumer) {
-    this.folder = folder;
+  private FindingsMerge(long most, Function<List<Finding>, CompletableFuture<?>> consumer) {
     this.consumer = consumer;
     left = most;
   }
@@ -47,22 +46,27 @@ final class FindingsMerge {
       List<Chain> chains,
       long most,
       Function<List<Finding>, CompletableFuture<?>> consumer) {
-    var merge = new FindingsMerge(folder, most, consumer);
+    var merge = new FindingsMerge(most, consumer);
     return Futures.forEach(
             chains,
             CHAINS_AT_ONCE,
             chain ->
                 chain
-                    .keysWithFindings(folder)
+                    .keysWith(folder, Counts::mismatches)
                     .thenAccept(
                         keys ->
                             merge.keep(
-                                new Cursor(chain, chains.indexOf(chain), keys, chain.from() - 1))))
+                                new Cursor(
+                                    chain.reader(folder, keys),
+                                    chains.indexOf(chain),
+                                    0,
+                                    keys.size(),
+                                    chain.from() - 1))))
         .thenCompose(_ -> Futures.repeat(merge::step));
   }
 
   private void keep(Cursor cursor) {
-    if (!cursor.unread.isEmpty()) {
+    if (cursor.next < cursor.end) {
       cursors.add(cursor);
     }
   }
@@ -91,13 +95,12 @@ final class FindingsMerge {
   }
 
   private CompletableFuture<Boolean> readNext(Cursor at) {
-    return at.chain
-        .read(folder, at.unread.remove())
+    return at.reader
+        .read(at.next)
         .thenApply(
-            entry -> {
-              Checkpoint checkpoint = entry.checkpoint();
+            checkpoint -> {
               checkpoint.findings().forEach(it -> unordered.add(new Ranked(it, at.rank)));
-              keep(new Cursor(at.chain, at.rank, at.unread, checkpoint.compared()));
+              keep(new Cursor(at.reader, at.rank, at.next + 1, at.end, checkpoint.compared()));
               return true;
             });
   }

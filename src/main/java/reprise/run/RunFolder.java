@@ -47,7 +47,7 @@ record RunFolder(Env env, Vault vault, String run) {
   private static final int FORMAT = 12;
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  /** A checkpoint and the key of the one before it, which is empty for the first. */
+  /** A checkpoint and an earlier one's key, or empty. None between the two has any result. */
   record Entry(String parent, Checkpoint checkpoint) {
     static final Codec<Entry> CODEC =
         new Codec<>(
@@ -225,7 +225,12 @@ record RunFolder(Env env, Vault vault, String run) {
     return Futures.retry(env, PATIENCE, () -> vault.put(vaultFolder(), vaultKey(key), bytes));
   }
 
-  private CompletableFuture<byte[]> getBytes(String key) {
+  /** A blob's first bytes, or empty if one try does not get them. */
+  CompletableFuture<Optional<byte[]>> peek(String key, int mostBytes) {
+    return vault.get(vaultFolder(), vaultKey(key), mostBytes).exceptionally(_ -> Optional.empty());
+  }
+
+  CompletableFuture<byte[]> getBytes(String key) {
     return Futures.retry(env, PATIENCE, () -> vault.get(vaultFolder(), vaultKey(key)))
         .thenApply(
             found ->

@@ -23,6 +23,10 @@ public final class RunLog {
   private final Samples samples;
   private final long term;
   private String head = "";
+
+  /** The next checkpoint's. It passes over those with no results, so that readers do too. */
+  private String parent = "";
+
   private long sequence;
 
   private RunLog(RunFolder folder, long term) {
@@ -86,6 +90,7 @@ public final class RunLog {
                 return completedFuture(Optional.empty());
               }
               head = last.get();
+              parent = head;
               return folder
                   .confirm(head)
                   .thenCompose(_ -> folder.get(head, RunFolder.Entry.CODEC))
@@ -100,7 +105,7 @@ public final class RunLog {
 
   /** Starts a new chain, whose marks and findings replace all earlier ones. */
   public CompletableFuture<Done> revise(Checkpoint whole) {
-    head = "";
+    parent = "";
     return save(whole);
   }
 
@@ -136,9 +141,12 @@ public final class RunLog {
    */
   public CompletableFuture<Done> save(
       Checkpoint checkpoint, byte[] batch, @Nullable Timings timings) {
-    byte[] entry = RunFolder.encode(RunFolder.Entry.CODEC, new RunFolder.Entry(head, checkpoint));
+    byte[] entry = RunFolder.encode(RunFolder.Entry.CODEC, new RunFolder.Entry(parent, checkpoint));
     String key = RunFolder.key(RunFolder.CHECKPOINTS, term, ++sequence);
     head = key;
+    if (!checkpoint.findings().isEmpty() || !checkpoint.undecidable().kept().isEmpty()) {
+      parent = key;
+    }
     Supplier<CompletableFuture<Done>> then = timings == null ? Futures::done : saving(timings);
     return samples
         .add(RunFolder.placeOf(key), batch)

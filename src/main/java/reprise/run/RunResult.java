@@ -67,6 +67,30 @@ public record RunResult(
         null);
   }
 
+  /** That of an unsliced run which stands there. */
+  public static RunResult of(
+      Judgement judgement,
+      long captured,
+      Checkpoint.Standing standing,
+      FinalState finalState,
+      List<String> differing,
+      boolean resumable) {
+    return new RunResult(
+        judgement.verdict(),
+        judgement.reason(),
+        captured,
+        standing.counts(),
+        finalState,
+        differing,
+        standing.elapsedMillis() / 1000.0,
+        standing.longestStallMs(),
+        standing.takeovers(),
+        standing.attempts(),
+        resumable,
+        false,
+        finalState == FinalState.UNKNOWN ? null : judgement.noteIfAccepted());
+  }
+
   /** False if the run stopped before its end. */
   public boolean finished() {
     return finalState != FinalState.UNKNOWN;
@@ -80,7 +104,11 @@ public record RunResult(
     return with(verdict, reason, note);
   }
 
-  RunResult with(Verdict otherVerdict, String otherReason, @Nullable String note) {
+  RunResult with(Judgement other) {
+    return with(other.verdict(), other.reason(), other.noteIfAccepted());
+  }
+
+  private RunResult with(Verdict otherVerdict, String otherReason, @Nullable String note) {
     return new RunResult(
         otherVerdict,
         otherReason,

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.model.Codec;
 import reprise.model.Done;
@@ -365,6 +366,13 @@ public final class Runs {
         .thenApply(texts -> texts.stream().distinct().toList());
   }
 
+  /** That of its last checkpoint. Empty before the first, and for a sliced run. */
+  public CompletableFuture<Optional<Checkpoint.Standing>> standing(String run) {
+    return folder(run)
+        .last(RunFolder.CHECKPOINTS, RunFolder.Entry.CODEC)
+        .thenApply(last -> last.map(it -> it.checkpoint().standing()));
+  }
+
   /** Empty for a run that is not sliced. */
   public CompletableFuture<SliceLedger> slices(String run) {
     return folder(run)
@@ -502,15 +510,25 @@ public final class Runs {
   private CompletableFuture<Long> undecidableResults(Chain chain, Consumer<Finding> consumer) {
     long[] counted = {0};
     long[] kept = {0};
+    RunFolder folder = folder(chain.run());
     return chain
-        .walkBack(
-            folder(chain.run()),
-            (_, checkpoint) -> {
-              long soFar = checkpoint.standing().counts().undecidable();
-              counted[0] = Math.max(counted[0], soFar);
-              kept[0] += checkpoint.undecidable().kept().size();
-              checkpoint.undecidable().kept().forEach(consumer);
-              return soFar > 0;
+        .keysWith(folder, Counts::undecidable)
+        .thenCompose(
+            keys -> {
+              CheckpointReader reader = chain.reader(folder, keys);
+              return Futures.forEach(
+                  IntStream.range(0, keys.size()).boxed().toList(),
+                  1,
+                  index ->
+                      reader
+                          .read(index)
+                          .thenAccept(
+                              checkpoint -> {
+                                long soFar = checkpoint.standing().counts().undecidable();
+                                counted[0] = Math.max(counted[0], soFar);
+                                kept[0] += checkpoint.undecidable().kept().size();
+                                checkpoint.undecidable().kept().forEach(consumer);
+                              }));
             })
         .thenApply(_ -> counted[0] - kept[0]);
   }

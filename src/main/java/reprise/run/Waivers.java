@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import reprise.model.Failure;
+import reprise.run.Ground.Kind;
 import reprise.run.RunResult.Verdict;
 
 /** The statements whose mismatches are known, and why each may pass. */
@@ -39,12 +40,12 @@ public record Waivers(Map<StatementName, String> reasons) {
     String note = result.noteIfAccepted();
     return note == null
         ? result.with(
-            Verdict.INCONCLUSIVE,
-            "every mismatch is waived, but the run was sliced, resumed, cut short or made by an"
-                + " earlier release, or left a change untested. "
-                + result.reason(),
-            null)
+            Judgement.of(
+                Kind.UNTESTED.as(
+                    "every mismatch is waived, but the run was sliced, resumed, cut short or made"
+                        + " by an earlier release, or left a change untested. "
+                        + result.reason())))
         : Acceptance.judgeAgain(
-            result.with(Verdict.CONSISTENT, note, note), allowedPercent, accepted);
+            result.with(Judgement.of(Kind.NOTE.as(note))), allowedPercent, accepted);
   }
 }

@@ -48,6 +48,7 @@ class FollowIT {
   static void start() throws SQLException {
     rig = new Rig(Rig.olderBin(), Rig.olderBin(), PostgresServer::url, "wal_level = logical");
     ScriptRig.execute(rig.test, "ALTER SYSTEM SET wal_level = logical");
+    ScriptRig.execute(rig.test, "ALTER SYSTEM SET max_slot_wal_keep_size = '1GB'");
     rig.test.crash();
     rig.test.startAgain();
     for (PostgresServer server : List.of(rig.production, rig.test)) {
@@ -100,6 +101,13 @@ class FollowIT {
         followAfter("CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 2'")) {
       work();
       awaitWords(follower, "provisional mismatch");
+      String run = newestRun();
+      JsonNode report = rig.cluster.json("report", run);
+      assertThat(report.get("verdict").asString()).isEqualTo("inconclusive");
+      assertThat(report.get("mismatches").asLong()).isEqualTo(1);
+      assertThat(rig.cluster.run("mismatches", run).expect(0).out())
+          .contains("fee()")
+          .hasLineCount(1);
       assertThat(stopAndAwait(follower).expect(1).json().get("mismatches").asLong()).isEqualTo(1);
     }
   }
@@ -121,9 +129,57 @@ class FollowIT {
       assertThat(ran.json().get("mismatches").asLong()).isZero();
       assertThat(differingTables(ran)).isEqualTo("[\"public.account\",\"public.archive\"]");
       assertThat(ran.err())
-          .contains("do not prove these equal: public.account, public.archive")
+          .contains(EARLY + ": regressions", "Rows differ in public.account, public.archive.");
+    }
+  }
+
+  @Test
+  void aWriteThatChangesNothingIsLeftToTheScans() {
+    try (Running follower =
+        followAfter(afterEachMark("UPDATE account SET id = id WHERE id = 99"))) {
+      awaitReplayOfAll(follower);
+      Ran ran = stopAndAwait(follower);
+      rig.expectConsistent(ran);
+      assertThat(ran.err())
+          .contains("do not prove these equal: public.account")
           .doesNotContain(EARLY);
     }
+  }
+
+  @Test
+  void aResumedFollowerKnowsTheRowsThatWereWrittenBefore() {
+    try (Running first =
+        followAfter(afterEachMark("INSERT INTO archive SELECT 2 FROM mark WHERE id = 0"))) {
+      work();
+      client("INSERT INTO mark VALUES (0); DELETE FROM mark");
+      awaitReplayOfAll(first);
+      String saved =
+          "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn > '%s'"
+              .formatted(onFollowed("SELECT pg_current_wal_insert_lsn()::text").getFirst());
+      await(first, () -> !onFollowed(saved).isEmpty());
+      client("INSERT INTO entry DEFAULT VALUES");
+      awaitReplayOfAll(first);
+    }
+    try (Running second = rig.cluster.start("replay", name, "--resume", "--json")) {
+      client("UPDATE account SET cents = 8 WHERE id = 2");
+      assertThat(stopAndAwait(second).expect(1).err())
+          .contains(EARLY + ": regressions. Every answer", "Rows differ in public.archive.");
+    }
+    assertThat(onFollowed("SELECT 'a slot is left'")).isEmpty();
+  }
+
+  private static String afterEachMark(String write) {
+    return """
+    CREATE FUNCTION extra() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN NULL; END';
+    CREATE TRIGGER extra AFTER INSERT ON mark EXECUTE FUNCTION extra()
+    """
+        .formatted(write);
+  }
+
+  private static String newestRun() {
+    return rig.cluster.json("runs").findValuesAsString("run").stream()
+        .max(String::compareTo)
+        .orElseThrow();
   }
 
   @Test

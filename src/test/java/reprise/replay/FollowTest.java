@@ -1,7 +1,6 @@
 package reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -73,7 +72,7 @@ class FollowTest {
     RunStatus status = replay.sim.await(replay.steering.running()).orElseThrow();
     assertThat(status.mismatches()).isEqualTo(1000 / 97);
     assertThat(status.waitingFor()).contains("behind production", "the next segment");
-    assertThatThrownBy(() -> replay.traced(97)).hasMessageContaining("still recording");
+    assertThat(replay.traced(97, 970)).containsExactly(97L, 970L);
     replay.staged.publishThrough(replay.history.size());
     replay.runUntilStarted(replay.history.size());
     Duration stopped = replay.sim.elapsed();

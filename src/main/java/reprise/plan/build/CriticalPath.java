@@ -3,9 +3,12 @@ package reprise.plan.build;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import reprise.plan.format.ChunkGraph;
 import reprise.plan.format.Chunks;
@@ -21,6 +24,8 @@ import reprise.runtime.Env;
  * deepest of its segment. So every depth is an upper bound, and a bit below it says whether a real
  * chain has that length. If the longest lacks the bit, a second pass keeps every segment. The
  * lowest bits hold the chain's last {@linkplain PathLinks link}.
+ *
+ * <p>It takes the chunks in order, and may do so while a plan grows. The result is the same.
  */
 final class CriticalPath {
   static final int SEGMENT_BITS = 18;
@@ -43,9 +48,9 @@ final class CriticalPath {
   private final int keptSegments;
 
   /** By segment and by ID within it. */
-  private final long[][] depths;
+  private long[][] depths = {};
 
-  private final long[] deepestOfSegment;
+  private long[] deepestOfSegment = {};
 
   /** The depth of each live session's latest request, and of each chain's latest join. */
   private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
@@ -53,51 +58,58 @@ final class CriticalPath {
   /** The deepest request behind each chain's latest join. */
   private final Long2LongOpenHashMap behindJoin = new Long2LongOpenHashMap();
 
-  private final PathLinks links;
+  private final PathLinks links = new PathLinks();
+  private int added;
   private long longest = REAL;
   private long sessionEdges;
 
-  private CriticalPath(long requests, int segmentBits, int keptSegments) {
+  /** A segment has 2 to the power of {@code segmentBits} IDs. */
+  CriticalPath(int segmentBits) {
+    this(segmentBits, KEPT_SEGMENTS);
+  }
+
+  private CriticalPath(int segmentBits, int keptSegments) {
     this.segmentBits = segmentBits;
     this.keptSegments = keptSegments;
-    links = new PathLinks(requests);
-    depths = new long[Math.toIntExact((requests >> segmentBits) + 1)][];
-    deepestOfSegment = new long[depths.length];
     latest.defaultReturnValue(REAL);
   }
 
-  /** A segment has 2 to the power of {@code segmentBits} IDs. */
-  static CompletableFuture<Measure> measure(
-      Env env, Chunks chunks, int segmentBits, IntFunction<CompletableFuture<byte[]>> graphs) {
-    return new CriticalPath(chunks.requests(), segmentBits, KEPT_SEGMENTS)
-        .pass(env, chunks, graphs)
-        .thenCompose(
-            first ->
-                (first.longest & REAL) != 0
-                    ? completedFuture(first)
-                    : new CriticalPath(chunks.requests(), segmentBits, Integer.MAX_VALUE)
-                        .pass(env, chunks, graphs))
-        .thenApply(CriticalPath::result);
-  }
-
-  private Measure result() {
-    long length = longest / ONE_REQUEST;
-    return new Measure(length, sessionEdges, links.chain((int) (longest & LINK), length));
-  }
-
-  private CompletableFuture<CriticalPath> pass(
+  /** For all of a plan's chunks. It reads those that it has not taken yet. */
+  CompletableFuture<Measure> measure(
       Env env, Chunks chunks, IntFunction<CompletableFuture<byte[]>> graphs) {
+    return extendTo(env, chunks, graphs)
+        .thenCompose(
+            _ ->
+                (longest & REAL) != 0
+                    ? completedFuture(this)
+                    : new CriticalPath(segmentBits, Integer.MAX_VALUE)
+                        .extendTo(env, chunks, graphs))
+        .thenApply(path -> path.result(chunks.requests()));
+  }
+
+  private Measure result(long requests) {
+    long length = longest / ONE_REQUEST;
+    return new Measure(length, sessionEdges, links.chain((int) (longest & LINK), length, requests));
+  }
+
+  /** One call at a time. One that could not read a graph may be repeated. */
+  CompletableFuture<CriticalPath> extendTo(
+      Env env, Chunks chunks, IntFunction<CompletableFuture<byte[]>> graphs) {
+    int segments = Math.toIntExact((chunks.requests() >> segmentBits) + 1);
+    depths = Arrays.copyOf(depths, segments);
+    deepestOfSegment = Arrays.copyOf(deepestOfSegment, segments);
+    int first = added;
     // Prefetch is done with a chunk before it loads the one that takes its outline.
     List<GraphOutline> outlines = Stream.generate(GraphOutline::new).limit(CHUNKS_AHEAD).toList();
     return Prefetch.offloaded(
             env,
-            chunks.count(),
+            chunks.count() - first,
             CHUNKS_AHEAD,
-            chunk ->
+            next ->
                 graphs
-                    .apply(chunk)
+                    .apply(first + next)
                     .thenCompose(
-                        blob -> env.offload(() -> outlines.get(chunk % CHUNKS_AHEAD).read(blob))),
+                        blob -> env.offload(() -> outlines.get(next % CHUNKS_AHEAD).read(blob))),
             this::add)
         .thenApply(_ -> this);
   }
@@ -108,6 +120,9 @@ final class CriticalPath {
       long id = graph.first + i;
       for (; joins < graph.joins.size() && graph.joins.get(joins).position() == id; joins++) {
         add(graph.joins.get(joins));
+      }
+      if (links.isDueToThin(id)) {
+        relink(links.thin(id), ofSession);
       }
       long depth = ofSession[graph.sessionNumbers[i]];
       if (graph.snapshots[snapshots] == id) {
@@ -121,7 +136,7 @@ final class CriticalPath {
         depth = deeper;
       }
       depth += ONE_REQUEST;
-      if (links.wants(depth / ONE_REQUEST)) {
+      if (links.wants(depth / ONE_REQUEST, id)) {
         int link = links.add((int) (depth & LINK), depth / ONE_REQUEST, id, requestOf(source));
         depth = (depth & ~LINK) | link;
       }
@@ -132,6 +147,17 @@ final class CriticalPath {
       latest.put(graph.sessions.getLong(number), ofSession[number]);
     }
     graph.ended.forEach((long session) -> latest.remove(session));
+    added++;
+  }
+
+  /** Gives every depth that it holds its link's new number. */
+  private void relink(int[] numbers, long[] ofSession) {
+    LongUnaryOperator renumber = depth -> (depth & ~LINK) | numbers[(int) (depth & LINK)];
+    Stream.concat(
+            Stream.of(ofSession, deepestOfSegment), Stream.of(depths).filter(Objects::nonNull))
+        .forEach(some -> Arrays.setAll(some, i -> renumber.applyAsLong(some[i])));
+    latest.long2LongEntrySet().forEach(it -> it.setValue(renumber.applyAsLong(it.getLongValue())));
+    longest = renumber.applyAsLong(longest);
   }
 
   private void add(ChunkGraph.Join join) {

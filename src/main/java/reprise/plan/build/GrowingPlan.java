@@ -22,6 +22,7 @@ import reprise.model.Request;
 import reprise.plan.format.Chunks;
 import reprise.plan.format.Plan;
 import reprise.plan.format.PlanFolders;
+import reprise.plan.format.PlanIndex;
 import reprise.plan.input.Ranks;
 import reprise.plan.input.RequestLookup;
 import reprise.runtime.Cluster;
@@ -129,6 +130,20 @@ public final class GrowingPlan {
                         }));
   }
 
+  /** As {@link #advance}, for all that has been published. */
+  public CompletableFuture<Done> catchUp() {
+    return readOn().thenCompose(_ -> build.extendTo(chunks.count(), Progress.NONE));
+  }
+
+  /** Does, in the background, what it can of {@link #finish} for the chunks so far. */
+  public void finishAhead() {
+    build.measureAhead();
+  }
+
+  public PlanIndex indexSoFar() {
+    return build.index();
+  }
+
   public Plan soFar() {
     return build.soFar();
   }
@@ -191,9 +206,7 @@ public final class GrowingPlan {
 
   /** Plans again the chunks of which the recorders have lost a blob. */
   public CompletableFuture<Done> mend() {
-    return readOn()
-        .thenCompose(_ -> build.extendTo(chunks.count(), Progress.NONE))
-        .thenCompose(_ -> build.mend());
+    return catchUp().thenCompose(_ -> build.mend());
   }
 
   private CompletableFuture<Done> readOn() {

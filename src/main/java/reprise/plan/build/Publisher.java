@@ -49,11 +49,19 @@ record Publisher(
 
   /** The critical path is serial, so it follows close behind the chunks as they are laid out. */
   CompletableFuture<Plan> publish(List<CompletableFuture<Task.Result>> results) {
-    return CriticalPath.measure(
-            env,
-            job.chunks(),
-            CriticalPath.SEGMENT_BITS,
-            chunk -> results.get(chunk).thenCompose(_ -> graph(chunk, 0)))
+    return publish(results, new CriticalPath(CriticalPath.SEGMENT_BITS));
+  }
+
+  /** Has the path take the chunks so far, which are laid out. */
+  CompletableFuture<CriticalPath> extend(CriticalPath path) {
+    return path.extendTo(env, job.chunks(), chunk -> graph(chunk, 0));
+  }
+
+  /** {@code begun} may have taken some of the chunks. */
+  CompletableFuture<Plan> publish(
+      List<CompletableFuture<Task.Result>> results, CriticalPath begun) {
+    return begun
+        .measure(env, job.chunks(), chunk -> results.get(chunk).thenCompose(_ -> graph(chunk, 0)))
         .thenCompose(
             measure -> {
               LOG.debug("checking the plan");

@@ -35,6 +35,8 @@ final class SegmentedBuild {
   private final SegmentChunks chunks;
   private final int workers;
   private final List<Task.Result> planned = new ArrayList<>();
+  private final CriticalPath path = new CriticalPath(CriticalPath.SEGMENT_BITS);
+  private CompletableFuture<?> measuring = Futures.done();
 
   SegmentedBuild(
       Env env,
@@ -83,6 +85,13 @@ final class SegmentedBuild {
             });
   }
 
+  /** Has the critical path follow the chunks so far. What fails is left to the next, or the end. */
+  void measureAhead() {
+    if (measuring.isDone()) {
+      measuring = publisher().extend(path).exceptionally(_ -> path);
+    }
+  }
+
   Plan soFar() {
     List<LaidOut> laidOut = Publisher.chunksOf(planned);
     Chunks known = chunks.first(planned.size());
@@ -102,19 +111,25 @@ final class SegmentedBuild {
   /** For chunks that are all there. With a {@code lost} plan, it publishes only that one's twin. */
   CompletableFuture<Plan> finish(@Nullable Plan lost, Progress progress) {
     return extendTo(chunks.count(), progress)
+        .thenCompose(_ -> measuring)
         .thenCompose(
             _ ->
                 lost != null
                     ? publisher().publishIfSame(planned, lost)
                     : publisher()
-                        .publish(planned.stream().map(CompletableFuture::completedFuture).toList()))
+                        .publish(
+                            planned.stream().map(CompletableFuture::completedFuture).toList(),
+                            path))
         .exceptionallyCompose(error -> publisher().afterFailure(error));
   }
 
   /** Plans again those of the chunks so far of which the recorders have lost a blob. */
   CompletableFuture<Done> mend() {
-    return publisher()
-        .replaceLost(PlanIndex.decode(PlanIndex.encode(Publisher.chunksOf(planned), false)), 0);
+    return publisher().replaceLost(index(), 0);
+  }
+
+  PlanIndex index() {
+    return PlanIndex.decode(PlanIndex.encode(Publisher.chunksOf(planned), false));
   }
 
   private Publisher publisher() {

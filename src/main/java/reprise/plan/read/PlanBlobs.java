@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Failure;
 import reprise.plan.build.DraftPages;
+import reprise.plan.build.GrowingPlan;
 import reprise.plan.format.ChunkGraph;
 import reprise.plan.format.Chunks;
 import reprise.plan.format.Plan;
@@ -37,6 +38,12 @@ final class PlanBlobs {
     this.plan = plan;
     chunks = Chunks.of(plan);
     folder = plan.folder();
+  }
+
+  /** For the chunks that are planned so far, which have no stored index. */
+  PlanBlobs(Env env, Vault vault, GrowingPlan source, @Nullable PlanRepair repair) {
+    this(env, vault, source.soFar(), repair, null);
+    index = completedFuture(source.indexSoFar());
   }
 
   CompletableFuture<PlanIndex> index() {

@@ -3,12 +3,14 @@ package reprise.plan.read;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
@@ -35,11 +37,18 @@ public final class Plans {
     void accept(long from, long to);
   }
 
+  /** A plan, and what gives its requests by their sorted IDs. */
+  record Readable(
+      PlanBlobs blobs, Function<List<Long>, CompletableFuture<List<Request>>> requests) {}
+
   private final Env env;
   private final Vault vault;
   private final @Nullable PlanRepair repair;
   private final @Nullable Cluster cluster;
   private @Nullable PlanBlobs recent;
+
+  /** By folder, the plans of recording captures, as far as they were when first read. */
+  private final Map<String, CompletableFuture<Readable>> prefixes = new HashMap<>();
 
   public Plans(Env env, Vault vault) {
     this(env, vault, null, null);
@@ -73,7 +82,9 @@ public final class Plans {
 
   /** It may come from a later build with the same bytes, which has replaced this plan. */
   public CompletableFuture<PathDescription> describePath(Plan plan, Manifest capture) {
-    if (plan.growing()) {
+    if (capture.closing() == null) {
+      return completedFuture(PathDescription.NONE);
+    } else if (plan.growing()) {
       return finished(plan).thenCompose(whole -> describePath(whole, capture));
     }
     var captures = new Captures(env, vault);
@@ -85,6 +96,35 @@ public final class Plans {
             sample ->
                 RequestLookup.of(env, captures, capture)
                     .thenCompose(requests -> PathDescription.of(sample, requests)));
+  }
+
+  /** How many requests it has, which is more than it says if it has grown since. */
+  public CompletableFuture<Long> requests(Plan plan, Manifest capture) {
+    return readable(plan, capture).thenApply(it -> it.blobs.plan.requests());
+  }
+
+  private CompletableFuture<Readable> readable(Plan plan, Manifest capture) {
+    if (capture.closing() == null) {
+      return prefixes.computeIfAbsent(plan.folder(), _ -> prefix(plan));
+    }
+    return finished(plan)
+        .thenApply(
+            whole ->
+                new Readable(
+                    blobsOf(whole),
+                    ids ->
+                        RequestLookup.of(env, new Captures(env, vault), capture)
+                            .thenCompose(
+                                it ->
+                                    it.read(
+                                        ids, BlockReader.Need.EVERYTHING, BlockReader::requests))));
+  }
+
+  private CompletableFuture<Readable> prefix(Plan growing) {
+    GrowingPlan source = GrowingPlan.of(env, requireNonNull(cluster), vault, growing);
+    return source
+        .catchUp()
+        .thenApply(_ -> new Readable(new PlanBlobs(env, vault, source, repair), source::requests));
   }
 
   /** The plan itself, or what a growing one has become. Refused while its capture records. */
@@ -145,24 +185,18 @@ public final class Plans {
    */
   public CompletableFuture<Done> trace(
       Plan plan, Manifest capture, long[] sortedIds, Consumer<Trace> consumer) {
-    return finished(plan)
-        .thenCompose(
-            whole ->
-                Tracer.trace(
-                    env, new Captures(env, vault), capture, blobsOf(whole), sortedIds, consumer));
+    return readable(plan, capture).thenCompose(it -> Tracer.trace(env, it, sortedIds, consumer));
   }
 
   /** The steps with which these sessions connected. It takes a request's ID for each session. */
   public CompletableFuture<List<Request>> connects(
       Plan plan, Manifest capture, Map<Long, Long> requestBySession) {
-    return finished(plan)
-        .thenCompose(whole -> ConnectSearch.run(env, blobsOf(whole), requestBySession))
-        .thenApply(found -> found.values().stream().sorted().toList())
+    return readable(plan, capture)
         .thenCompose(
-            ids ->
-                RequestLookup.of(env, new Captures(env, vault), capture)
+            it ->
+                ConnectSearch.run(env, it.blobs, requestBySession)
                     .thenCompose(
-                        it -> it.read(ids, BlockReader.Need.EVERYTHING, BlockReader::requests)))
+                        found -> it.requests.apply(found.values().stream().sorted().toList())))
         .thenApply(all -> all.stream().filter(it -> it.kind() == Request.Kind.AUXILIARY).toList());
   }
 

@@ -10,12 +10,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reprise.capture.Captures;
-import reprise.capture.Manifest;
-import reprise.capture.block.BlockReader;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.model.Request;
@@ -23,7 +21,6 @@ import reprise.model.Touch;
 import reprise.plan.format.Chunks;
 import reprise.plan.format.PlanIndex;
 import reprise.plan.format.Step;
-import reprise.plan.input.RequestLookup;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 
@@ -52,24 +49,20 @@ final class Tracer {
   private final Env env;
   private final PlanBlobs blobs;
   private final PlanIndex index;
-  private final RequestLookup requests;
+  private final Function<List<Long>, CompletableFuture<List<Request>>> requests;
   private final GraphSweep sweep;
 
-  private Tracer(Env env, RequestLookup requests, PlanBlobs blobs, PlanIndex index) {
+  private Tracer(Env env, Plans.Readable plan, PlanIndex index) {
     this.env = env;
-    this.blobs = blobs;
+    blobs = plan.blobs();
     this.index = index;
-    this.requests = requests;
+    requests = plan.requests();
     sweep = new GraphSweep(env, blobs);
   }
 
   static CompletableFuture<Done> trace(
-      Env env,
-      Captures captures,
-      Manifest capture,
-      PlanBlobs blobs,
-      long[] ids,
-      Consumer<Trace> consumer) {
+      Env env, Plans.Readable plan, long[] ids, Consumer<Trace> consumer) {
+    PlanBlobs blobs = plan.blobs();
     if (ids.length == 0) {
       return Futures.done();
     }
@@ -79,8 +72,9 @@ final class Tracer {
           Failure.badInput(
               "there is no request " + outside + ": IDs run from 1 to " + blobs.plan.requests()));
     }
-    return RequestLookup.of(env, captures, capture)
-        .thenCombine(blobs.index(), (requests, index) -> new Tracer(env, requests, blobs, index))
+    return blobs
+        .index()
+        .thenApply(index -> new Tracer(env, plan, index))
         .thenCompose(
             tracer ->
                 Futures.forEach(
@@ -106,7 +100,7 @@ final class Tracer {
 
   private CompletableFuture<List<Case>> read(List<Long> ids) {
     return requests
-        .read(ids, BlockReader.Need.EVERYTHING, BlockReader::requests)
+        .apply(ids)
         .thenApply(
             found ->
                 IntStream.range(0, ids.size())

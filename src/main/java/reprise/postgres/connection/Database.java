@@ -27,13 +27,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -297,8 +299,12 @@ public final class Database implements AutoCloseable {
         });
   }
 
-  /** Gives the reader each message of a logical slot until it returns false, and confirms them. */
-  public void readSlot(String slot, Predicate<ByteBuffer> reader) {
+  /**
+   * Gives the reader each message of a logical slot after a position, with its own, until it
+   * returns false. The server keeps what comes after the {@code confirmed} position.
+   */
+  public void readSlot(
+      String slot, long after, LongSupplier confirmed, BiPredicate<Long, ByteBuffer> reader) {
     try {
       PGReplicationStream stream =
           connection
@@ -307,14 +313,16 @@ public final class Database implements AutoCloseable {
               .replicationStream()
               .logical()
               .withSlotName(slot)
+              .withStartPosition(LogSequenceNumber.valueOf(after))
+              .withAutomaticFlush(false)
               .withSlotOption("skip-empty-xacts", true)
               .withStatusInterval(2, TimeUnit.SECONDS)
               .start();
       for (ByteBuffer next; (next = stream.read()) != null; ) {
-        if (!reader.test(next)) {
+        if (!reader.test(stream.getLastReceiveLSN().asLong(), next)) {
           return;
         }
-        stream.setFlushedLSN(stream.getLastReceiveLSN());
+        stream.setFlushedLSN(LogSequenceNumber.valueOf(confirmed.getAsLong()));
       }
     } catch (SQLException error) {
       throw failure(error);

@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.TableDigests;
 import reprise.replay.NextAttempt;
 import reprise.replay.RowChanges;
 import reprise.replay.TestDatabase;
@@ -309,6 +310,7 @@ final class Coordinator {
                   true);
             })
         .thenCompose(this::save)
+        .thenApply(this::announceLast)
         .thenCompose(result -> firstReplay.ended(result).thenApply(_ -> result));
   }
 
@@ -320,10 +322,11 @@ final class Coordinator {
     return job.database()
         .finishWrittenRows(job.capture(), standing.attempt())
         .thenCompose(
-            state ->
-                state.isEmpty()
+            early ->
+                early.isEmpty()
                     ? Futures.done()
-                    : judge(standing, state.get()).thenApply(Coordinator::announce))
+                    : judge(standing, early.get().state())
+                        .thenApply(result -> announce(result, early.get().undecided())))
         .exceptionally(
             error -> {
               LOG.warn("there is no verdict until the scans end: {}", Failure.describe(error));
@@ -331,12 +334,38 @@ final class Coordinator {
             });
   }
 
-  private static Done announce(RunResult early) {
+  /** Scans can only add to regressions, and any other verdict needs all tables. */
+  private static Done announce(RunResult early, List<String> undecided) {
+    if (!undecided.isEmpty() && early.verdict() != RunResult.Verdict.REGRESSIONS) {
+      LOG.warn(
+          "the verdict waits for scans, since the written rows do not prove these equal: {}",
+          TableDigests.some(undecided));
+      return Done.DONE;
+    }
+    List<String> differing =
+        early.differingTables().stream().filter(it -> !undecided.contains(it)).toList();
     LOG.warn(
-        "The verdict before the full scans: {}. Every answer and every written row has been"
-            + " compared. Both servers now scan all rows, and the last verdict counts.",
-        early.verdict().name().toLowerCase(Locale.ROOT));
+        "The verdict before the full scans: {}. {}{} Both servers now scan all rows, and the last"
+            + " verdict counts.",
+        wordFor(early),
+        undecided.isEmpty()
+            ? "Every answer and every written row's last value has been compared."
+            : "Only scans can judge " + TableDigests.some(undecided) + ".",
+        differing.isEmpty() ? "" : " Rows differ in " + TableDigests.some(differing) + ".");
     return Done.DONE;
+  }
+
+  /** A follower's report waits for a pass over the whole plan. */
+  private RunResult announceLast(RunResult result) {
+    if (job.info().plan().growing() && result.finished()) {
+      LOG.warn(
+          "The replay's verdict: {}. Any control's check and the report follow.", wordFor(result));
+    }
+    return result;
+  }
+
+  private static String wordFor(RunResult result) {
+    return result.verdict().name().toLowerCase(Locale.ROOT);
   }
 
   private CompletableFuture<RunResult> judge(
@@ -370,7 +399,7 @@ final class Coordinator {
                     ? Futures.done()
                     : job.gateways()
                         .askAll(GateControl.LEAVE, job.claim())
-                        .thenApply(_ -> Done.DONE))
+                        .thenCompose(_ -> job.database().release()))
         .thenApply(
             _ ->
                 Verdicts.ofStopped(

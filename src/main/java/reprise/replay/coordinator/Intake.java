@@ -190,7 +190,11 @@ final class Intake {
               lastChunk = whole ? plan.chunks() : plan.chunks() - 1;
               horizon = whole ? Long.MAX_VALUE : plan.requests();
               until = source.isCaughtUp() ? source.until() : until;
-              stored = whole ? store(source) : stored;
+              if (whole) {
+                stored = store(source);
+              } else {
+                source.finishAhead();
+              }
               return Done.DONE;
             });
   }

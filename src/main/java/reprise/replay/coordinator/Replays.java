@@ -411,6 +411,7 @@ public final class Replays {
                       toAccept = List.copyOf(job.accepted());
                       return gateways
                           .askAll(GateControl.LEAVE, job.claim())
+                          .thenCompose(_ -> job.database().release())
                           .thenCompose(_ -> runs.delete(job.info().run()))
                           .thenCompose(_ -> failedFuture(error));
                     }));

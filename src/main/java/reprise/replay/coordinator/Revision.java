@@ -16,6 +16,8 @@ import reprise.replay.TestDatabase.FinalState;
 import reprise.run.Checkpoint;
 import reprise.run.Counts;
 import reprise.run.Finding;
+import reprise.run.Ground.Kind;
+import reprise.run.Judgement;
 import reprise.run.OpenDoubts;
 import reprise.run.RunResult;
 import reprise.run.RunResult.Verdict;
@@ -154,12 +156,11 @@ final class Revision {
               ? "replayed the capture too, and explains none of these differences."
               : "replayed the capture too, and shows no regression among the requests in doubt.");
     }
+    Kind kind =
+        stands ? Kind.REGRESSION : first.verdict() == Verdict.CONSISTENT ? Kind.NOTE : Kind.DOUBTED;
+    Judgement judgement = Judgement.of(kind.as(stands && !was ? onTest.note() : first.reason()));
     return revised(
-        first,
-        stands ? Verdict.REGRESSIONS : was ? Verdict.INCONCLUSIVE : first.verdict(),
-        counts,
-        stands && !was ? onTest.note() : first.reason(),
-        String.join(" It ", notes));
+        first, judgement.verdict(), counts, judgement.reason(), String.join(" It ", notes));
   }
 
   static RunResult unchecked(RunResult first, String why) {

@@ -3,10 +3,9 @@ package reprise.replay.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Manifest;
 import reprise.capture.Uncertainty;
@@ -18,39 +17,42 @@ import reprise.run.Accepted;
 import reprise.run.Checkpoint;
 import reprise.run.Counts;
 import reprise.run.Finding;
+import reprise.run.Ground;
+import reprise.run.Ground.Kind;
+import reprise.run.Judgement;
 import reprise.run.OpenDoubts;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.run.RunResult.FinalState;
-import reprise.run.RunResult.Verdict;
 
-/** Decides what a run shows. */
+/** Gathers the grounds of an unsliced run's {@link Judgement}. */
 public final class Verdicts {
   private Verdicts() {}
 
   static RunResult ofStopped(
       Manifest capture, Checkpoint.Standing standing, String why, boolean resumable) {
-    return result(
-        Verdict.INCONCLUSIVE,
-        "the run did not finish: " + why,
-        capture,
-        standing,
-        FinalState.UNKNOWN,
-        List.of(),
-        resumable);
+    return unfinished(didNotFinish(why), capture, standing, resumable);
+  }
+
+  public static Ground didNotFinish(String why) {
+    return Kind.SPOILS.as("the run did not finish: " + why);
   }
 
   /** For a run that found real mismatches before it stopped. */
   static RunResult ofRegressionsBefore(
       RunResult stopped, Manifest capture, Checkpoint.Standing standing) {
-    return result(
-        Verdict.REGRESSIONS,
-        stopped.reason(),
-        capture,
+    return unfinished(Kind.REGRESSION.as(stopped.reason()), capture, standing, false);
+  }
+
+  private static RunResult unfinished(
+      Ground ground, Manifest capture, Checkpoint.Standing standing, boolean resumable) {
+    return RunResult.of(
+        Judgement.of(ground),
+        capture.requests(),
         standing,
         FinalState.UNKNOWN,
         List.of(),
-        false);
+        resumable);
   }
 
   /** {@code mismatches} are the run's first, as {@link OpenDoubts#mismatches} reads them. */
@@ -66,48 +68,28 @@ public final class Verdicts {
         requireNonNullElseGet(standing.differingAtCut(), () -> differing(job, state));
     FinalState finalState = differing.isEmpty() ? FinalState.EQUAL : FinalState.DIFFERENT;
     Counts counts = standing.counts();
-    String spoiled = spoiled(capture, info, counts, state);
-    if (!spoiled.isEmpty()) {
-      return result(Verdict.INCONCLUSIVE, spoiled, capture, standing, finalState, differing, false);
-    }
-    boolean acceptable =
-        state.untested().isEmpty()
-            && unsure(info, counts, Accepted.everything(counts), differing).isEmpty();
+    var grounds = new ArrayList<Ground>();
+    spoiled(capture, info, counts, state).ifPresent(grounds::add);
     List<String> untainted = untainted(capture, state, differing, info.slice() != null);
     if (counts.mismatches() > 0 || !untainted.isEmpty()) {
-      OpenDoubts doubts = job.doubts().withRun(state.doubts());
-      Optional<String> doubt = doubts.describe(mismatches, untainted);
-      if (doubt.isPresent() && !doubts.leaveProof(mismatches, untainted)) {
-        return result(
-            Verdict.INCONCLUSIVE, doubt.get(), capture, standing, finalState, differing, false);
-      }
-      String note =
-          doubt.map("Some of the differences may have another cause: %s. "::formatted).orElse("");
-      return result(
-              Verdict.REGRESSIONS,
-              (note + state.note()).strip(),
-              capture,
-              standing,
-              finalState,
-              differing,
-              false)
-          .withNoteIfAccepted(acceptable ? state.note() : null);
+      grounds.add(ofDifferences(job.doubts().withRun(state.doubts()), mismatches, untainted));
     }
-    String unsure =
-        Stream.of(unsure(info, counts, accepted, differing), state.untested())
-            .filter(why -> !why.isEmpty())
-            .collect(Collectors.joining("; "));
-    return result(
-            unsure.isEmpty() ? Verdict.CONSISTENT : Verdict.INCONCLUSIVE,
-            unsure.isEmpty() || state.note().isEmpty()
-                ? unsure + state.note()
-                : unsure + ". " + state.note(),
-            capture,
-            standing,
-            finalState,
-            differing,
-            false)
-        .withNoteIfAccepted(acceptable ? state.note() : null);
+    unsure(info, counts, accepted, differing).ifPresent(grounds::add);
+    if (!state.untested().isEmpty()) {
+      grounds.add(Kind.UNTESTED.as(state.untested()));
+    }
+    grounds.add(Kind.NOTE.as(state.note()));
+    return RunResult.of(
+        Judgement.of(grounds), capture.requests(), standing, finalState, differing, false);
+  }
+
+  private static Ground ofDifferences(
+      OpenDoubts doubts, List<Finding> mismatches, List<String> tables) {
+    Optional<String> doubt = doubts.describe(mismatches, tables);
+    return doubt.isPresent() && !doubts.leaveProof(mismatches, tables)
+        ? Kind.DOUBTED.as(doubt.get())
+        : Kind.REGRESSION.as(
+            doubt.map("Some of the differences may have another cause: %s."::formatted).orElse(""));
   }
 
   /** Where a capture ends early, only rows that were overwritten before can be compared. */
@@ -144,61 +126,52 @@ public final class Verdicts {
         .toList();
   }
 
-  /** Why not even a mismatch of this run means anything, or empty. */
-  private static String spoiled(
+  private static Optional<Ground> spoiled(
       Manifest capture, RunInfo info, Counts counts, TestDatabase.FinalState state) {
     if (info.unordered()) {
-      return "an unordered replay ignores the graph, so its mismatches are counted and not kept";
+      return Optional.of(
+          Kind.SPOILS.as(
+              "an unordered replay ignores the graph, so its mismatches are counted and not kept"));
     }
     if (state.foreignWrites() > 0) {
-      return "someone else wrote to the test database during the replay ("
-          + state.foreignWrites()
-          + " commits)"
-          + (state.note().isEmpty() ? "" : ". " + state.note());
+      return Optional.of(
+          Kind.SPOILS.as(
+              "someone else wrote to the test database during the replay ("
+                  + state.foreignWrites()
+                  + " commits)"
+                  + (state.note().isEmpty() ? "" : ". " + state.note())));
     }
-    return info.slice() != null || counts.requests() == capture.requests()
-        ? ""
-        : "it judged " + counts.requests() + " of " + capture.requests() + " requests";
+    return info.slice() != null ? Optional.empty() : miscounted(capture, counts);
   }
 
-  /** Why a run with no regression is still not consistent, or empty. */
-  public static String unsure(
+  /** For a run that should have judged the whole capture. */
+  public static Optional<Ground> miscounted(Manifest capture, Counts counts) {
+    return Optional.of("it judged " + counts.requests() + " of " + capture.requests() + " requests")
+        .filter(_ -> counts.requests() != capture.requests())
+        .map(Kind.SPOILS::as);
+  }
+
+  /** Why a run with no regression is still not consistent. */
+  public static Optional<Ground> unsure(
       RunInfo info, Counts counts, Accepted accepted, List<String> differing) {
     if (!differing.isEmpty()) {
-      return "writes that cannot be repeated exactly may be why these tables differ: "
-          + String.join(", ", differing);
+      return Optional.of(
+          Kind.UNTESTED.as(
+              "writes that cannot be repeated exactly may be why these tables differ: "
+                  + String.join(", ", differing)));
     }
     if (counts.requests() == counts.interrupted() + counts.excluded()) {
-      if (info.triesASlice()) {
-        // The sliced run asks this of all its slices together.
-        return "";
-      }
-      return info.slice() != null
-          ? "the stretch has no request to compare"
-          : "the capture has no request to compare. Did the clients use the production gateways?";
+      // A sliced run asks this of all its slices together.
+      return Optional.of(
+              info.slice() != null
+                  ? "the stretch has no request to compare"
+                  : "the capture has no request to compare. Did the clients use the production"
+                      + " gateways?")
+          .filter(_ -> !info.triesASlice())
+          .map(Kind.UNTESTED::as);
     }
-    return Acceptance.objection(info.allowUndecidable(), counts, accepted);
-  }
-
-  private static RunResult result(
-      Verdict verdict,
-      String reason,
-      Manifest capture,
-      Checkpoint.Standing standing,
-      FinalState finalState,
-      List<String> differing,
-      boolean resumable) {
-    return new RunResult(
-        verdict,
-        reason,
-        capture.requests(),
-        standing.counts(),
-        finalState,
-        differing,
-        standing.elapsedMillis() / 1000.0,
-        standing.longestStallMs(),
-        standing.takeovers(),
-        standing.attempts(),
-        resumable);
+    return Optional.of(Acceptance.objection(info.allowUndecidable(), counts, accepted))
+        .filter(it -> !it.isEmpty())
+        .map(Kind.UNACCEPTED::as);
   }
 }

@@ -1,5 +1,6 @@
 package reprise.replay.fleet;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,6 +12,9 @@ import reprise.model.Failure;
 import reprise.replay.coordinator.Verdicts;
 import reprise.run.Accepted;
 import reprise.run.Counts;
+import reprise.run.Ground;
+import reprise.run.Ground.Kind;
+import reprise.run.Judgement;
 import reprise.run.RunInfo;
 import reprise.run.RunLog;
 import reprise.run.RunResult;
@@ -142,22 +146,16 @@ final class Totals {
             result -> log.checkCurrent().thenCompose(_ -> log.save(result)).thenApply(_ -> result));
   }
 
-  private record Judgement(Verdict verdict, String reason) {}
-
   private RunResult result(
       String stopped, Accepted accepted, List<String> remarks, long elapsedMillis) {
     boolean whole = stopped.isEmpty();
     Judgement judgement =
-        whole
-            ? judge(accepted, remarks)
-            : new Judgement(Verdict.INCONCLUSIVE, "the run did not finish: " + stopped);
-    Judgement atBest = judge(Accepted.everything(counts), remarks);
-    boolean acceptable = whole && atBest.verdict == Verdict.CONSISTENT;
+        Judgement.of(whole ? grounds(accepted, remarks) : List.of(Verdicts.didNotFinish(stopped)));
     List<String> differing =
         all().flatMap(one -> one.differingTables().stream()).distinct().sorted().toList();
     return new RunResult(
-            judgement.verdict,
-            judgement.reason,
+            judgement.verdict(),
+            judgement.reason(),
             capture.requests(),
             counts,
             !whole
@@ -169,19 +167,17 @@ final class Totals {
             all().mapToInt(RunResult::takeovers).sum(),
             1 + repeated + all().mapToInt(one -> one.attempts() - 1).sum(),
             !whole)
-        .withNoteIfAccepted(acceptable ? atBest.reason : null);
+        // A slice with mismatches hides what else it has against it, so no waiver can clear it.
+        .withNoteIfAccepted(
+            judgement.verdict() == Verdict.REGRESSIONS ? null : judgement.noteIfAccepted());
   }
 
   /**
    * A slice's regression stands, unless an earlier slice differs and so does not confirm its cut.
    */
-  private Judgement judge(Accepted accepted, List<String> remarks) {
-    if (counts.requests() != capture.requests()) {
-      return new Judgement(
-          Verdict.INCONCLUSIVE,
-          "it judged " + counts.requests() + " of " + capture.requests() + " requests");
-    }
-
+  private List<Ground> grounds(Accepted accepted, List<String> remarks) {
+    var grounds = new ArrayList<Ground>();
+    Verdicts.miscounted(capture, counts).ifPresent(grounds::add);
     boolean regressed =
         all()
             .takeWhile(
@@ -190,20 +186,18 @@ final class Totals {
                         || (one.counts().mismatches() == 0 && one.differingTables().isEmpty()))
             .anyMatch(one -> one.verdict() == Verdict.REGRESSIONS);
     if (regressed) {
-      return new Judgement(Verdict.REGRESSIONS, reasons(all()));
+      grounds.add(Kind.REGRESSION.as(""));
     }
     if (all().anyMatch(one -> one.verdict() == Verdict.INCONCLUSIVE)) {
-      return new Judgement(
-          Verdict.INCONCLUSIVE, reasons(all().filter(one -> one.verdict() != Verdict.REGRESSIONS)));
+      grounds.add(
+          Kind.DOUBTED.as(reasons(all().filter(one -> one.verdict() != Verdict.REGRESSIONS))));
     }
-    String why =
-        remarks.isEmpty()
-            ? Verdicts.unsure(info, counts, accepted, List.of())
-            : String.join("; ", remarks);
-    String notes = reasons(all());
-    return why.isEmpty()
-        ? new Judgement(Verdict.CONSISTENT, notes)
-        : new Judgement(Verdict.INCONCLUSIVE, notes.isEmpty() ? why : why + ". " + notes);
+    remarks.forEach(it -> grounds.add(Kind.UNTESTED.as(it)));
+    if (remarks.isEmpty()) {
+      Verdicts.unsure(info, counts, accepted, List.of()).ifPresent(grounds::add);
+    }
+    grounds.add(Kind.NOTE.as(reasons(all())));
+    return grounds;
   }
 
   private static String reasons(Stream<RunResult> some) {

@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
@@ -139,18 +141,21 @@ public final class PlanRig {
     return edges;
   }
 
-  /** As if the plan were so long that the depths of all but 128 requests were forgotten. */
+  /**
+   * As if the plan were so long that the depths of all but 128 requests were forgotten, and as if
+   * the path had followed it up to the middle.
+   */
   long criticalPathWithShortMemory(Plan plan) {
-    return sim.await(
-            CriticalPath.measure(
-                env,
-                Chunks.of(plan),
-                1,
-                chunk ->
-                    vault
-                        .get(plan.folder(), PlanFolders.graphKey(chunk))
-                        .thenApply(Optional::orElseThrow)))
-        .length();
+    IntFunction<CompletableFuture<byte[]>> graphs =
+        chunk ->
+            vault.get(plan.folder(), PlanFolders.graphKey(chunk)).thenApply(Optional::orElseThrow);
+    Chunks all = Chunks.of(plan);
+    var path = new CriticalPath(1);
+    if (all.count() > 1) {
+      List<Long> ends = IntStream.range(0, all.count() / 2).mapToObj(all::last).toList();
+      sim.await(path.extendTo(env, Chunks.endingAt(ends), graphs));
+    }
+    return sim.await(path.measure(env, all, graphs)).length();
   }
 
   List<PathDescription.Hop> path(Plan plan) {

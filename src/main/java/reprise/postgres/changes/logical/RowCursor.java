@@ -2,6 +2,7 @@ package reprise.postgres.changes.logical;
 
 import java.util.function.Consumer;
 import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
 import reprise.model.Failure;
 import reprise.postgres.raw.Snapshot;
 
@@ -14,6 +15,16 @@ public final class RowCursor {
 
   public RowCursor(Snapshot first) {
     this.first = first;
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.varint(next).string(lastKey);
+  }
+
+  /** Moves it to where another was. */
+  public void readFrom(ByteReader in) {
+    next = (int) in.varint();
+    lastKey = in.string();
   }
 
   /**

@@ -174,7 +174,7 @@ public final class TestServer implements TestDatabase {
     return onServer(
         server -> {
           requireWanted.run();
-          endChecks();
+          endChecks(server);
           if (capture.state() == Manifest.State.RECORDING) {
             CaptureStart start = startOf(capture);
             acceptance.requireFitWhileRecording(server, start, trusted);
@@ -220,8 +220,8 @@ public final class TestServer implements TestDatabase {
     }
     return inNewest(
         database -> {
-          endChecks();
           String token = Takeover.claim(database, loop, next);
+          endChecks(database);
           OldRestores.freeSlots(database, restored);
           ReplayAttempt.Ticket ticket =
               new Preparation(this, database, capture, next.run()).run(token, start);
@@ -234,7 +234,7 @@ public final class TestServer implements TestDatabase {
           notifications.listen(database.url());
           notificationsByRun.put(next.run(), notifications);
           if (ticket.premises() != null) {
-            checksByToken.put(token, RowChecks.begin(database, startOf(capture)));
+            checksByToken.put(token, RowChecks.begin(database, startOf(capture), token));
             followRows(capture, ticket, factsOf(capture));
           }
           profiler.begin(database, ticket, () -> factsOf(capture).needs().connections());
@@ -242,19 +242,18 @@ public final class TestServer implements TestDatabase {
         });
   }
 
-  private void followRows(Manifest capture, ReplayAttempt.Ticket ticket, SegmentFacts facts) {
+  private RowChecks followRows(Manifest capture, ReplayAttempt.Ticket ticket, SegmentFacts facts) {
     RowChecks checks =
-        checksByToken.computeIfAbsent(ticket.token(), _ -> checksOf(capture, ticket));
+        checksByToken.computeIfAbsent(
+            ticket.token(),
+            token ->
+                RowChecks.resume(url.withDatabase(ticket.database()), startOf(capture), token));
     if (capture.state() == Manifest.State.RECORDING) {
       checks.follow(facts.snapshot());
     } else {
       checks.follow(stored(capture));
     }
-  }
-
-  /** For an attempt that follows no capture, or that another command began. */
-  private RowChecks checksOf(Manifest capture, ReplayAttempt.Ticket ticket) {
-    return new RowChecks(startOf(capture), url.withDatabase(ticket.database()));
+    return checks;
   }
 
   /** It sets off a follower's next round of checks. One that fails leaves its work to the next. */
@@ -269,7 +268,7 @@ public final class TestServer implements TestDatabase {
                   })
               .exceptionally(
                   error -> {
-                    LOG.info("overwritten rows are checked later: {}", Failure.describe(error));
+                    LOG.info("a round of row checks has failed: {}", Failure.describe(error));
                     return Done.DONE;
                   })
               .thenCompose(_ -> Futures.sleep(env, RowChecks.BETWEEN_ROUNDS));
@@ -277,10 +276,25 @@ public final class TestServer implements TestDatabase {
     return Futures.done();
   }
 
-  /** A slot would keep its database from being dropped. */
-  private void endChecks() {
+  /** A slot would keep its database from being dropped, and the server's WAL from being freed. */
+  private void endChecks(Database server) {
     checksByToken.values().forEach(RowChecks::close);
     checksByToken.clear();
+    RowChecks.dropSlots(server, restored.all(server));
+  }
+
+  @Override
+  public CompletableFuture<Done> release() {
+    return checksByToken.isEmpty()
+        ? Futures.done()
+        : offload(
+                () -> {
+                  try (Database server = Database.ifAnswering(url, _ -> {}).orElse(null)) {
+                    Optional.ofNullable(server).ifPresent(this::endChecks);
+                    return Done.DONE;
+                  }
+                })
+            .exceptionally(_ -> Done.DONE);
   }
 
   private Notifications notificationsOf(Manifest capture) {
@@ -400,13 +414,15 @@ public final class TestServer implements TestDatabase {
   }
 
   @Override
-  public CompletableFuture<Optional<FinalState>> finishWrittenRows(
+  public CompletableFuture<Optional<BeforeScans>> finishWrittenRows(
       Manifest capture, String attempt) {
     profiler.end();
-    RowChecks checks = checksByToken.get(ReplayAttempt.Ticket.parse(attempt).token());
-    return checks != null && checks.seesWrites()
-        ? atEnd(capture, attempt, RunFinisher::beforeScans)
-        : CompletableFuture.completedFuture(Optional.empty());
+    ReplayAttempt.Ticket ticket = ReplayAttempt.Ticket.parse(attempt);
+    return ticket.premises() == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        // A command that was resumed after the last request has admitted nothing.
+        : offload(() -> followRows(capture, ticket, factsOf(capture)))
+            .thenCompose(_ -> atEnd(capture, attempt, RunFinisher::beforeScans));
   }
 
   @Override
@@ -438,8 +454,8 @@ public final class TestServer implements TestDatabase {
                     notificationsByRun.get(ticket.run()), () -> new Notifications(stored.start));
             notifications.expect(stored);
             RowChecks checks =
-                Objects.requireNonNullElseGet(
-                    checksByToken.get(ticket.token()), () -> checksOf(capture, ticket));
+                checksByToken.getOrDefault(
+                    ticket.token(), new RowChecks(stored.start, database.url()));
             ReplayAttempt.Ticket whole = forWhole(stored, ticket, database);
             return work.apply(
                 RunFinisher.of(stored, whole, notifications, checks, database), database);

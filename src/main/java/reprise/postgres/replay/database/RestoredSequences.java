@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import reprise.model.Failure;
+import reprise.model.Json;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
 import reprise.postgres.state.base.RestoredCode;
@@ -81,26 +84,23 @@ public final class RestoredSequences {
   public void checkStart(AsRestored restored) {
     noteNarrowedRanges();
     var behind = new ArrayList<String>();
-    for (List<String> sequence : database.rows(NEXT)) {
-      String name = sequence.get(0);
-      for (List<String> moved :
-          database.rows(
-              """
-              SELECT now, next, (sign(now - next) = sign(seqincrement))::text
-              FROM reprise.positions JOIN pg_sequence ON seqrelid = to_regclass(name),
-                CAST(? AS numeric) AS now
-              WHERE name = ? AND now <> next
-              """,
-              database.text(sequence.get(1)),
-              name)) {
-        String how =
-            "the sequence %s would give %s next, and not %s"
-                .formatted(name, moved.get(0), moved.get(1));
-        if (moved.get(2).equals("true") || restored.isChanged("sequence", name)) {
-          note(how + ", but its values were replaced by production's");
-        } else {
-          behind.add(how);
-        }
+    for (List<String> moved :
+        database.rows(
+            """
+            SELECT name, now, next, (sign(now - next) = sign(seqincrement))::text
+            FROM reprise.positions JOIN pg_sequence ON seqrelid = to_regclass(name)
+              JOIN jsonb_each_text(?::jsonb) ON key = name, CAST(value AS numeric) AS now
+            WHERE now <> next ORDER BY seqrelid
+            """,
+            Json.MAPPER.writeValueAsString(nextValues()))) {
+      String name = moved.get(0);
+      String how =
+          "the sequence %s would give %s next, and not %s"
+              .formatted(name, moved.get(1), moved.get(2));
+      if (moved.get(3).equals("true") || restored.isChanged("sequence", name)) {
+        note(how + ", but its values were replaced by production's");
+      } else {
+        behind.add(how);
       }
     }
     if (!behind.isEmpty()) {
@@ -160,8 +160,16 @@ public final class RestoredSequences {
   /** Whether any stands elsewhere than the restore, or the last run, left it. */
   boolean haveMoved() {
     Map<String, String> kept = database.pairs("TABLE reprise.positions");
-    return database.rows(NEXT).stream()
-        .anyMatch(it -> !database.text(it.get(1)).equals(kept.get(it.get(0))));
+    return !kept.entrySet().containsAll(nextValues().entrySet());
+  }
+
+  private Map<String, String> nextValues() {
+    var values = new TreeMap<String, String>();
+    database.rows(NEXT).stream()
+        .map(it -> "(%s, (%s))".formatted(Database.literal(it.get(0)), it.get(1)))
+        .gather(Gatherers.windowFixed(Sequences.AT_ONCE))
+        .forEach(some -> values.putAll(database.pairs("VALUES " + String.join(",", some))));
+    return values;
   }
 
   /** What the checks have found in this run, in words. */
@@ -171,11 +179,10 @@ public final class RestoredSequences {
 
   /** Makes the present positions those that the next run must start from. */
   public void accept() {
-    for (List<String> sequence : database.rows(NEXT)) {
-      database.execute(
-          "INSERT INTO reprise.positions VALUES (%s, (%s)) ON CONFLICT (name) DO UPDATE SET next = excluded.next"
-              .formatted(Database.literal(sequence.get(0)), sequence.get(1)));
-    }
+    database.rows(
+        "INSERT INTO reprise.positions SELECT key, value::numeric FROM jsonb_each_text(?::jsonb)"
+            + " ON CONFLICT (name) DO UPDATE SET next = excluded.next RETURNING 1",
+        Json.MAPPER.writeValueAsString(nextValues()));
   }
 
   private void note(String how) {

@@ -8,8 +8,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
 import reprise.model.Hashes;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
@@ -17,7 +22,7 @@ import reprise.postgres.changes.logical.RowKeys;
 /**
  * Tells in which tables two streams of row changes may have left other rows, if both began with the
  * same. It keeps only the rows on which one side is ahead, so its memory stays flat while the two
- * are read in step. A table that it names may still be equal. One that it does not name is.
+ * are read in step. A table that it does not name is equal. Of some that it names, it is sure.
  */
 final class NetDifference {
   /** Whose change it is. */
@@ -52,14 +57,40 @@ final class NetDifference {
 
   private static final class Row {
     final Table table;
+
+    /** Whether it was there when both last agreed on it. */
+    final boolean existed;
+
     long production = AS_BEFORE;
     long test = AS_BEFORE;
 
     /** How many more changes production has made. */
     int lead;
 
-    Row(Table table) {
+    /**
+     * Whether a side's state is no hash of the whole row, so that an equal row may have another.
+     */
+    boolean productionIsPartial;
+
+    boolean testIsPartial;
+
+    Row(Table table, boolean existed) {
       this.table = table;
+      this.existed = existed;
+    }
+
+    /** An update on only one side may have changed nothing. */
+    boolean surelyDiffers() {
+      return exists(production) != exists(test)
+          || (production != test
+              && production != AS_BEFORE
+              && test != AS_BEFORE
+              && !productionIsPartial
+              && !testIsPartial);
+    }
+
+    private boolean exists(long state) {
+      return state == AS_BEFORE ? existed : state != DELETED;
     }
   }
 
@@ -111,6 +142,57 @@ final class NetDifference {
     return differing;
   }
 
+  /** Those that do differ, once both sides have ended. */
+  Set<String> surelyDiffering() {
+    return Stream.concat(
+            tables.values().stream().filter(it -> it.balance != 0),
+            open.values().stream().filter(Row::surelyDiffers).map(it -> it.table))
+        .filter(it -> !it.unknown)
+        .map(it -> it.name)
+        .collect(Collectors.toSet());
+  }
+
+  void writeTo(ByteWriter out) {
+    var numbers = new HashMap<Table, Integer>();
+    for (Table table : sorted()) {
+      numbers.put(table, numbers.size());
+      out.signed(table.balance).bool(table.unknown);
+    }
+    open.forEach(
+        (id, row) ->
+            out.int64(id)
+                .varint(Objects.requireNonNull(numbers.get(row.table)))
+                .bool(row.existed)
+                .int64(row.production)
+                .int64(row.test)
+                .signed(row.lead)
+                .bool(row.productionIsPartial)
+                .bool(row.testIsPartial));
+  }
+
+  /** For a new one with the same tables. It takes all the bytes that are left. */
+  void readFrom(ByteReader in) {
+    List<Table> all = sorted();
+    for (Table table : all) {
+      table.balance = in.signed();
+      table.unknown = in.bool();
+    }
+    while (in.hasMore()) {
+      long id = in.int64();
+      var row = new Row(all.get((int) in.varint()), in.bool());
+      row.production = in.int64();
+      row.test = in.int64();
+      row.lead = (int) in.signed();
+      row.productionIsPartial = in.bool();
+      row.testIsPartial = in.bool();
+      open.put(id, row);
+    }
+  }
+
+  private List<Table> sorted() {
+    return List.copyOf(new TreeMap<>(tables).values());
+  }
+
   int openRows() {
     return open.size();
   }
@@ -122,7 +204,7 @@ final class NetDifference {
       return;
     }
     if (change.kind() == RowChange.Kind.DELETE) {
-      set(side, table, before, DELETED, true);
+      set(side, rowOf(table, before), table, true, DELETED, true);
       return;
     }
     // An update leaves out the large values that it has not changed.
@@ -130,9 +212,16 @@ final class NetDifference {
     Map<String, @Nullable String> after = change.before().isEmpty() ? before : keys.after(change);
     if (!after.equals(before)) {
       table.unknown |= !whole;
-      set(side, table, before, DELETED, true);
+      set(side, rowOf(table, before), table, true, DELETED, true);
     }
-    set(side, table, after, hash(change.after(), table.columns, true), whole);
+    boolean existed = change.kind() == RowChange.Kind.UPDATE && after.equals(before);
+    set(
+        side,
+        rowOf(table, after),
+        table,
+        existed,
+        hash(change.after(), table.columns, true),
+        whole);
   }
 
   private void addKeyless(Side side, Table table, RowChange change) {
@@ -152,15 +241,20 @@ final class NetDifference {
     table.balance += side == Side.PRODUCTION ? added : -added;
   }
 
-  private void set(
-      Side side, Table table, Map<String, @Nullable String> key, long state, boolean whole) {
-    long id = Hashes.of(Hashes.of(table.name), hash(key, key.keySet(), true));
-    Row row = open.computeIfAbsent(id, _ -> new Row(table));
+  private static long rowOf(Table table, Map<String, @Nullable String> key) {
+    return Hashes.of(Hashes.of(table.name), hash(key, key.keySet(), true));
+  }
+
+  /** {@code existed} tells of the row before this change. */
+  private void set(Side side, long id, Table table, boolean existed, long state, boolean whole) {
+    Row row = open.computeIfAbsent(id, _ -> new Row(table, existed));
     if (side == Side.PRODUCTION) {
       row.production = whole ? state : Hashes.of(row.production, state);
+      row.productionIsPartial = !whole;
       row.lead++;
     } else {
       row.test = whole ? state : Hashes.of(row.test, state);
+      row.testIsPartial = !whole;
       row.lead--;
     }
     // A side that is ahead may only have come back to an earlier value.

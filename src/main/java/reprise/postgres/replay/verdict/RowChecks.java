@@ -1,10 +1,13 @@
 package reprise.postgres.replay.verdict;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
+import reprise.postgres.changes.logical.ChangeStream;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowPrefix;
 import reprise.postgres.connection.Database;
@@ -19,6 +22,8 @@ import reprise.postgres.state.stored.StoredCapture;
  */
 public final class RowChecks implements AutoCloseable {
   public static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(3);
+
+  private static final Logger LOG = LoggerFactory.getLogger(RowChecks.class);
 
   /** A commit after the stop comes after all others of the same row, so it can mislead no check. */
   private static final Snapshot SEES_ALL = new Snapshot(Long.MAX_VALUE, new long[0], 0);
@@ -41,8 +46,22 @@ public final class RowChecks implements AutoCloseable {
   }
 
   /** Comes before a follower's first request, once the rows are known to be the base's. */
-  public static RowChecks begin(Database database, CaptureStart capture) {
-    return new RowChecks(capture, database.url(), WrittenRowsCheck.begin(database, capture));
+  public static RowChecks begin(Database database, CaptureStart capture, String token) {
+    return new RowChecks(capture, database.url(), WrittenRowsCheck.begin(database, capture, token));
+  }
+
+  /** For a follower's attempt that another command began. */
+  public static RowChecks resume(ServerUrl url, CaptureStart capture, String token) {
+    return new RowChecks(capture, url, WrittenRowsCheck.resume(url, capture, token));
+  }
+
+  /** Drops the slots that followers have left in these databases, which would hold the WAL. */
+  public static void dropSlots(Database server, List<String> databases) {
+    try {
+      ChangeStream.dropSlots(server, databases);
+    } catch (Failure failure) {
+      LOG.warn("a follower's replication slot is not dropped: {}", Failure.describe(failure));
+    }
   }
 
   /** Lets it read production's changes up to a seam. */
@@ -65,24 +84,22 @@ public final class RowChecks implements AutoCloseable {
     written.ifPresent(it -> it.follow(soFar, seen));
   }
 
-  /** Checks the rows that have been overwritten since the last round. */
+  /** Saves a checkpoint, and checks the rows that have been overwritten since the last round. */
   public void runRound() {
     RowLog soFar = log;
-    if (soFar != null) {
-      try (var database = new Database(url)) {
+    try (var database = new Database(url)) {
+      database.execute("SET default_transaction_read_only = off");
+      written.ifPresent(it -> it.saveCheckpoint(database));
+      if (soFar != null) {
         overwrites.settle(
             database, new RowLog.Window(soFar, capture.moment().snapshot(), SEES_ALL, _ -> true));
       }
     }
   }
 
-  public boolean seesWrites() {
-    return written.isPresent();
-  }
-
-  /** Comes after the last request. It gives the late tables that have production's last rows. */
-  Set<String> provedTables(Database database, StoredCapture stopped) {
-    return written.map(it -> it.provedTables(database, stopped)).orElse(Set.of());
+  /** Comes after the last request. */
+  WrittenRows written(Database database, StoredCapture stopped) {
+    return written.map(it -> it.outcome(database, stopped)).orElse(WrittenRows.UNKNOWN);
   }
 
   @Override

@@ -14,8 +14,6 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.capture.Captures;
 import reprise.capture.Uncertainty;
@@ -48,6 +46,7 @@ import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.stored.LateDigests;
 import reprise.postgres.state.stored.StoredCapture;
+import reprise.replay.TestDatabase.BeforeScans;
 import reprise.replay.TestDatabase.FinalState;
 import reprise.run.Baselines;
 import reprise.run.Finding;
@@ -59,7 +58,6 @@ import reprise.run.UntestedPart;
 /**
  * Ends a run on the test database, off the loop.
  *
- * @param proved the late tables that have production's last rows, by a {@link WrittenRowsCheck}
  * @param waits whether it waits for production's scan of the late tables
  */
 public record RunFinisher(
@@ -67,10 +65,8 @@ public record RunFinisher(
     ReplayAttempt.Ticket ticket,
     Notifications notifications,
     RowChecks checks,
-    Set<String> proved,
+    WrittenRows written,
     boolean waits) {
-  private static final Logger LOG = LoggerFactory.getLogger(RunFinisher.class);
-
   /** Comes after the attempt's last request. */
   public static RunFinisher of(
       StoredCapture capture,
@@ -79,7 +75,7 @@ public record RunFinisher(
       RowChecks checks,
       Database database) {
     return new RunFinisher(
-        capture, ticket, notifications, checks, checks.provedTables(database, capture), true);
+        capture, ticket, notifications, checks, checks.written(database, capture), true);
   }
 
   public FinalState finalState(Database database) {
@@ -95,26 +91,33 @@ public record RunFinisher(
                 .formatted(TableDigests.some(List.copyOf(unscanned))));
   }
 
-  /** Empty unless all late tables are proved, so that none needs a scan. */
-  public Optional<FinalState> beforeScans(Database database) {
-    var rest = new TreeSet<>(capture.end.late().map(LateDigests::tables).orElse(Map.of()).keySet());
-    rest.removeAll(proved);
-    if (!rest.isEmpty()) {
-      LOG.warn(
-          "the verdict waits for scans, since the written rows do not prove these equal: {}",
-          TableDigests.some(List.copyOf(rest)));
-    }
-    return rest.isEmpty() && !proved.isEmpty()
-        ? Optional.of(
-            new RunFinisher(capture, ticket, notifications, checks, proved, false)
-                .finalState(database))
-        : Optional.empty();
+  /** Empty if production's stop has left no table for later. */
+  public Optional<BeforeScans> beforeScans(Database database) {
+    return late().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new BeforeScans(
+                new RunFinisher(capture, ticket, notifications, checks, written, false)
+                    .finalState(database),
+                undecided()));
   }
 
-  /** The proved tables of which production has no digest. */
+  private Set<String> late() {
+    return capture.end.late().map(LateDigests::tables).orElse(Map.of()).keySet();
+  }
+
+  /** The late tables that only scans can judge. */
+  private List<String> undecided() {
+    return late().stream()
+        .filter(it -> !written.equal().contains(it) && !written.differing().contains(it))
+        .sorted()
+        .toList();
+  }
+
+  /** The tables that are judged by their written rows, since production has no digest of them. */
   private Set<String> unscanned() {
-    var unscanned = new TreeSet<>(proved);
-    if (!proved.isEmpty()) {
+    var unscanned = new TreeSet<>(waits ? written.equal() : late());
+    if (!unscanned.isEmpty()) {
       Map<String, TableDigests.Digest> last = productionsLast().tables();
       unscanned.removeIf(table -> !ContentDigests.UNKNOWN.equals(last.get(table)));
     }
@@ -125,7 +128,7 @@ public record RunFinisher(
   private List<String> underived() {
     return capture.end.late().filter(_ -> waits).map(LateDigests::toDerive).stream()
         .flatMap(Set::stream)
-        .filter(table -> !proved.contains(table))
+        .filter(table -> !written.equal().contains(table))
         .toList();
   }
 
@@ -167,6 +170,7 @@ public record RunFinisher(
     Set<String> unscanned = unscanned();
     var contents =
         new Contents(database, expected, layout, ticket.added(), it -> !unscanned.contains(it));
+    unscanned.stream().filter(it -> !written.equal().contains(it)).forEach(contents::addDifference);
     contents.excuseStaleViews(base(database).first(), view -> !isRefreshedAfterChange(view));
     Needs.Causes causes = capture.whole.needs().causes();
     // Such a view only repeats tables that are compared, as of a moment that is not known.
@@ -176,6 +180,10 @@ public record RunFinisher(
                 && leavesOut(view));
     var notes = new ArrayList<>(format.caveat());
     var doubtful = new ArrayList<>(contents.views());
+    if (!waits) {
+      // At worst they differ, so they prove no regression and settle no race.
+      doubtful.addAll(undecided());
+    }
     Disturbances disturbances = disturbances(database);
     notes.addAll(disturbances.notes());
     long foreignWrites = disturbances.commits();
@@ -195,7 +203,9 @@ public record RunFinisher(
                       + " would settle that."));
     }
     RowFindings rows = rowFindings(database, doubtful);
-    rows.compareRows(checks.overwrites, expected.differences(contents.digests()), commits);
+    // To name a row takes a scan.
+    rows.compareRows(
+        checks.overwrites, waits ? expected.differences(contents.digests()) : List.of(), commits);
     rows.overwritten.forEach(table -> contents.addDifference(TableDigests.overwritten(table)));
     notes.addAll(rows.notes);
     if (rows.diverged) {
@@ -205,13 +215,14 @@ public record RunFinisher(
         expected.differences(contents.digests()).stream()
             .filter(table -> !covers(doubtful, table) && !isInDoubt(closing, table))
             .toList();
+    Optional<Finding> first = firstMismatch();
     var lessons = new LoginFindings(loop(), runs(), ticket);
     if (waits
         && unexplained.isEmpty()
         && foreignWrites == 0
         && rows.doubt().isEmpty()
         && !rows.diverged
-        && firstMismatch().isEmpty()) {
+        && first.isEmpty()) {
       lessons.noteClean();
       unverifiedClone(database).ifPresent(it -> it.noteClean(ticket.run()));
     }
@@ -260,7 +271,11 @@ public record RunFinisher(
         foreignWrites,
         doubtful,
         String.join(" ", notes),
-        doubts(database, disturbances, rows, RowErrors.mayExplainAll(unexplained, causes, last)),
+        doubts(
+            database,
+            disturbances,
+            rows,
+            first.filter(_ -> RowErrors.mayExplainAll(unexplained, causes, last))),
         untested);
   }
 
@@ -357,7 +372,7 @@ public record RunFinisher(
   public List<Uncertainty> doubtsSoFar(Database database) {
     Disturbances disturbances = disturbances(database);
     return disturbances.commits() == 0
-        ? doubts(database, disturbances, rowFindings(database, List.of()), true)
+        ? doubts(database, disturbances, rowFindings(database, List.of()), firstMismatch())
         : List.of(
             Uncertainty.whole(Cause.TEST_DISTURBED, "someone else wrote to the test database"));
   }
@@ -375,12 +390,12 @@ public record RunFinisher(
             ticket.changedCode()));
   }
 
-  /** {@code byBadRow} is false if a table differs that no failure on a bad row can reach. */
+  /** {@code first} is the first mismatch, unless a table differs that no bad row can reach. */
   private List<Uncertainty> doubts(
-      Database database, Disturbances disturbances, RowFindings rows, boolean byBadRow) {
+      Database database, Disturbances disturbances, RowFindings rows, Optional<Finding> first) {
     return Stream.of(
             disturbances.doubt(),
-            firstMismatch().filter(_ -> byBadRow).flatMap(RowErrors::doubt),
+            first.flatMap(RowErrors::doubt),
             rows.doubt(),
             doubtAboutRestore(database),
             unverifiedClone(database).flatMap(UnverifiedClone::doubt))

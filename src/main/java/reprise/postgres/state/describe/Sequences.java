@@ -1,7 +1,9 @@
 package reprise.postgres.state.describe;
 
 import java.util.List;
+import java.util.stream.Gatherers;
 import reprise.model.Codec;
+import reprise.model.Json;
 import reprise.postgres.connection.Database;
 
 /**
@@ -13,6 +15,9 @@ import reprise.postgres.connection.Database;
 public record Sequences(List<List<String>> positions) {
   public static final String KEY = "postgres/sequences";
   public static final Codec<Sequences> CODEC = Codec.json(Sequences.class);
+
+  /** How many one statement takes, which holds a lock on each. */
+  public static final int AT_ONCE = 200;
 
   public static Sequences of(Database database) {
     return new Sequences(
@@ -28,12 +33,14 @@ public record Sequences(List<List<String>> positions) {
 
   /** Moves a replayed database's sequences there, so that they give no value twice. */
   public void applyTo(Database database) {
-    for (List<String> position : positions) {
-      database.rows(
-          "SELECT setval(seqrelid, greatest(seqmin, least(seqmax, ?::bigint))) FROM pg_sequence"
-              + " WHERE seqrelid = to_regclass(?)",
-          position.get(1),
-          position.get(0));
-    }
+    positions.stream()
+        .gather(Gatherers.windowFixed(AT_ONCE))
+        .forEach(
+            some ->
+                database.rows(
+                    "SELECT setval(seqrelid, greatest(seqmin, least(seqmax, (it->>1)::bigint)))"
+                        + " FROM jsonb_array_elements(?::jsonb) AS it"
+                        + " JOIN pg_sequence ON seqrelid = to_regclass(it->>0)",
+                    Json.MAPPER.writeValueAsString(some)));
   }
 }

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reprise.model.ByteReader;
+import reprise.model.ByteWriter;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
 
@@ -71,6 +73,7 @@ class NetDifferenceTest {
   @Test
   void itNamesEachTableThatDiffersAndNoneThatHadTheSameChanges() {
     int differed = 0;
+    int sure = 0;
     for (int seed = 0; seed < 20_000; seed++) {
       var random = new Random(seed);
       List<Integer> steps = random.ints(1 + random.nextInt(20), 0, 250).boxed().toList();
@@ -88,12 +91,17 @@ class NetDifferenceTest {
         differed++;
         NetDifference found = inAnyStep(production, test, random, seed % 3 == 0 ? 4 : 100);
         assertThat(found.tables()).as("seed %d", seed).containsExactly("keyed");
+        sure += found.surelyDiffering().size();
+      } else {
+        NetDifference found = inAnyStep(production, test, random, seed % 3 == 0 ? 4 : 100);
+        assertThat(found.surelyDiffering()).as("seed %d", seed).isEmpty();
       }
       NetDifference same = inAnyStep(production, production, random, 100);
       assertThat(same.tables()).as("seed %d", seed).isEmpty();
       assertThat(same.openRows()).isZero();
     }
     assertThat(differed).isGreaterThan(5000);
+    assertThat(sure).isGreaterThan(differed / 3);
   }
 
   @ParameterizedTest
@@ -144,6 +152,12 @@ class NetDifferenceTest {
         difference.add(PRODUCTION, left.next());
       } else {
         difference.add(TEST, right.next());
+      }
+      if (left.hasNext() != right.hasNext()) {
+        var checkpoint = new ByteWriter();
+        difference.writeTo(checkpoint);
+        difference = newDifference(most);
+        difference.readFrom(new ByteReader(checkpoint.toArray()));
       }
     }
     return difference;
