@@ -1,5 +1,8 @@
 package reprise.postgres.replay.database;
 
+import java.util.Iterator;
+import java.util.function.Function;
+import reprise.postgres.state.scan.ScanBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -75,14 +78,17 @@ public final class Contents {
             names.put(source, name);
           }
         });
+    Function<ScanRange, String> nameOf = piece -> Objects.requireNonNull(names.get(piece.source()));
     SessionPool.of(database)
         .forEach(
-            ScanRange.of(database, List.copyOf(names.keySet())),
-            (session, piece) -> {
-              String name = Objects.requireNonNull(names.get(piece.source()));
-              TableDigests.Digest digest =
-                  ContentDigests.ofColumns(session, piece.from(), layout.counterparts(name));
-              found.merge(name, digest, ContentDigests::sum);
+            ScanBatch.of(database, ScanRange.of(database, List.copyOf(names.keySet()))),
+            (session, batch) -> {
+              Iterator<TableDigests.Digest> digests =
+                  ContentDigests.ofColumns(session, batch, nameOf.andThen(layout::counterparts))
+                      .iterator();
+              batch
+                  .pieces()
+                  .forEach(it -> found.merge(nameOf.apply(it), digests.next(), ContentDigests::sum));
             });
     ContentDigests.ofOthers(database, unread)
         .forEach(

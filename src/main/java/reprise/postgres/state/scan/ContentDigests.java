@@ -1,5 +1,6 @@
 package reprise.postgres.state.scan;
 
+import java.util.function.Function;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -120,18 +121,18 @@ public final class ContentDigests {
   public static List<Digest> of(ScanSession scan, ScanBatch batch) {
     return batch.isSingle()
         ? List.of(of(scan, batch.pieces().getFirst()))
-        : digests(scan, batch, ROW);
+        : digests(scan, batch, ScanRange::from, ROW);
   }
 
   /** The same for a base. Only a single piece's failure says what is wrong. */
   public static List<Digest> ofRestorable(ScanSession scan, ScanBatch batch) {
     return batch.isSingle()
         ? List.of(ofRestorable(scan, batch.pieces().getFirst()))
-        : digests(scan, batch, VALID_ROW);
+        : digests(scan, batch, ScanRange::from, VALID_ROW);
   }
 
-  private static List<Digest> digests(ScanSession scan, ScanBatch batch, String text) {
-    String each = batch.union(it -> "count(*), " + sumOf(text) + " FROM " + it.from() + " r");
+  private static List<Digest> digests(ScanSession scan, ScanBatch batch, Function<ScanRange, String> rows, String text) {
+    String each = batch.union(it -> "count(*), " + sumOf(text) + " FROM " + rows.apply(it) + " r");
     return scan.plan(each, from -> "SELECT * FROM " + from + " r", scan.database()::rows).stream()
         .sorted(Comparator.comparingInt(row -> Integer.parseInt(row.getFirst())))
         .map(row -> parse(row.subList(1, 3)))
@@ -172,8 +173,23 @@ public final class ContentDigests {
   /** As if the table or view had just these columns, in this order. */
   public static Digest ofColumns(Database database, String source, List<String> columns) {
     ScanSession.of(database).open(source);
+    return digest(ScanSession.of(database), narrowed(source, columns), ROW);
+  }
+
+  /** The same for each piece, in their order. */
+  public static List<Digest> ofColumns(
+      Database database, ScanBatch batch, Function<ScanRange, List<String>> columns) {
+    if (batch.isSingle()) {
+      return List.of(ofColumns(database, batch.from(), columns.apply(batch.pieces().getFirst())));
+    }
+    ScanSession scan = ScanSession.of(database);
+    scan.open(batch.from());
+    return digests(scan, batch, it -> narrowed(it.from(), columns.apply(it)), ROW);
+  }
+
+  private static String narrowed(String source, List<String> columns) {
     String list = String.join(", ", columns.stream().map(Database::quote).toList());
-    return digest(ScanSession.of(database), "(SELECT %s FROM %s r)".formatted(list, source), ROW);
+    return "(SELECT %s FROM %s r)".formatted(list, source);
   }
 
   /** Materialized views, sequences, large objects, and the users' rows in extensions' tables. */
