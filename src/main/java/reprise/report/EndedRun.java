@@ -1,10 +1,10 @@
 package reprise.report;
 
-import reprise.capture.CaptureSource.Caveat;
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reprise.capture.CaptureSource.Caveat;
 import reprise.capture.CaptureSource.Closing;
 import reprise.model.Sensitive;
 import reprise.plan.read.PathDescription;

@@ -223,7 +223,12 @@ public final class Reports {
                                             it,
                                             request,
                                             last,
-                                            Decoder.of(values && mayShowValues, info, it, false, clients)))));
+                                            Decoder.of(
+                                                values && mayShowValues,
+                                                info,
+                                                it,
+                                                false,
+                                                clients)))));
   }
 
   private CompletableFuture<Explanation> explain(

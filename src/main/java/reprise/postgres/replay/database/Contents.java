@@ -1,11 +1,9 @@
 package reprise.postgres.replay.database;
 
-import java.util.Iterator;
-import java.util.function.Function;
-import reprise.postgres.state.scan.ScanBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,12 +11,14 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import reprise.model.TableDigests;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.SessionPool;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.PlannedCode;
+import reprise.postgres.state.scan.ScanBatch;
 import reprise.postgres.state.scan.ScanRange;
 
 /** The test database's contents, as far as they can be compared with one end of a capture. */
@@ -88,7 +88,8 @@ public final class Contents {
                       .iterator();
               batch
                   .pieces()
-                  .forEach(it -> found.merge(nameOf.apply(it), digests.next(), ContentDigests::sum));
+                  .forEach(
+                      it -> found.merge(nameOf.apply(it), digests.next(), ContentDigests::sum));
             });
     ContentDigests.ofOthers(database, unread)
         .forEach(

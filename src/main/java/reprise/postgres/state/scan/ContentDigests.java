@@ -1,6 +1,5 @@
 package reprise.postgres.state.scan;
 
-import java.util.function.Function;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reprise.model.Failure;
@@ -131,7 +131,8 @@ public final class ContentDigests {
         : digests(scan, batch, ScanRange::from, VALID_ROW);
   }
 
-  private static List<Digest> digests(ScanSession scan, ScanBatch batch, Function<ScanRange, String> rows, String text) {
+  private static List<Digest> digests(
+      ScanSession scan, ScanBatch batch, Function<ScanRange, String> rows, String text) {
     String each = batch.union(it -> "count(*), " + sumOf(text) + " FROM " + rows.apply(it) + " r");
     return scan.plan(each, from -> "SELECT * FROM " + from + " r", scan.database()::rows).stream()
         .sorted(Comparator.comparingInt(row -> Integer.parseInt(row.getFirst())))
