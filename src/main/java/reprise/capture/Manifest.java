@@ -31,6 +31,15 @@ public record Manifest(
     GAP
   }
 
+  /** One that records, as if it had stopped after so many requests. It has no last digests. */
+  public Manifest upTo(long lastRequest, List<Uncertainty> taints) {
+    var soFar =
+        new CaptureSource.Closing(
+            List.of(), 0, opening.digests(), List.of(), List.of(), null, taints);
+    return new Manifest(
+        name, folder, State.RECORDING, opening, soFar, lastRequest, 0, 0, 0, List.of());
+  }
+
   public Manifest plusGaps(List<Gap> more) {
     return new Manifest(
         name,

@@ -55,6 +55,7 @@ import reprise.run.StatementName;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.store.backend.request.Context;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;
 
@@ -269,7 +270,10 @@ final class ReplayCommand extends ClusterCommand {
   /** Restores, and begins once there is something to replay: a first segment, or the whole. */
   private CompletableFuture<Reply> follow(Session in, String run, Instant now) {
     Context context = in.context;
-    return (restores() ? in.replays.restoreDuring(Futures.done(), in.capture) : Futures.done())
+    Integer slices = slices();
+    return (restores() && slices == null
+            ? in.replays.restoreDuring(Futures.done(), in.capture)
+            : Futures.done())
         .thenCompose(
             _ ->
                 GrowingPlan.awaitFirst(
@@ -284,15 +288,43 @@ final class ReplayCommand extends ClusterCommand {
         .thenCompose(
             growing ->
                 growing.isPresent()
-                    ? start(in, newRun(run, now, growing.get()))
+                    ? slices == null
+                        ? start(in, newRun(run, now, growing.get()))
+                        : followInSlices(in, newRun(run, now, growing.get()), slices)
                     : new Captures(context.env(), in.vault)
                         .requireComplete(name)
                         .thenApply(in::with)
-                        .thenCompose(
-                            stopped ->
-                                plan(stopped)
-                                    .thenCompose(plan -> start(stopped, newRun(run, now, plan)))))
+                        .thenCompose(stopped -> startStopped(stopped, run, now, slices)))
         .thenCompose(result -> planStored.thenCompose(_ -> checkAndReport(in, run, result)));
+  }
+
+  private @Nullable Integer slices() {
+    return options.slices == null && resumed != null && resumed.slices() > 0
+        ? Integer.valueOf(Fleet.AUTO)
+        : options.slices;
+  }
+
+  private CompletableFuture<RunResult> followInSlices(Session in, RunInfo info, int slices) {
+    return in.fleet.follow(in.capture, info, slices, () -> windDownOnInterrupt(in, true));
+  }
+
+  /** For a follower whose capture has stopped before it had a segment. */
+  private CompletableFuture<RunResult> startStopped(
+      Session in, String run, Instant now, @Nullable Integer slices) {
+    Supplier<CompletableFuture<RunInfo>> plan =
+        () -> plan(in).thenApply(it -> newRun(run, now, it));
+    return slices == null
+        ? plan.get().thenCompose(info -> start(in, info))
+        : startInSlices(in, run, slices, plan);
+  }
+
+  private CompletableFuture<RunResult> startInSlices(
+      Session in, String run, int slices, Supplier<CompletableFuture<RunInfo>> plan) {
+    return in.fleet.start(
+        in.capture,
+        run,
+        slices,
+        () -> plan.get().whenComplete((_, _) -> windDownOnInterrupt(in, true)));
   }
 
   private CompletableFuture<RunResult> start(Session in, RunInfo info) {
@@ -318,19 +350,16 @@ final class ReplayCommand extends ClusterCommand {
   }
 
   private CompletableFuture<Reply> begin(Session in, String run, Instant now, long first) {
-    if (first > 1 && options.slices != null) {
+    Integer slices = slices();
+    if (first > 1 && slices != null) {
       throw Failure.refused(
           "the adopted clone is from inside the capture, so it gives only one stretch: leave out"
               + " --slices");
     }
     Supplier<CompletableFuture<RunInfo>> plan =
         () -> plan(in).thenCompose(built -> narrowed(newRun(run, now, built), in, first));
-    return (options.slices != null
-            ? in.fleet.start(
-                in.capture,
-                run,
-                options.slices,
-                () -> plan.get().whenComplete((_, _) -> windDownOnInterrupt(in, true)))
+    return (slices != null
+            ? startInSlices(in, run, slices, plan)
             : (first > 1 ? plan.get() : planAndRestore(in, plan))
                 .thenCompose(info -> start(in, info)))
         .thenCompose(result -> planStored.thenCompose(_ -> checkAndReport(in, run, result)));

@@ -219,10 +219,18 @@ final class ReplayOptions {
     if (noRestore && !trust.names.isEmpty()) {
       throw Failure.badInput("--trust takes effect in a restore: give it to `reprise restore`");
     }
-    if (follow && (slices != null || from != null)) {
+    if (follow && from != null) {
       throw Failure.badInput(
-          "--follow replays the whole capture in order, so it cannot take --slices or --from");
+          "--follow replays the whole capture in order, so it cannot take --from");
     }
+    if (follow
+        && slices != null
+        && (!cluster.usesPostgres() || cluster.testDatabases().size() < 2)) {
+      throw Failure.badInput(
+          "--follow cannot take --slices here: that needs at least two PostgreSQL test databases,"
+              + " which take turns");
+    }
+
     if (until < 1) {
       throw Failure.badInput("--until takes a request ID, from 1");
     }
@@ -288,7 +296,7 @@ final class ReplayOptions {
             || (skipIdle && !info.skipIdle())
             || (noRestore && info.restore())
             || (slices != null
-                && (slices == Fleet.AUTO
+                && (slices == Fleet.AUTO || info.plan().growing()
                     ? info.slices() == 0
                     : Math.min(slices, info.plan().requests()) != info.slices()))
             || (until != Long.MAX_VALUE && info.slices() > 0)

@@ -19,7 +19,7 @@ import reprise.postgres.changes.wal.WalFollower;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.gateway.proxy.Proxy;
-import reprise.postgres.replay.coordinate.LoadService;
+import reprise.postgres.replay.coordinate.SeatService;
 import reprise.postgres.replay.coordinate.TestServer;
 import reprise.postgres.replay.database.Restored;
 import reprise.postgres.replay.execute.LockHolders;
@@ -84,7 +84,7 @@ public final class PostgresBackend {
           env, url, vault, alarm, proxy::lookForNewTriggers, sealers::standBy, control);
     } else {
       control.answer(ReplayAttempt.CAPACITY, _ -> (long) FrontDoor.sessionLimit(env, 1));
-      LoadService.answer(env, url, vault, control);
+      SeatService.answer(env, cluster, vault, control);
     }
     var holders = new LockHolders(cluster, control);
 

@@ -53,6 +53,13 @@ public interface Slicer {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
+  /**
+   * Has the work of slices done beside the database, and not in this process, until {@link #close}.
+   */
+  default void shareOut() {}
+
+  default void close() {}
+
   /** Drops what has been restored on this seat. */
   default CompletableFuture<Done> vacate() {
     return Futures.done();
@@ -70,6 +77,36 @@ public interface Slicer {
   /** As {@link TestDatabase#finish}, with the digests to compare with {@code end}'s. */
   CompletableFuture<TestDatabase.FinalState> finishSlice(
       Manifest capture, String run, String attempt, Cut end);
+
+  /**
+   * One that cuts a capture while it records. A slice then takes {@link Published#capture} for the
+   * whole, and its differences count only after the stop.
+   */
+  interface Following extends Slicer {
+    /**
+     * @param lastCut no slice may end later
+     * @param held what keeps it from being later, in words, or empty
+     */
+    record Published(Manifest capture, long lastCut, String held) {}
+
+    /** Refused if no restore can begin before the stop. */
+    CompletableFuture<Published> soFar(Manifest recording, long lastPlanned);
+
+    /** As {@link #allowedCuts}, with no warning. */
+    CompletableFuture<Long> cutNear(Manifest capture, long position);
+
+    /** As {@link #cuts}, with no check of the database. */
+    CompletableFuture<List<Cut>> cutsOf(Manifest capture, Slice slice);
+
+    /** Those of some earlier cuts that nothing has forbidden since. */
+    CompletableFuture<List<Long>> stillAllowed(Manifest capture, List<Long> positions);
+
+    /** Whether the last slice may only begin once all others have ended. */
+    CompletableFuture<Boolean> comparesInLastSlice(Manifest stopped);
+
+    /** Gives what a difference at a cut may be due to. It may take a load of all row changes. */
+    CompletableFuture<TestDatabase.FinalState> doubtCuts(Manifest stopped, String run);
+  }
 
   /** That of a database which {@linkplain TestDatabase#resumesAtCuts resumes at cuts}. */
   interface Resuming extends Slicer {

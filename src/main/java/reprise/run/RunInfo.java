@@ -3,6 +3,7 @@ package reprise.run;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reprise.plan.format.Plan;
 
@@ -90,6 +91,13 @@ public record RunInfo(
   /** How many slices the run is cut into, or 0 if it is not sliced. */
   public int slices() {
     return Math.max(0, cuts.size() - 1);
+  }
+
+  /** Empty if it is not sliced. */
+  public List<Slice> allSlices() {
+    return IntStream.range(0, slices())
+        .mapToObj(it -> new Slice(cuts.get(it), cuts.get(it + 1) - 1))
+        .toList();
   }
 
   /** Whether it is a try at one slice of a sliced run. */

@@ -159,6 +159,11 @@ public final class RunLog {
     return folder.run() + "/" + Long.toHexString(term) + "-" + ++sequence;
   }
 
+  /** Replaces what a sliced run that follows its capture set out to do, as its cuts are chosen. */
+  public CompletableFuture<Done> save(RunInfo info) {
+    return folder.put(RunFolder.key(RunFolder.INFO + "-", term, ++sequence), Runs.INFO, info);
+  }
+
   /** Replaces the ledger before. */
   public CompletableFuture<Done> save(SliceLedger ledger) {
     return folder.put(RunFolder.key(RunFolder.SLICES, term, ++sequence), SliceLedger.CODEC, ledger);

@@ -100,6 +100,11 @@ public record RunResult(
     return with(verdict, other, noteIfAccepted);
   }
 
+  /** For one whose differences turn out to prove nothing. */
+  public RunResult doubted(String why) {
+    return with(Verdict.INCONCLUSIVE, why, noteIfAccepted);
+  }
+
   public RunResult withNoteIfAccepted(@Nullable String note) {
     return with(verdict, reason, note);
   }

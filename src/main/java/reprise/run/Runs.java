@@ -42,7 +42,7 @@ public final class Runs {
 
   static final Codec<RunResult> RESULT = Codec.json(RunResult.class);
 
-  private static final Codec<RunInfo> INFO = Codec.json(RunInfo.class);
+  static final Codec<RunInfo> INFO = Codec.json(RunInfo.class);
   private static final DateTimeFormatter STAMP =
       DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final String ENVIRONMENT = RunFolder.NOTES + "environment/";
@@ -314,11 +314,17 @@ public final class Runs {
   public <T> CompletableFuture<List<T>> trade(String run, String kind, Codec<T> codec, T value) {
     RunFolder folder = folder(run);
     String prefix = RunFolder.NOTES + kind + "/";
-    return folder
-        .put(prefix + Long.toHexString(env.random().nextLong()), codec, value)
+    return offer(run, kind, codec, value)
         .thenCompose(_ -> folder.keys(prefix))
         .thenCompose(
             keys -> Futures.all(keys.stream().map(key -> folder.get(key, codec)).toList()));
+  }
+
+  /** Only saves it. */
+  public <T> CompletableFuture<Done> offer(String run, String kind, Codec<T> codec, T value) {
+    return folder(run)
+        .put(
+            RunFolder.NOTES + kind + "/" + Long.toHexString(env.random().nextLong()), codec, value);
   }
 
   /** The rest of the name of each note that starts with the prefix. */
@@ -399,8 +405,13 @@ public final class Runs {
     return counted(run).thenCompose(chains -> Futures.all(chains.stream().map(read).toList()));
   }
 
-  /** Notes where each try of a sliced run stands that has a difference and does not count. */
-  public CompletableFuture<Done> abandonOtherTries(String run, RunLog log) {
+  /**
+   * Notes where each try of a sliced run stands that has a difference and does not count. One at a
+   * cut that has been given up since shows nothing.
+   */
+  public CompletableFuture<Done> abandonOtherTries(RunInfo whole, RunLog log) {
+    String run = whole.run();
+    Set<Slice> slices = Set.copyOf(whole.allSlices());
     var chains = new LinkedHashSet<Chain>();
     return folder(run)
         .tries()
@@ -411,8 +422,13 @@ public final class Runs {
                     TRIES_AT_ONCE,
                     one ->
                         infoUnlessLost(one)
-                            .thenApply(info -> info.map(RunInfo::slice).map(Slice::from).orElse(1L))
-                            .thenCompose(from -> Chain.allThatDiffer(one, from))
+                            .thenApply(info -> info.map(RunInfo::slice))
+                            .thenCompose(
+                                slice ->
+                                    slice.map(slices::contains).orElse(true)
+                                        ? Chain.allThatDiffer(
+                                            one, slice.map(Slice::from).orElse(1L))
+                                        : completedFuture(List.<Chain>of()))
                             .thenAccept(chains::addAll)))
         .thenCompose(_ -> chains.isEmpty() ? completedFuture(List.<Chain>of()) : counted(run))
         .thenCompose(
@@ -456,10 +472,13 @@ public final class Runs {
             TRIES_AT_ONCE,
             chain ->
                 result(chain.run())
-                    .thenAccept(
-                        result ->
+                    .thenAcceptBoth(
+                        infoUnlessLost(folder(chain.run())),
+                        (result, info) ->
                             result
                                 .filter(it -> it.verdict() == RunResult.Verdict.REGRESSIONS)
+                                // While the capture recorded, not all its doubts were known.
+                                .filter(_ -> info.filter(it -> it.plan().growing()).isEmpty())
                                 .ifPresent(_ -> proved.add(chain))))
         .thenApply(_ -> proved);
   }

@@ -316,7 +316,7 @@ final class Coordinator {
 
   /** It is not saved, and a failure only leaves it out. */
   private CompletableFuture<Done> announceEarlyVerdict(Checkpoint.Standing standing) {
-    if (!job.info().plan().growing()) {
+    if (!job.follows()) {
       return Futures.done();
     }
     return job.database()

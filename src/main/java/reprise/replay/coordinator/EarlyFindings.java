@@ -14,7 +14,7 @@ import reprise.run.StatementName;
 import reprise.sqltext.Skeleton;
 
 /** Prints a following run's mismatches as they are found, with no values. */
-final class EarlyFindings {
+public final class EarlyFindings {
   private static final Logger LOG = LoggerFactory.getLogger(EarlyFindings.class);
 
   /** One broken statement may fail a million times. It must hide no other, and slow no run. */
@@ -29,11 +29,11 @@ final class EarlyFindings {
   private final TreeMap<Long, Outcome> untold = new TreeMap<>();
   private boolean reading;
 
-  EarlyFindings(GrowingPlan plan) {
+  public EarlyFindings(GrowingPlan plan) {
     this.plan = plan;
   }
 
-  void tell(List<Finding> findings) {
+  public void tell(List<Finding> findings) {
     int stride = Math.ceilDiv(findings.size(), READ_AT_ONCE);
     for (int i = 0; i < findings.size() && untold.size() < READ_AT_ONCE; i += stride) {
       untold.put(findings.get(i).request(), findings.get(i).actual());

@@ -61,14 +61,17 @@ final class Intake {
     this.doubts = doubts;
     plan = info.plan();
     Slice slice = info.slice();
-    if (plan.growing()) {
+    if (plan.growing() && slice == null) {
       growing = repair.grow(plan);
       early = new EarlyFindings(growing);
       lastChunk = -1;
     } else {
       growing = null;
       early = null;
-      lastChunk = slice == null ? plan.chunks() : Chunks.of(plan).holding(slice.until());
+      lastChunk =
+          slice == null
+              ? plan.chunks()
+              : plan.growing() ? plan.chunks() - 1 : Chunks.of(plan).holding(slice.until());
       horizon = Long.MAX_VALUE;
     }
   }

@@ -57,7 +57,8 @@ record Job(
     long until,
     Consumer<TestDatabase.FinalState> onFinalState,
     CompletableFuture<Done> interrupted,
-    Progress progress) {
+    Progress progress,
+    SliceListener listener) {
 
   /** How long a run waits for a test database, a gateway or an agent before it stops. */
   static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -79,9 +80,14 @@ record Job(
         : intake.isWhole() ? capture().requests() : intake.horizon();
   }
 
+  /** Whether it takes in its capture as that grows. A slice has all of its part from the start. */
+  boolean follows() {
+    return info.plan().growing() && info.slice() == null;
+  }
+
   /** Whether a lost attempt is followed by one in a new database: from a cut, or in a new run. */
   boolean restoresAfterALoss() {
-    return resumesAtCuts || (info.plan().growing() && info.restore() && !database.canRepeat());
+    return resumesAtCuts || (follows() && info.restore() && !database.canRepeat());
   }
 
   /** What the database should hold at the finish. */

@@ -59,6 +59,7 @@ public final class Replays {
   private final Progress progress;
   private CompletableFuture<Done> interrupted = new CompletableFuture<>();
   private @Nullable List<StatementName> toAccept;
+  private SliceListener listener = SliceListener.NONE;
   private int lostRuns;
   private TestDatabase.@Nullable FinalState finalState;
 
@@ -101,6 +102,11 @@ public final class Replays {
     List<StatementName> names = toAccept;
     toAccept = null;
     return names == null ? Futures.done() : runs.accept(info.run(), names);
+  }
+
+  /** For the slices that are started from now on. */
+  public void tell(SliceListener next) {
+    listener = next;
   }
 
   /** Stops the run soon, and leaves it resumable. */
@@ -354,7 +360,7 @@ public final class Replays {
 
   /** A cut would undo what the user has changed in a database after its restore. */
   private CompletableFuture<Boolean> hasCuts(Manifest capture, RunInfo info) {
-    return (info.restore() && !info.unordered() && !info.plan().growing()
+    return (info.restore() && !info.unordered() && (!info.plan().growing() || info.triesASlice())
             ? database.resumesAtCuts(capture)
             : completedFuture(false))
         .thenCompose(
@@ -393,7 +399,8 @@ public final class Replays {
                     until,
                     state -> finalState = state,
                     interrupted,
-                    progress));
+                    progress,
+                    listener));
   }
 
   /**

@@ -1,5 +1,7 @@
 package reprise.replay.coordinator;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +42,7 @@ final class RunLedger {
   private final Env env;
   private final RunLog log;
   private final Intake intake;
+  private final SliceListener listener;
   private final List<Mark> marks;
   private final UndecidableTally undecidable;
   private final long originNanos;
@@ -63,6 +66,7 @@ final class RunLedger {
     env = job.env();
     log = job.log();
     intake = job.intake();
+    listener = job.listener();
     saved = from;
     marks = new ArrayList<>(from.marks());
     tally = new RunTally(timings);
@@ -91,6 +95,9 @@ final class RunLedger {
   static CompletableFuture<Checkpoint> origin(Job job, long cut) {
     Plan plan = job.info().plan();
     long page = PlanIndex.firstPageOf(Chunks.of(plan).holding(cut));
+    if (plan.growing()) {
+      return completedFuture(origin(job.lanes().stream(), new Mark(page, cut - 1, cut - 1)));
+    }
     return Futures.retry(job.env(), Job.PATIENCE, () -> job.repair().plans().index(plan))
         .thenApply(
             index ->
@@ -260,6 +267,7 @@ final class RunLedger {
             _ -> {
               saved = checkpoint;
               intake.tell(checkpoint.findings());
+              listener.found(checkpoint.findings());
               return Done.DONE;
             });
   }

@@ -92,6 +92,33 @@ public final class Verdicts {
             doubt.map("Some of the differences may have another cause: %s."::formatted).orElse(""));
   }
 
+  /**
+   * For a slice's regressions that were judged before the capture's stop. Its result does not tell
+   * which tables it excused, so those prove nothing beside a mismatch.
+   */
+  public static RunResult inHindsight(
+      RunResult slice,
+      List<Finding> mismatches,
+      Manifest stopped,
+      TestDatabase.FinalState ofCuts,
+      OpenDoubts doubts) {
+    List<String> tables =
+        mismatches.isEmpty()
+            ? untainted(stopped, ofCuts, slice.differingTables(), true)
+            : List.of();
+    return doubts.leaveProof(mismatches, tables)
+        ? slice
+        : slice.doubted(
+            doubts
+                .describe(mismatches, tables)
+                .orElseGet(() -> mayDiffer(slice.differingTables())));
+  }
+
+  private static String mayDiffer(List<String> tables) {
+    return "writes that cannot be repeated exactly may be why these tables differ: "
+        + String.join(", ", tables);
+  }
+
   /** Where a capture ends early, only rows that were overwritten before can be compared. */
   private static List<String> differing(Job job, TestDatabase.FinalState state) {
     boolean unknown = job.end() == null && requireNonNull(job.capture().closing()).endsEarly();
@@ -155,10 +182,7 @@ public final class Verdicts {
   public static Optional<Ground> unsure(
       RunInfo info, Counts counts, Accepted accepted, List<String> differing) {
     if (!differing.isEmpty()) {
-      return Optional.of(
-          Kind.UNTESTED.as(
-              "writes that cannot be repeated exactly may be why these tables differ: "
-                  + String.join(", ", differing)));
+      return Optional.of(Kind.UNTESTED.as(mayDiffer(differing)));
     }
     if (counts.requests() == counts.interrupted() + counts.excluded()) {
       // A sliced run asks this of all its slices together.

@@ -55,6 +55,7 @@ final class Watch {
     while (now - recent.element().millis > RATE_WINDOW_MILLIS) {
       recent.remove();
     }
+    job.listener().reached(ledger.compared());
     RunStatus status = status();
     boolean waiting = status.paused() || now - movedMillis > 1000;
     job.progress()

@@ -12,8 +12,11 @@ import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.plan.read.PlanRepair;
 import reprise.replay.Cut;
+import reprise.replay.Slicer;
 import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Replays;
+import reprise.replay.coordinator.SliceListener;
+import reprise.run.Finding;
 import reprise.run.RunInfo;
 import reprise.run.RunResult;
 import reprise.runtime.Cluster;
@@ -82,14 +85,43 @@ final class Member {
     return onLoop(() -> clients().replays.restoreSlice(capture, cut, known));
   }
 
-  /** {@code replayed} hears how many requests are judged, from the end of the restore on. */
+  /**
+   * @param replayed hears how many requests are judged, from the end of the restore on
+   * @param more is called on the caller's loop too
+   */
   CompletableFuture<RunResult> replay(
-      Manifest capture, RunInfo info, List<Cut> cuts, LongConsumer replayed) {
+      Manifest capture, RunInfo info, List<Cut> cuts, LongConsumer replayed, SliceListener more) {
     return onLoop(
         () -> {
           listener = done -> caller.execute(() -> replayed.accept(done));
+          clients().replays.tell(onCaller(more));
           return clients().replays.startSlice(capture, info, cuts);
         });
+  }
+
+  private SliceListener onCaller(SliceListener heard) {
+    return new SliceListener() {
+      @Override
+      public void reached(long position) {
+        caller.execute(() -> heard.reached(position));
+      }
+
+      @Override
+      public void found(List<Finding> mismatches) {
+        caller.execute(() -> heard.found(mismatches));
+      }
+    };
+  }
+
+  CompletableFuture<TestDatabase.FinalState> doubtCuts(Manifest stopped, String run) {
+    return onLoop(() -> ((Slicer.Following) clients().database.slicer()).doubtCuts(stopped, run));
+  }
+
+  /** Ends whatever work it has had done elsewhere. */
+  void close() {
+    if (cluster.usesPostgres()) {
+      loop.execute(() -> clients().database.slicer().close());
+    }
   }
 
   /** Ends the replay that is under way as soon as it can. Completes once its findings are saved. */
@@ -128,6 +160,10 @@ final class Member {
   private Clients clients() {
     if (clients == null) {
       TestDatabase database = backend.testDatabase(loop, cluster);
+      // With one test database there is nothing to spread, and the command has the larger heap.
+      if (cluster.usesPostgres() && cluster.testDatabases().size() > 1) {
+        database.slicer().shareOut();
+      }
       Progress progress =
           (phase, done, _, _) -> {
             if (phase.equals(Replays.PHASE)) {

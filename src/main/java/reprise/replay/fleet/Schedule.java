@@ -2,37 +2,78 @@ package reprise.replay.fleet;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.function.IntPredicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import reprise.replay.Cut;
 
 /**
  * Decides which slice a free test database takes. A database goes on with the slice after its last
  * while it can, because that needs no restore. Then it takes work from the others, and races those
- * that are lost or slow. Databases that can skip forward, and not go back, take the slices in their
- * order instead. Times are in milliseconds.
+ * that are lost or slow. Databases that can skip forward, and not go back, take {@link Turns}
+ * instead. Times are in milliseconds.
  */
 final class Schedule {
-  private final int slices;
+  private final List<Long> positions;
+
+  /** By slice, where its rows are compared, if that is past its end. */
+  private final Map<Integer, Long> ends = new HashMap<>();
+
   private final BitSet finished = new BitSet();
   private final List<Try> running = new ArrayList<>();
   private final List<Long> restoreTimes = new ArrayList<>();
-  private final List<Long> replayTimes = new ArrayList<>();
+  private final List<Double> timesPerRequest = new ArrayList<>();
 
   /** Whether databases can only skip forward. */
   boolean inOrder;
 
-  Schedule(int slices) {
-    this.slices = slices;
+  Schedule(List<Long> positions) {
+    this.positions = new ArrayList<>(positions);
+  }
+
+  int slices() {
+    return positions.size() - 1;
+  }
+
+  /** Where each slice begins, and then where the last ends. */
+  List<Long> positions() {
+    return List.copyOf(positions);
+  }
+
+  long from(int slice) {
+    return positions.get(slice);
+  }
+
+  /** The position up to which the slice runs. */
+  long end(int slice) {
+    return ends.getOrDefault(slice, from(slice + 1));
+  }
+
+  long length(int slice) {
+    return end(slice) - from(slice);
+  }
+
+  /** Takes the cut behind a slice, which may be a new last one. */
+  void endAt(int slice, Cut cut) {
+    if (slice == slices()) {
+      positions.add(cut.position());
+    }
+    ends.put(slice, cut.comparedAt());
+  }
+
+  List<Integer> unfinished() {
+    return IntStream.range(0, slices()).filter(slice -> !finished.get(slice)).boxed().toList();
   }
 
   /** Where one of that many databases begins, so that each has as many slices ahead of it. */
   OptionalInt firstFor(int rank, int databases) {
-    int[] open = IntStream.range(0, slices).filter(slice -> !finished.get(slice)).toArray();
+    int[] open = IntStream.range(0, slices()).filter(slice -> !finished.get(slice)).toArray();
     return rank < open.length
         ? OptionalInt.of(
             open[inOrder ? rank : rank * open.length / Math.min(databases, open.length)])
@@ -41,18 +82,9 @@ final class Schedule {
 
   /** Whether a database that holds the slice's start should run it. It beats one that restores. */
   boolean isWorthTaking(int slice, long now) {
-    return slice < slices
+    return slice < slices()
         && !finished.get(slice)
         && sound(slice, now, usual(now)).allMatch(Try::isRestoring);
-  }
-
-  /** The first from this one on that nobody sound is running or has been given. */
-  OptionalInt firstFree(int from, IntPredicate given, long now) {
-    Usual usual = usual(now);
-    return IntStream.range(from, slices)
-        .filter(it -> !finished.get(it) && !given.test(it))
-        .filter(it -> sound(it, now, usual).findAny().isEmpty())
-        .findFirst();
   }
 
   /**
@@ -62,6 +94,7 @@ final class Schedule {
    */
   OptionalInt elsewhere(long now) {
     Usual usual = usual(now);
+    int slices = slices();
     var taken = (BitSet) finished.clone();
     var busy = new BitSet();
     running.stream().filter(one -> isSound(one, now, usual)).forEach(one -> busy.set(one.slice));
@@ -98,8 +131,8 @@ final class Schedule {
     finished.set(slice);
   }
 
-  void replayed(long time) {
-    replayTimes.add(time);
+  void replayed(Try one, long now) {
+    timesPerRequest.add((double) one.replayingFor(now) / one.requests());
   }
 
   boolean isFinished(int slice) {
@@ -107,7 +140,7 @@ final class Schedule {
   }
 
   boolean isComplete() {
-    return finished.cardinality() == slices;
+    return finished.cardinality() == slices();
   }
 
   List<Try> running() {
@@ -127,33 +160,44 @@ final class Schedule {
     if (one.silent) {
       return false;
     }
-    if (usual.replay.isEmpty()) {
+    if (usual.perRequest.isEmpty()) {
       return true;
     }
-    long anew = usual.restore + usual.replay.getAsLong();
+    long anew = usual.restore + Math.round(usual.perRequest.getAsDouble() * one.requests());
     return one.isRestoring()
         ? now - one.started <= usual.restore + anew
         : one.timeLeft(now).orElse(0) <= anew;
   }
 
-  /** How long a full restore and a slice's replay take on an ordinary database. */
-  private record Usual(long restore, OptionalLong replay) {}
+  /** How long a full restore and a request's replay take on an ordinary database. */
+  private record Usual(long restore, OptionalDouble perRequest) {}
 
   private Usual usual(long now) {
-    LongStream expected =
-        running.stream()
-            .flatMapToLong(
-                one -> one.timeLeft(now).stream().map(left -> left + one.replayingFor(now)));
-    return new Usual(
-        lowMedian(restoreTimes.stream().mapToLong(Long::longValue)).orElse(0),
-        lowMedian(
-            replayTimes.isEmpty() ? expected : replayTimes.stream().mapToLong(Long::longValue)));
+    return new Usual(usualRestore().orElse(0), usualPerRequest(now));
   }
 
-  private static OptionalLong lowMedian(LongStream values) {
-    long[] sorted = values.sorted().toArray();
+  OptionalLong usualRestore() {
+    return lowMedian(restoreTimes.stream().mapToDouble(it -> it)).stream()
+        .mapToLong(Math::round)
+        .findAny();
+  }
+
+  OptionalDouble usualPerRequest(long now) {
+    DoubleStream expected =
+        running.stream()
+            .flatMapToDouble(
+                one ->
+                    one.timeLeft(now).stream()
+                        .mapToDouble(
+                            left -> (double) (left + one.replayingFor(now)) / one.requests()));
+    return lowMedian(
+        timesPerRequest.isEmpty() ? expected : timesPerRequest.stream().mapToDouble(it -> it));
+  }
+
+  private static OptionalDouble lowMedian(DoubleStream values) {
+    double[] sorted = values.sorted().toArray();
     return sorted.length == 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(sorted[(sorted.length - 1) / 2]);
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(sorted[(sorted.length - 1) / 2]);
   }
 }

@@ -1,9 +1,12 @@
 package reprise.replay.fleet;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -21,14 +25,19 @@ import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.model.TableDigests;
 import reprise.plan.read.PlanRepair;
 import reprise.replay.Cut;
+import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Replays;
+import reprise.replay.coordinator.SliceListener;
 import reprise.replay.protocol.RunStatus;
+import reprise.run.Finding;
 import reprise.run.RunInfo;
 import reprise.run.RunLog;
 import reprise.run.RunResult;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.run.SliceLedger;
 import reprise.runtime.Cluster;
 import reprise.runtime.Env;
@@ -40,6 +49,7 @@ final class SlicedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SlicedRun.class);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration CLAIM_CHECK = Duration.ofSeconds(1);
+  private static final Duration CATCH_UP_REST = Duration.ofSeconds(10);
   private static final Duration LAST_WAIT = Duration.ofSeconds(20);
 
   /** How long the run waits while no test database answers. */
@@ -48,11 +58,15 @@ final class SlicedRun {
   /** A database is given up after failing so often in a row, and work on so many databases. */
   static final int FAILURES = 3;
 
+  /** An idle database of a run that follows catches up once it is so many requests behind. */
+  private static final long FAR_BEHIND = 200_000;
+
   private final Env env;
   private final Supplier<CompletableFuture<Done>> requireReserved;
-  private final Manifest capture;
+  private final Manifest stored;
+  private final @Nullable Frontier frontier;
   private final String name;
-  private final List<Long> positions;
+  private final int mostTries;
   private final Progress progress;
   private final Overseer overseer;
   private final Schedule schedule;
@@ -72,6 +86,12 @@ final class SlicedRun {
   private CompletableFuture<Done> examining = Futures.done();
 
   private List<Cut> cuts = List.of();
+
+  /** The cuts of each slice that was added while the run followed its capture. */
+  private final Map<Integer, List<Cut>> laterCuts = new HashMap<>();
+
+  private boolean isAllCut;
+  private boolean lostACut;
   private @Nullable Totals totals;
   private long earlierMillis;
   private long earlierRequests;
@@ -83,27 +103,22 @@ final class SlicedRun {
   private long tickNanos;
   private long answeredMillis;
 
-  /** A test database's place in the run. */
-  private static final class Seat {
-    final int number;
-    final Member member;
-
-    /** The slice whose start it should hold. */
-    OptionalInt next = OptionalInt.empty();
-
-    /** The first slice to which it can skip forward, if any. */
-    OptionalInt reach = OptionalInt.empty();
-
-    /** It is given nothing else until its search, restore or try has really ended. */
-    boolean busy;
-
-    @Nullable Try latest;
-    int failures;
-    long restsUntil;
-
-    Seat(Member member) {
-      number = member.number();
-      this.member = member;
+  /**
+   * How a run is cut.
+   *
+   * @param positions where each slice begins, and then where the last ends
+   * @param seats on each server
+   * @param frontier gives the further cuts of a run that follows its capture
+   * @param mostTries how many may run at once
+   */
+  record Layout(
+      Manifest capture,
+      List<Long> positions,
+      int seats,
+      @Nullable Frontier frontier,
+      int mostTries) {
+    Layout(Manifest capture, List<Long> positions, int seats) {
+      this(capture, positions, seats, null, Integer.MAX_VALUE);
     }
   }
 
@@ -114,26 +129,45 @@ final class SlicedRun {
       @Nullable String reservedFor,
       Fleet.Backend backend,
       PlanRepair repair,
-      Manifest capture,
       String name,
-      List<Long> positions,
-      int atOnce,
+      Layout layout,
       Progress progress) {
     this.env = env;
     requireReserved =
         () -> reservedFor == null ? Futures.done() : runs.requireReserved(reservedFor);
-    this.capture = capture;
+    stored = layout.capture;
+    frontier = layout.frontier;
+    isAllCut = frontier == null;
+    mostTries = layout.mostTries;
     this.name = name;
-    this.positions = positions;
     this.progress = progress;
     overseer = new Overseer(env, cluster);
     overseer.cancelled.thenRun(() -> stop("it was cancelled"));
-    schedule = new Schedule(positions.size() - 1);
+    schedule = new Schedule(layout.positions);
+    int atOnce = layout.seats;
     for (int seat = 1; seat <= atOnce; seat++) {
       for (Cluster one : cluster.onSeat(atOnce == 1 ? 0 : seat).testDatabases()) {
         seats.add(new Seat(new Member(env, one, backend, repair, reservedFor)));
       }
     }
+  }
+
+  /** Whether it has stopped because a later segment forbids one of its cuts. */
+  boolean hasLostACut() {
+    return lostACut;
+  }
+
+  private Manifest capture() {
+    return frontier == null ? stored : frontier.capture();
+  }
+
+  /** The slice's two cuts, and any others at which a database may stand. */
+  private List<Cut> cutsOf(int slice) {
+    return laterCuts.getOrDefault(slice, cuts);
+  }
+
+  private Cut cutOf(int slice, long position) {
+    return cutsOf(slice).stream().filter(it -> it.position() == position).findAny().orElseThrow();
   }
 
   void stop(String why) {
@@ -143,7 +177,9 @@ final class SlicedRun {
   /** Completes once the cuts are known, and each database is being restored to its first. */
   CompletableFuture<Done> prepare(SliceLedger earlier) {
     earlierMillis = earlier.elapsedMillis();
-    earlier.finished().forEach(slice -> schedule.finish(positions.indexOf(slice.from())));
+    earlier
+        .finished()
+        .forEach(slice -> schedule.finish(schedule.positions().indexOf(slice.from())));
     tickNanos = env.nanoTime();
     tick();
     List<Member> members = seats.stream().map(seat -> seat.member).toList();
@@ -165,6 +201,9 @@ final class SlicedRun {
             known -> {
               cuts = known;
               if (!ended.isDone()) {
+                for (int slice = 0; slice < schedule.slices(); slice++) {
+                  schedule.endAt(slice, cuts.get(slice + 1));
+                }
                 restoreAll();
               }
               return Done.DONE;
@@ -176,14 +215,14 @@ final class SlicedRun {
     Seat seat = seats.stream().filter(it -> it.member.equals(member)).findAny().orElseThrow();
     seat.busy = true;
     return member
-        .cuts(capture, positions)
+        .cuts(capture(), schedule.positions())
         .thenCompose(
             found ->
                 member
-                    .goesOnForward(capture)
+                    .goesOnForward(capture())
                     .thenApply(
                         forward -> {
-                          schedule.inOrder = forward;
+                          schedule.inOrder = forward || frontier != null;
                           return found;
                         }))
         .whenComplete((_, _) -> seat.busy = false);
@@ -193,23 +232,172 @@ final class SlicedRun {
   private void restoreAll() {
     List<Seat> ready =
         seats.stream().filter(seat -> !seat.busy && overseer.answers(seat.number)).toList();
-    long started = now();
     for (Seat seat : ready) {
       seat.next = schedule.firstFor(ready.indexOf(seat), ready.size());
       if (seat.next.isPresent()) {
-        seat.busy = true;
-        seat.member
-            .restore(capture, cuts.get(seat.next.getAsInt()), cuts)
-            .whenComplete(
-                (_, error) -> {
-                  seat.busy = false;
-                  if (error == null) {
-                    schedule.restored(now() - started);
-                  }
-                  assign();
-                });
+        restore(seat, cuts.get(seat.next.getAsInt()), cuts);
+      } else {
+        catchUp(seat);
       }
     }
+  }
+
+  private void restore(Seat seat, Cut cut, List<Cut> known) {
+    seat.setOut(cut.position(), cut.position(), now());
+    seat.member
+        .restore(capture(), cut, known)
+        .whenComplete(
+            (_, error) -> {
+              seat.busy = false;
+              if (error != null) {
+                LOG.info(
+                    "test database {} is not restored: {}", seat.number, Failure.describe(error));
+                seat.reach = Seat.NOWHERE;
+                seat.catchesUpFrom = now() + CATCH_UP_REST.toMillis();
+              } else if (seat.loadsAnew) {
+                long loading = schedule.inOrder ? (long) (seat.loadingOver * Turns.LOAD_MILLIS) : 0;
+                schedule.restored(Math.max(0, now() - seat.loadingSince - loading));
+              }
+              assign();
+            });
+  }
+
+  /** Keeps an idle database ready for the next slice of a capture that records. */
+  private void catchUp(Seat seat) {
+    long last = schedule.from(schedule.slices());
+    if (!isAllCut
+        && seat.catchesUpFrom <= now()
+        && (seat.reach == Seat.NOWHERE || seat.reach < last - FAR_BEHIND)) {
+      Cut cut = cutOf(schedule.slices() - 1, last);
+      restore(seat, cut, List.of(cut));
+    }
+  }
+
+  /** Takes in what is published, and cuts a slice from it whenever a database has nothing to do. */
+  private void follow(Frontier source, Totals counted) {
+    Futures.repeat(
+            () ->
+                source
+                    .advance()
+                    .thenCompose(grown -> grown ? checkCuts(source) : Futures.done())
+                    .thenCompose(_ -> cutMore(source, counted))
+                    .exceptionallyCompose(
+                        error ->
+                            Failure.is(Failure.Kind.UNREACHABLE, error)
+                                ? completedFuture(false)
+                                : failedFuture(error))
+                    .thenCompose(
+                        added -> Futures.sleep(env, added ? Duration.ZERO : source.pause()))
+                    .thenApply(_ -> !ended.isDone() && !isAllCut))
+        .whenComplete((_, error) -> failIf(error));
+  }
+
+  private CompletableFuture<Done> checkCuts(Frontier source) {
+    List<Long> positions = schedule.positions();
+    return Futures.retry(
+            env, PATIENCE, () -> source.slicer.stillAllowed(source.capture(), positions))
+        .thenApply(
+            allowed -> {
+              if (!ended.isDone() && !allowed.equals(positions)) {
+                lostACut = true;
+                stop("a later request forbids one of its cuts");
+              }
+              return Done.DONE;
+            })
+        .exceptionally(
+            error -> {
+              failIf(error);
+              return Done.DONE;
+            });
+  }
+
+  /** Tells whether it has added a slice. */
+  private CompletableFuture<Boolean> cutMore(Frontier source, Totals counted) {
+    boolean whole = source.isWhole();
+    List<Seat> usable = seats.stream().filter(this::isUsable).toList();
+    if (ended.isDone()
+        || !(whole || (usable.stream().anyMatch(this::isFree) && !overseer.isPaused()))) {
+      return completedFuture(false);
+    }
+    var positions = new ArrayList<>(schedule.positions());
+    int first = schedule.slices();
+    var found = new TreeMap<Integer, List<Cut>>();
+    return source
+        .cutsAfter(positions.getLast(), Math.clamp(usable.size(), 1, mostTries))
+        .thenCompose(
+            more -> {
+              positions.addAll(more);
+              return Futures.forEach(
+                  IntStream.range(first, first + more.size()).boxed().toList(),
+                  8,
+                  slice ->
+                      source
+                          .slicer
+                          .cutsOf(
+                              source.capture(),
+                              new Slice(positions.get(slice), positions.get(slice + 1) - 1))
+                          .thenAccept(its -> found.put(slice, its)));
+            })
+        .thenCompose(
+            _ -> found.isEmpty() || ended.isDone() ? Futures.done() : counted.cutAt(positions))
+        .thenApply(
+            _ -> {
+              laterCuts.putAll(found);
+              found.forEach((slice, its) -> schedule.endAt(slice, its.get(1)));
+              isAllCut = whole;
+              assign();
+              return !found.isEmpty();
+            });
+  }
+
+  /** The slices that ran while the capture recorded did not know what its stop has found. */
+  private CompletableFuture<String> weigh(String why, Totals counted) {
+    Frontier source = frontier;
+    if (source == null) {
+      return completedFuture(why);
+    } else if (!why.isEmpty()) {
+      return source.requireStanding().thenApply(_ -> why);
+    }
+    var doubts = new CompletableFuture<TestDatabase.FinalState>();
+    if (counted.hasRegressions()) {
+      doubtCuts(
+          seats.stream()
+              .filter(this::isUsable)
+              .sorted(Comparator.comparing(it -> it.busy))
+              .limit(FAILURES)
+              .toList(),
+          doubts);
+    } else {
+      doubts.complete(new TestDatabase.FinalState(TableDigests.NONE, 0));
+    }
+    return doubts
+        .thenCompose(it -> counted.weigh(source.capture(), it))
+        .thenCompose(_ -> source.planStored())
+        .handle(
+            (_, error) ->
+                error == null
+                    ? ""
+                    : "its cuts could not be checked: " + Failure.expect(error).getMessage());
+  }
+
+  private void doubtCuts(List<Seat> able, CompletableFuture<TestDatabase.FinalState> doubts) {
+    if (able.isEmpty()) {
+      doubts.completeExceptionally(Failure.failed("no test database answers"));
+      return;
+    }
+    able.getFirst()
+        .member
+        .doubtCuts(capture(), name)
+        .whenComplete(
+            (found, error) -> {
+              if (error == null) {
+                doubts.complete(found);
+              } else if (able.size() == 1) {
+                doubts.completeExceptionally(error);
+              } else {
+                doubtCuts(able.subList(1, able.size()), doubts);
+              }
+            });
   }
 
   /** Runs the slices that are left, and saves the run's result. */
@@ -219,16 +407,24 @@ final class SlicedRun {
     originNanos = env.nanoTime();
     watchClaim(claimed.log());
     assign();
+    if (frontier != null) {
+      follow(frontier, claimed);
+    }
     return ended
         .whenComplete((_, _) -> seats.forEach(seat -> abandon(seat)))
         .thenCompose(
             why ->
                 briefly(examining)
                     .thenCompose(_ -> abandoning)
-                    .thenCompose(_ -> claimed.conclude(why, elapsedMillis())))
+                    .thenCompose(_ -> weigh(why, claimed))
+                    .thenCompose(stopped -> claimed.conclude(stopped, elapsedMillis())))
         .thenCompose(result -> release().thenApply(_ -> result))
         // After a failure the gates may be a successor's, so they are left as they are.
-        .whenComplete((_, _) -> overseer.withdraw());
+        .whenComplete(
+            (_, _) -> {
+              overseer.withdraw();
+              seats.forEach(seat -> seat.member.close());
+            });
   }
 
   private void abandon(Seat seat) {
@@ -239,7 +435,8 @@ final class SlicedRun {
   CompletableFuture<Done> release() {
     stop("");
     return mayGoOn()
-        .thenCompose(own -> own ? overseer.end().thenCompose(_ -> vacate()) : Futures.done());
+        .thenCompose(own -> own ? overseer.end().thenCompose(_ -> vacate()) : Futures.done())
+        .whenComplete((_, _) -> seats.forEach(seat -> seat.member.close()));
   }
 
   /** What a server that is away keeps, {@code reprise clean} drops. */
@@ -302,8 +499,10 @@ final class SlicedRun {
       progress.update(
           Replays.PHASE,
           status.replayed(),
-          status.requests(),
-          status.mismatches() + " mismatches; " + status.waitingFor());
+          isAllCut ? status.requests() : 0,
+          status.mismatches()
+              + (isAllCut ? " mismatches; " : " mismatches, all provisional; ")
+              + status.waitingFor());
     }
     if (!ended.isDone()) {
       env.schedule(TICK, this::tick);
@@ -313,6 +512,12 @@ final class SlicedRun {
   /** At a pace, a try knows best whether a request is due. The first restores are no stall. */
   private boolean isWaitingAsPlanned(RunInfo info) {
     Stream<Try> heard = schedule.running().stream().filter(one -> !one.silent);
+    // The wait for a segment is no stall, and nor is the preparation of its slice.
+    if (frontier != null
+        && schedule.running().stream().allMatch(it -> it.isRestoring() && !it.silent)
+        && seats.stream().anyMatch(this::isUsable)) {
+      return true;
+    }
     return stalls.hasBegun()
         ? info.speed() > 0 && heard.anyMatch(one -> !one.isRestoring())
         : seats.stream().anyMatch(this::isUsable);
@@ -322,54 +527,52 @@ final class SlicedRun {
     return seat.failures < FAILURES && overseer.answers(seat.number);
   }
 
+  private boolean isFree(Seat seat) {
+    return !seat.busy && isUsable(seat) && seat.restsUntil <= now() && hasRoomForATry();
+  }
+
+  private boolean hasRoomForATry() {
+    return schedule.running().stream().filter(it -> !it.silent).count() < mostTries;
+  }
+
   /** Databases that hold the start of a slice choose before those that must restore. */
   private void assign() {
     if (totals == null || ended.isDone() || overseer.isPaused()) {
       return;
     }
-    if (schedule.isComplete()) {
+    if (isAllCut && schedule.isComplete()) {
       stop("");
       return;
     }
-    List<Seat> free =
-        seats.stream()
-            .filter(seat -> !seat.busy && isUsable(seat) && seat.restsUntil <= now())
-            .toList();
+    List<Seat> free = seats.stream().filter(this::isFree).toList();
+    if (schedule.inOrder) {
+      free.stream().filter(this::isFree).forEach(this::takeTurn);
+      return;
+    }
     for (Seat seat : free) {
       if (seat.next.isPresent() && schedule.isWorthTaking(seat.next.getAsInt(), now())) {
         begin(seat, seat.next.getAsInt());
       }
     }
     for (Seat seat : free) {
-      if (!seat.busy && seat.reach.isPresent()) {
-        firstFree(seat.reach.getAsInt()).stream()
-            .filter(slice -> !runsBeside(seat, slice))
-            .forEach(slice -> begin(seat, slice));
-      }
-    }
-    for (Seat seat : free) {
       if (!seat.busy) {
-        (schedule.inOrder ? withRestore() : schedule.elsewhere(now()))
-            .stream()
-                .filter(slice -> !runsBeside(seat, slice))
-                .findAny()
-                .ifPresent(slice -> begin(seat, slice));
+        schedule.elsewhere(now()).stream()
+            .filter(slice -> !runsBeside(seat, slice))
+            .findAny()
+            .ifPresent(slice -> begin(seat, slice));
       }
     }
   }
 
-  /** A database that is still being restored to its first slice keeps that, while it answers. */
-  private OptionalInt firstFree(int from) {
-    return schedule.firstFree(
-        from,
-        slice ->
-            seats.stream().anyMatch(it -> isUsable(it) && it.next.equals(OptionalInt.of(slice))),
-        now());
-  }
-
-  /** From the earliest, a database can go on to most others. */
-  private OptionalInt withRestore() {
-    return schedule.firstFree(0, _ -> false, now());
+  private void takeTurn(Seat seat) {
+    List<Integer> open = schedule.unfinished();
+    if (frontier != null && frontier.holdsLastSlice() && isAllCut && open.size() > 1) {
+      open = open.stream().filter(it -> it < schedule.slices() - 1).toList();
+    }
+    List<Seat> able = seats.stream().filter(it -> isUsable(it) && it.restsUntil <= now()).toList();
+    new Turns(schedule, able, now())
+        .choose(seat, open)
+        .ifPresentOrElse(slice -> begin(seat, slice), () -> catchUp(seat));
   }
 
   /** A second try on the same server would only slow the first. */
@@ -380,29 +583,50 @@ final class SlicedRun {
 
   private void begin(Seat seat, int slice) {
     Totals counted = requireNonNull(totals);
-    RunInfo info = counted.info().tryAt(slice, counted.log().nameTry());
-    var one = new Try(slice, seat.number, positions.get(slice + 1) - positions.get(slice), now());
+    RunInfo whole = counted.info();
+    Frontier source = frontier;
+    RunInfo info =
+        (source == null ? whole : whole.again(whole.run(), whole.started(), source.plan()))
+            .tryAt(slice, counted.log().nameTry());
+    var one = new Try(slice, seat.number, schedule.length(slice), now());
+    var listener =
+        new SliceListener() {
+          @Override
+          public void reached(long position) {
+            one.pass(Math.min(position + 1, schedule.end(slice)) - schedule.from(slice), now());
+          }
+
+          @Override
+          public void found(List<Finding> mismatches) {
+            if (source != null && !source.isWhole()) {
+              source.findings.tell(mismatches);
+            }
+          }
+        };
     long startedMillis = elapsedMillis();
     LOG.info("slice {} begins on test database {}", slice + 1, seat.number);
     schedule.begin(one);
     seat.latest = one;
-    seat.busy = true;
+    seat.setOut(schedule.from(slice), schedule.end(slice), now());
     Futures.detach(
         env,
         seat.member
             .replay(
-                capture,
+                capture(),
                 info,
-                cuts,
+                cutsOf(slice),
                 replayed -> {
                   one.observe(replayed, now());
                   counted.noteStall(stalls.advance(one, now()));
-                })
+                },
+                listener)
             .handle(
                 (result, error) -> {
                   seat.busy = false;
                   seat.next = OptionalInt.empty();
-                  seat.reach = OptionalInt.empty();
+                  if (error != null || result.finalState() != RunResult.FinalState.EQUAL) {
+                    seat.reach = Seat.NOWHERE;
+                  }
                   schedule.end(one);
                   if (ended.isDone() || schedule.isFinished(slice)) {
                     return Done.DONE;
@@ -439,13 +663,8 @@ final class SlicedRun {
         result.seconds(),
         now() - one.started - one.replayingFor(now()));
     seat.failures = 0;
-    if (!schedule.inOrder) {
-      seat.next = OptionalInt.of(one.slice + 1);
-    } else if (result.finalState() == RunResult.FinalState.EQUAL) {
-      long end = cuts.get(one.slice + 1).comparedAt();
-      seat.reach =
-          IntStream.range(0, positions.size()).filter(it -> positions.get(it) >= end).findFirst();
-    }
+    seat.next = OptionalInt.of(one.slice + 1);
+
     for (Try rival : schedule.running()) {
       if (rival.slice == one.slice) {
         Seat overtaken =
@@ -457,10 +676,10 @@ final class SlicedRun {
       }
     }
     schedule.finish(one.slice);
-    schedule.replayed(one.replayingFor(now()));
+    schedule.replayed(one, now());
     var slice =
         new SliceLedger.Finished(
-            positions.get(one.slice), run, seat.number, startedMillis, elapsedMillis());
+            schedule.from(one.slice), run, seat.number, startedMillis, elapsedMillis());
     counted.keep(slice, result).whenComplete((_, error) -> failIf(error));
   }
 
@@ -517,11 +736,11 @@ final class SlicedRun {
   }
 
   private RunStatus status() {
-    long requests = capture.requests();
+    long requests = capture().requests();
     if (totals == null) {
       return new RunStatus(
           name,
-          capture.name(),
+          stored.name(),
           overseer.isPaused(),
           0,
           requests,
@@ -539,7 +758,7 @@ final class SlicedRun {
     long rate = (replayed - earlierRequests) * 1000 / Math.max(1, elapsedMillis() - earlierMillis);
     return new RunStatus(
         name,
-        capture.name(),
+        stored.name(),
         overseer.isPaused(),
         replayed,
         requests,
@@ -547,14 +766,37 @@ final class SlicedRun {
         rate,
         rate == 0 ? -1 : (requests - replayed) / rate,
         (overseer.isPaused() ? "paused; " : "")
+            + lag()
             + totals.slices()
             + " of "
-            + (positions.size() - 1)
+            + schedule.slices()
             + " slices finished, on "
             + seats.stream().filter(this::isUsable).count()
             + " of "
             + seats.size()
-            + " test databases");
+            + " test databases"
+            + (frontier == null ? "" : frontier.held()));
+  }
+
+  /** That of the oldest slice that is not finished. */
+  private String lag() {
+    if (frontier == null || isAllCut) {
+      return "";
+    }
+    long position =
+        schedule.unfinished().stream()
+            .findFirst()
+            .map(
+                slice ->
+                    schedule.from(slice)
+                        + schedule.running().stream()
+                            .filter(it -> it.slice == slice)
+                            .mapToLong(Try::progress)
+                            .max()
+                            .orElse(0))
+            .orElse(schedule.from(schedule.slices()));
+    return Math.max(0, env.wallMicros() / 1000 - frontier.timeOf(position).toEpochMilli()) / 1000
+        + " s behind production; ";
   }
 
   private long now() {

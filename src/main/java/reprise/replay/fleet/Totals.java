@@ -1,5 +1,7 @@
 package reprise.replay.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -9,12 +11,14 @@ import java.util.stream.Stream;
 import reprise.capture.Manifest;
 import reprise.model.Done;
 import reprise.model.Failure;
+import reprise.replay.TestDatabase;
 import reprise.replay.coordinator.Verdicts;
 import reprise.run.Accepted;
 import reprise.run.Counts;
 import reprise.run.Ground;
 import reprise.run.Ground.Kind;
 import reprise.run.Judgement;
+import reprise.run.OpenDoubts;
 import reprise.run.RunInfo;
 import reprise.run.RunLog;
 import reprise.run.RunResult;
@@ -31,8 +35,8 @@ import reprise.runtime.Futures;
 final class Totals {
   private final Runs runs;
   private final RunLog log;
-  private final RunInfo info;
-  private final Manifest capture;
+  private RunInfo info;
+  private Manifest capture;
   private final SortedMap<Long, Finished> finished = new TreeMap<>();
   private final SortedMap<Long, RunResult> results = new TreeMap<>();
   private final TimingsSum timings = new TimingsSum();
@@ -48,25 +52,71 @@ final class Totals {
     this.capture = capture;
   }
 
+  private CompletableFuture<Done> recover(Finished slice) {
+    return runs.result(slice.run())
+        .thenCompose(
+            result ->
+                add(
+                    slice,
+                    result.orElseThrow(
+                        () ->
+                            Failure.failed(
+                                "run " + info.run() + " has lost the result of a slice"))));
+  }
+
+  /** For a run that follows its capture. No try may begin at a new cut until this completes. */
+  CompletableFuture<Done> cutAt(List<Long> positions) {
+    RunInfo revised = info.withCuts(List.copyOf(positions), info.seats());
+    saving =
+        saving
+            .thenCompose(_ -> log.save(revised))
+            .thenApply(
+                done -> {
+                  info = revised;
+                  return done;
+                });
+    return saving;
+  }
+
+  boolean hasRegressions() {
+    return all().anyMatch(it -> it.verdict() == Verdict.REGRESSIONS);
+  }
+
+  /**
+   * Holds the slices that ran while the capture recorded against all that its stop has found.
+   *
+   * @param ofCuts as {@link Slicer.Following#doubtCuts} gives it
+   */
+  CompletableFuture<Done> weigh(Manifest stopped, TestDatabase.FinalState ofCuts) {
+    capture = stopped;
+    List<Finished> regressed =
+        finished.values().stream()
+            .filter(it -> requireNonNull(results.get(it.from())).verdict() == Verdict.REGRESSIONS)
+            .toList();
+    return OpenDoubts.of(runs, stopped)
+        .thenApply(it -> it.withRun(ofCuts.doubts()))
+        .thenCompose(
+            doubts ->
+                Futures.forEach(
+                    regressed,
+                    8,
+                    slice ->
+                        doubts
+                            .mismatches(runs, slice.run())
+                            .thenAccept(
+                                mismatches ->
+                                    results.computeIfPresent(
+                                        slice.from(),
+                                        (_, it) ->
+                                            Verdicts.inHindsight(
+                                                it, mismatches, stopped, ofCuts, doubts)))));
+  }
+
   /** Takes over what an earlier command finished. */
   CompletableFuture<Done> recover(SliceLedger earlier) {
     repeated = earlier.repeated();
     longestStallMs = earlier.longestStallMs();
-    return Futures.forEach(
-            earlier.finished(),
-            8,
-            slice ->
-                runs.result(slice.run())
-                    .thenCompose(
-                        result ->
-                            add(
-                                slice,
-                                result.orElseThrow(
-                                    () ->
-                                        Failure.failed(
-                                            "run "
-                                                + info.run()
-                                                + " has lost the result of a slice")))))
+    return Futures.forEach(earlier.finished(), 8, slice -> recover(slice))
         .thenCompose(_ -> save(earlier.elapsedMillis()));
   }
 
@@ -134,7 +184,7 @@ final class Totals {
   CompletableFuture<RunResult> conclude(String stopped, long elapsedMillis) {
     return save(elapsedMillis)
         .thenCompose(_ -> log.save(timings.timings()))
-        .thenCompose(_ -> runs.abandonOtherTries(info.run(), log))
+        .thenCompose(_ -> runs.abandonOtherTries(info, log))
         .thenCompose(_ -> runs.accepted(info.run()))
         .thenCompose(names -> runs.acceptedBy(info.run(), names))
         .thenCompose(

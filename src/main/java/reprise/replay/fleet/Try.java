@@ -21,10 +21,14 @@ final class Try {
   private final long requests;
   private final ArrayDeque<Sample> recent = new ArrayDeque<>();
   private long replayed;
+
+  /** How many of its positions it has passed. Not all of them are requests that it judges. */
+  private long progress;
+
   private long replayStarted = -1;
   private long moved;
 
-  private record Sample(long time, long replayed) {}
+  private record Sample(long time, long progress) {}
 
   Try(int slice, int testDatabase, long requests, long now) {
     this.slice = slice;
@@ -38,14 +42,28 @@ final class Try {
       replayStarted = now;
       moved = now;
     }
-    if (replayedSoFar > replayed) {
-      replayed = replayedSoFar;
-      moved = now;
-    }
-    recent.add(new Sample(now, replayed));
+    replayed = Math.max(replayed, replayedSoFar);
+    pass(replayed, now);
+    recent.add(new Sample(now, progress));
+
     while (now - recent.element().time > WINDOW) {
       recent.remove();
     }
+  }
+
+  void pass(long positions, long now) {
+    if (positions > progress) {
+      progress = positions;
+      moved = now;
+    }
+  }
+
+  long progress() {
+    return progress;
+  }
+
+  long requests() {
+    return requests;
   }
 
   boolean isRestoring() {
@@ -67,9 +85,9 @@ final class Try {
     }
     Sample first = recent.element();
     long atItsRate =
-        Math.max(0, requests - replayed)
+        Math.max(0, requests - progress)
             * (now - first.time)
-            / Math.max(1, replayed - first.replayed);
+            / Math.max(1, progress - first.progress);
     // One that hangs after its last request is taken to hang for as long again.
     return OptionalLong.of(Math.max(atItsRate, now - moved));
   }

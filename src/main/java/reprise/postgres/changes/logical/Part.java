@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
@@ -122,6 +123,32 @@ final class Part {
       }
     }
     return new Piece(changes, committed);
+  }
+
+  /** Adds the changes of some transactions, and returns how many of those commit in this part. */
+  static int select(byte[] blob, IntPredicate wanted, List<RowChange> changes) {
+    var sections = new ByteReader(blob);
+    IntList xids = xids(sections);
+    if (xids.intStream().noneMatch(wanted)) {
+      return 0;
+    }
+    ByteReader in = Packing.unpack(sections);
+    var parser = new ChangeParser();
+    int commits = 0;
+    for (int i = 0; i < xids.size(); i++) {
+      boolean taken = wanted.test(xids.getInt(i));
+      for (int length = in.count(); length > 0; length = in.count()) {
+        long position = in.varint();
+        int start = in.skip(length);
+        String line = taken ? new String(in.array(), start, length, UTF_8) : "";
+        if (line.startsWith(COMMIT)) {
+          commits++;
+        } else if (taken) {
+          changes.add(parser.parse(position, line));
+        }
+      }
+    }
+    return commits;
   }
 
   static void forEachChange(byte[] blob, LineVisitor visitor) {

@@ -24,9 +24,10 @@ final class PartIndex {
   /** So that a process reads a log once, however many slices it prepares. */
   private static final Cache<Key, PartIndex> SHARED = Caches.ofSize(4);
 
-  private record Key(String folder, int parts, long xmax, long clock) {
+  /** A log that grows keeps its parts, as long as one gateway reads it. */
+  private record Key(String folder, List<Bookmark.Takeover> readers, long xmax, long clock) {
     static Key of(RowLog log, Snapshot first) {
-      return new Key(log.folder(), log.parts(), first.xmax(), first.clock());
+      return new Key(log.folder(), log.seal.takeovers(), first.xmax(), first.clock());
     }
   }
 
@@ -51,19 +52,31 @@ final class PartIndex {
   }
 
   static PartIndex shared(RowLog log, Snapshot first) {
-    return SHARED.get(Key.of(log, first), _ -> new PartIndex(first, log.parts()));
+    PartIndex index = SHARED.get(Key.of(log, first), _ -> new PartIndex(first, log.parts()));
+    index.expect(log.parts());
+    return index;
   }
 
   /** For a log that has grown to this many parts. */
   synchronized void expect(int all) {
-    parts = all;
+    parts = Math.max(parts, all);
     complete = ranges.size() == parts;
   }
 
   /** Takes the next part. */
   synchronized void add(byte[] blob) {
+    add(Part.xids(new ByteReader(blob)));
+  }
+
+  /** Takes a part's transactions, if that is the next. */
+  synchronized void offer(int part, IntList xids) {
+    if (part == ranges.size()) {
+      add(xids);
+    }
+  }
+
+  private void add(IntList xids) {
     var range = new LongSummaryStatistics();
-    IntList xids = Part.xids(new ByteReader(blob));
     for (int i = 0; i < xids.size(); i++) {
       long xid = first.widen(xids.getInt(i));
       if (!first.sees(xid)) {

@@ -1,8 +1,10 @@
 package reprise.postgres.changes.logical;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -10,6 +12,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -161,6 +164,53 @@ public final class RowLog {
           });
     }
     return changes;
+  }
+
+  /**
+   * The changes of some transactions in the log's order, as {@code digest} gives each part's on any
+   * thread. It reads no part twice, and ends at their last commit. It fails if one is missing.
+   *
+   * @param first sees none of them
+   */
+  public <T> Iterator<T> select(
+      Snapshot first, Xids wanted, int partsAtOnce, Function<List<RowChange>, T> digest) {
+    PartIndex index = PartIndex.shared(this, first);
+    record Read<T>(int part, IntList xids, int commits, T digested) {}
+    Iterator<Read<T>> reads =
+        IntStream.range(0, parts)
+            .filter(part -> index.mayHave(part, wanted))
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    partsAtOnce,
+                    part -> {
+                      byte[] blob = blob(part);
+                      var changes = new ArrayList<RowChange>();
+                      int commits =
+                          Part.select(blob, low -> wanted.test(first.widen(low)), changes);
+                      return new Read<>(
+                          part, Part.xids(new ByteReader(blob)), commits, digest.apply(changes));
+                    }))
+            .iterator();
+    return new Iterator<>() {
+      private long left = wanted.count();
+
+      @Override
+      public boolean hasNext() {
+        return left > 0;
+      }
+
+      @Override
+      public T next() {
+        if (!reads.hasNext()) {
+          throw Failure.refused("the capture's row changes lack %d of its commits".formatted(left));
+        }
+        Read<T> read = reads.next();
+        index.offer(read.part, read.xids);
+        left -= read.commits;
+        return read.digested;
+      }
+    };
   }
 
   /** The IDs of all its transactions, in the order of their commits. */

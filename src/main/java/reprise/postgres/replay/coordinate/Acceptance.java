@@ -73,13 +73,18 @@ final class Acceptance {
   /** The rest comes before each replay. */
   void requireFitWhileRecording(Database server, CaptureStart capture, Set<String> trusted) {
     requireFitFor(server, capture);
+    requireRowsBeforeStop(capture);
+
+    new UndoubtedLanguages(capture.format(), trusted).requireTrustIn(Stream.of(capture.moment()));
+    Users.require(server, capture.beginning().shell().roles());
+  }
+
+  static void requireRowsBeforeStop(CaptureStart capture) {
     if (!capture.beginning().hasRows()) {
       throw Failure.refused(
           "%s has no copy of the rows, so it can be restored only after its stop. `reprise adopt %1$s` can begin now"
               .formatted(capture.name()));
     }
-    new UndoubtedLanguages(capture.format(), trusted).requireTrustIn(Stream.of(capture.moment()));
-    Users.require(server, capture.beginning().shell().roles());
   }
 
   /** {@code mayGrow} tells whether the capture still records. */

@@ -1,11 +1,14 @@
 package reprise.postgres.replay.coordinate;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.Manifest;
 import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.analysis.catalog.Catalog;
@@ -41,12 +44,21 @@ final class AdvancingDatabase {
     summed = digests;
   }
 
+  /** The same database, for a capture that has grown. */
+  AdvancingDatabase in(Cuts longer) {
+    return new AdvancingDatabase(longer, base, position, requireNonNull(summed));
+  }
+
+  boolean isOf(Manifest capture) {
+    return cuts.isOf(capture);
+  }
+
   boolean canReach(long goal) {
     return goal >= position;
   }
 
   /** Goes as near as row changes alone take it. */
-  void rollToward(Database database, long goal, RowLoad.Runner runner) {
+  void rollToward(Database database, long goal, Runnable pulse) {
     if (goal < position) {
       throw Failure.refused(
           "the base is from request %d on, so nothing before that can be replayed on it"
@@ -57,17 +69,17 @@ final class AdvancingDatabase {
         cuts.redefinitions(position, goal).stream()
             .mapToLong(Redefinition::at)
             .reduce(goal, Math::min),
-        runner);
+        pulse);
   }
 
   /** Goes all the way, in a database that has been prepared for a run. */
   void goTo(Database database, long goal, Consumer<Redefinition> run) {
     for (Redefinition redefinition : cuts.redefinitions(position, goal)) {
-      roll(database, redefinition.at(), RowLoad.Runner.HERE);
+      roll(database, redefinition.at(), () -> {});
       run.accept(redefinition);
       summed = null;
     }
-    roll(database, goal, RowLoad.Runner.HERE);
+    roll(database, goal, () -> {});
     if (summed == null) {
       RestoredSequences.followNewColumns(database);
     }
@@ -86,9 +98,9 @@ final class AdvancingDatabase {
   }
 
   /** Production's digests at a later position, unless the schema changes before it. */
-  Optional<TableDigests> forecast(Database database, long later, RowLoad.Runner runner) {
+  Optional<TableDigests> forecast(Database database, long later, Runnable pulse) {
     return cuts.redefinitions(position, later).isEmpty()
-        ? Optional.of(sum(digests(database), runner.run(loadUpTo(later, false), cuts, database)))
+        ? Optional.of(sum(digests(database), loadUpTo(later, false).run(cuts, database, pulse)))
         : Optional.empty();
   }
 
@@ -97,7 +109,7 @@ final class AdvancingDatabase {
     if (summed != null) {
       return summed;
     }
-    var names = new TreeMap<>(base.last().tables());
+    var names = new TreeMap<>(BaseState.of(database, cuts.capture).last().tables());
     names.putAll(base.first().tables());
     return new Contents(
             database, new TableDigests(names), layoutAt(database, cuts, position), Set.of())
@@ -113,16 +125,16 @@ final class AdvancingDatabase {
         cuts.redefinitions(1, position).isEmpty() ? cuts.beginning.catalog() : own, own);
   }
 
-  private void roll(Database database, long goal, RowLoad.Runner runner) {
+  private void roll(Database database, long goal, Runnable pulse) {
     if (goal > position) {
-      TableDigests added = runner.run(loadUpTo(goal, true), cuts, database);
+      TableDigests added = loadUpTo(goal, true).run(cuts, database, pulse);
       summed = summed == null ? null : sum(summed, added);
       position = goal;
     }
   }
 
   private RowLoad loadUpTo(long goal, boolean keep) {
-    return new RowLoad(position, goal, 0, summed != null, keep);
+    return new RowLoad(position, goal, summed != null, keep);
   }
 
   private static TableDigests sum(TableDigests before, TableDigests added) {

@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Manifest;
 import reprise.model.Failure;
+import reprise.model.Hashes;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.changes.logical.RowUse;
@@ -74,7 +77,7 @@ final class Preparation {
     this.manifest = manifest;
     capture = server.startOf(manifest);
     facts = server.factsOf(manifest);
-    recording = manifest.state() == Manifest.State.RECORDING;
+    recording = manifest.closing() == null;
     loop = capture.loop;
     runs = new Runs(loop.env(), capture.vault);
     asked = loop.call(() -> runs.info(run));
@@ -86,7 +89,7 @@ final class Preparation {
     Catalog captured = beginning.moment().catalog();
     Catalog catalog = Catalog.read(database);
     Needs needs = facts.needs();
-    boolean checked = take(token);
+    boolean checked = take(token, start != null);
     AsRestored.followUpgrade(database, () -> server.definitionsOf(capture));
     var asRestored = new AsRestored(database);
     if (asked.restore()) {
@@ -123,7 +126,7 @@ final class Preparation {
     } else {
       Environment environment = ServerEnvironment.of(asRestored);
       loop.call(() -> runs.saveEnvironment(asked.run(), environment));
-      remarkIfUnlike(changes);
+      remarkIfUnlike(changes, sessions.users.names);
     }
     int connections = recording ? Integer.MAX_VALUE : needs.connections();
     return new ReplayAttempt.Ticket(
@@ -173,7 +176,7 @@ final class Preparation {
   }
 
   /** Guards the database for this attempt. Returns whether its tables need no scan. */
-  private boolean take(String token) {
+  private boolean take(String token, boolean atCut) {
     AsRestored.requireKept(database);
     EarlyRestore.in(database)
         .ifPresent(it -> new Users(database, capture.beginning(), facts.needs()).requireAsAt(it));
@@ -187,7 +190,10 @@ final class Preparation {
     }
     new UndoubtedLanguages(capture.format(), server.trusted()).requireTrustIn(database);
     Optional<CheckedTables> proof = CheckedTables.take(database);
-    Disturbances.watch(database, token);
+    boolean undisturbed = Disturbances.watch(database, token);
+    if (atCut) {
+      return undisturbed;
+    }
     // After a change by hand, the same rows may print otherwise.
     return asked.restore() && proof.filter(it -> it.areUnchanged(database)).isPresent();
   }
@@ -213,7 +219,7 @@ final class Preparation {
         Optional.ofNullable(asked.slice())
             .map(Slice::until)
             .orElseGet(() -> server.slicer.open(manifest).end - 1);
-    server.slicer.requireStart(database, manifest, layout, start);
+    server.slicer.requireStart(database, manifest, layout, start, checked);
     return new Slice(start.position(), until);
   }
 
@@ -226,13 +232,15 @@ final class Preparation {
   }
 
   /** All of a run's attempts and slices must test the same thing, whichever command began them. */
-  private void remarkIfUnlike(List<Deviation> changes) {
+  private void remarkIfUnlike(List<Deviation> changes, Set<String> users) {
     String run = asked.wholeRun();
-    // With fewer users, a follower has seen fewer changes than the attempt that replaces it.
+    // With fewer users, a slice of a capture that records has seen fewer changes than a later one.
+    String alike = SERVERS + Long.toHexString(Hashes.of(new TreeSet<>(users).toString())) + "/";
     if (!recording) {
-      loop.call(() -> runs.note(run, SERVERS + Deviation.fingerprint(changes)));
+      loop.call(() -> runs.note(run, alike + Deviation.fingerprint(changes)));
     }
-    if (loop.call(() -> runs.notesAfter(run, SERVERS)).size() > 1) {
+    if (loop.call(() -> runs.notesAfter(run, alike)).size() > 1) {
+
       loop.call(
           () ->
               runs.remark(

@@ -6,10 +6,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.capture.Captures;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.replay.change.Users;
 import reprise.postgres.replay.database.AsRestored;
@@ -31,7 +31,7 @@ import reprise.runtime.Progress;
 
 /** One restore, on a server that has been found fit for it. It gives a new test database. */
 final class Restorer {
-  private static final Logger LOG = LoggerFactory.getLogger(Restorer.class);
+  private static final Logger LOG = RelayedLog.logger(Restorer.class);
 
   private final Database server;
   private final Restored restored;

@@ -3,11 +3,14 @@ package reprise.postgres.replay.coordinate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reprise.model.TableDigests;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.changes.logical.RowKeys;
+import reprise.postgres.changes.logical.Xids;
 import reprise.postgres.connection.Database;
 import reprise.postgres.replay.database.ProductionNames;
 import reprise.postgres.state.advance.RollForward;
@@ -17,34 +20,43 @@ import reprise.postgres.state.cut.Redefinition;
 /**
  * Production's commits from one position up to another, to be loaded into a test database.
  *
- * @param skipped how many of the first are there already
  * @param asCaptured whether the schema is still that of the capture's start
  * @param keep false if they are to be rolled back, and only give their digests
  */
-record RowLoad(long from, long to, long skipped, boolean asCaptured, boolean keep) {
-  /** Runs one, in this process or in another. It returns what that adds to each digest. */
-  interface Runner {
-    Runner HERE = (load, cuts, database) -> load.run(cuts, database, load.commits(cuts));
+record RowLoad(long from, long to, boolean asCaptured, boolean keep) {
+  /** The commits that this process has loaded. */
+  static final AtomicLong LOADED = new AtomicLong();
 
-    TableDigests run(RowLoad load, Cuts cuts, Database database);
+  /** A process's loads share its heap, the later ones with smaller batches. */
+  private static final AtomicInteger RUNNING = new AtomicInteger();
+
+  /** Returns what that adds to each digest. {@code pulse} is called now and then, and may throw. */
+  TableDigests run(Cuts cuts, Database database, Runnable pulse) {
+    Xids commits = cuts.commitsBetween(from, to);
+    rerun(cuts).forEach(commits::remove);
+    try {
+      long heap = cuts.capture.start.loop.env().heapBytes() / RUNNING.incrementAndGet();
+      TableDigests added =
+          rollForward(cuts, database)
+              .roll(cuts.rows().log, cuts.beginning.snapshot(), commits, keep, heap, pulse);
+      LOADED.addAndGet(commits.count());
+      return added;
+    } finally {
+      RUNNING.decrementAndGet();
+    }
   }
 
-  RowLoad after(long commits) {
-    return new RowLoad(from, to, skipped + commits, asCaptured, keep);
-  }
-
-  TableDigests run(Cuts cuts, Database database, Stream<Long> commits) {
-    RollForward roll = rollForward(cuts, database);
-    return keep ? roll.apply(commits, cuts::changesOf) : roll.forecast(commits, cuts::changesOf);
+  /** In their order. */
+  Stream<Long> commits(Cuts cuts) {
+    Set<Long> rerun = rerun(cuts);
+    return cuts.index.commits(from, to).boxed().filter(xid -> !rerun.contains(xid));
   }
 
   /** Those that changed the schema are left out, since they are run again. */
-  Stream<Long> commits(Cuts cuts) {
-    Set<Long> rerun =
-        cuts.redefinitions(1, cuts.reach()).stream()
-            .map(Redefinition::xid)
-            .collect(Collectors.toSet());
-    return cuts.index.commits(from, to).boxed().filter(xid -> !rerun.contains(xid)).skip(skipped);
+  private static Set<Long> rerun(Cuts cuts) {
+    return cuts.redefinitions(1, cuts.reach()).stream()
+        .map(Redefinition::xid)
+        .collect(Collectors.toSet());
   }
 
   RollForward rollForward(Cuts cuts, Database database) {

@@ -23,12 +23,12 @@ record ServerAtCut(TestServer server, ServerSlicer slicer, Cut start, long end)
 
   @Override
   public CompletableFuture<Done> checkReady(Manifest capture) {
-    return server.checkReady(capture);
+    return slicer.checkReady(capture);
   }
 
   @Override
   public CompletableFuture<String> beginAttempt(Manifest capture, NextAttempt next) {
-    return server.beginAttemptAt(capture, next, start);
+    return slicer.beginAttempt(capture, next, start);
   }
 
   @Override

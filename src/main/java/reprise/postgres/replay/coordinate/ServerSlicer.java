@@ -1,5 +1,8 @@
 package reprise.postgres.replay.coordinate;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,11 +16,14 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
+import reprise.capture.Segments;
 import reprise.capture.Uncertainty;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -26,7 +32,9 @@ import reprise.model.TableDigests;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.replay.database.AsRestored;
 import reprise.postgres.replay.database.Contents;
 import reprise.postgres.replay.database.Restored;
 import reprise.postgres.replay.database.TableMapping;
@@ -40,13 +48,16 @@ import reprise.postgres.state.advance.BaseState;
 import reprise.postgres.state.advance.Templates;
 import reprise.postgres.state.cut.Crossing;
 import reprise.postgres.state.cut.Cuts;
+import reprise.postgres.state.cut.GrowingCuts;
 import reprise.postgres.state.cut.Redefinition;
 import reprise.postgres.state.describe.Needs;
 import reprise.postgres.state.describe.Usage;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.Generation;
 import reprise.postgres.state.stored.StoredCapture;
 import reprise.replay.Cut;
+import reprise.replay.NextAttempt;
 import reprise.replay.Slicer;
 import reprise.replay.Slicer.Resuming.Comparison;
 import reprise.replay.TestDatabase;
@@ -65,8 +76,8 @@ import reprise.vault.Vault;
  * slice has left with production's rows. It works out its own digests there, so a {@link Cut} has
  * only positions.
  */
-final class ServerSlicer implements Slicer.Resuming {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerSlicer.class);
+final class ServerSlicer implements Slicer.Resuming, Slicer.Following {
+  private static final Logger LOG = RelayedLog.logger(ServerSlicer.class);
 
   /** The note of a run that has found its capture's cuts to be sound. */
   private static final String PROVED = "cuts-proved";
@@ -79,12 +90,24 @@ final class ServerSlicer implements Slicer.Resuming {
   /** By server and run, so that the slices of one command look for it once. */
   private static final Map<String, CompletableFuture<CutProof>> PROOFS = new ConcurrentHashMap<>();
 
-  /** A database that has been restored for a cut, and production's digests at later positions. */
-  private record Ready(
-      Cut cut, AdvancingDatabase approach, Map<Long, Optional<TableDigests>> forecasts) {}
+  /** A longer capture takes longer to load than any base to copy. */
+  private static final long LONG_CAPTURE = 1_000_000;
 
-  /** A database in which a slice has ended with production's rows. */
-  private record Left(String database, AdvancingDatabase approach) {}
+  private static final int CUTS_AT_ONCE = 8;
+
+  /** A database that has been restored for a cut, and production's digests at later positions. */
+  private record Ready(Cut cut, Left held, Map<Long, Optional<TableDigests>> forecasts) {
+    AdvancingDatabase approach() {
+      return held.approach;
+    }
+  }
+
+  /**
+   * A database with production's rows.
+   *
+   * @param token that of the last slice in it, which ended with those rows, or empty
+   */
+  private record Left(String database, AdvancingDatabase approach, String token) {}
 
   /** Runs a schema change again in a second database. */
   private interface Rerun {
@@ -96,7 +119,8 @@ final class ServerSlicer implements Slicer.Resuming {
   private final Cluster cluster;
 
   private final Runs runs;
-  private final RowLoad.Runner loader;
+  private @Nullable RemoteSeat remote;
+  private @Nullable GrowingCuts growing;
   private volatile @Nullable Cuts opened;
 
   /** The newest database, if no slice has run on it. */
@@ -116,12 +140,31 @@ final class ServerSlicer implements Slicer.Resuming {
     this.cluster = cluster;
 
     runs = new Runs(loop.env(), vault);
-    loader = RemoteLoader.of(loop, cluster);
   }
 
   @Override
   public CompletableFuture<List<Long>> allowedCuts(Manifest capture, List<Long> positions) {
-    return loop.env().offload(() -> positions.stream().map(open(capture)::allowed).toList());
+    return loop.env()
+        .offload(
+            () -> {
+              Cuts cuts = open(capture);
+              return atOnce(
+                  positions.size(),
+                  i ->
+                      cuts.allowed(
+                          i == 0 || i == positions.size() - 1
+                              ? positions.get(i)
+                              : cuts.pastLongTransaction(
+                                  positions.get(i - 1), positions.get(i), positions.get(i + 1))));
+            });
+  }
+
+  /** Each may read a part of the index. */
+  private static <T> List<T> atOnce(int count, Function<Integer, T> work) {
+    return IntStream.range(0, count)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(CUTS_AT_ONCE, work))
+        .toList();
   }
 
   @Override
@@ -134,20 +177,94 @@ final class ServerSlicer implements Slicer.Resuming {
                 database -> {
                   Cuts cuts = open(capture);
                   RowUse.requireAllowed(database);
-                  var all = new LinkedHashMap<Long, Cut>();
-                  all.put(positions.getFirst(), cutAt(positions.getFirst(), positions.getFirst()));
-                  for (int i = 1; i < positions.size(); i++) {
-                    var slice = new Slice(positions.get(i - 1), positions.get(i) - 1);
-                    all.put(
-                        positions.get(i),
-                        cutAt(positions.get(i), Crossing.endOf(slice, cuts.index)));
-                  }
-                  List.copyOf(all.values())
-                      .forEach(
-                          cut -> all.computeIfAbsent(cut.comparedAt(), end -> cutAt(end, end)));
-                  return List.copyOf(all.values());
+                  return cutsAt(cuts, positions);
                 }),
             (_, all) -> all);
+  }
+
+  private static List<Cut> cutsAt(Cuts cuts, List<Long> positions) {
+    List<Cut> wanted =
+        atOnce(
+            positions.size(),
+            i ->
+                cutAt(
+                    positions.get(i),
+                    i == 0
+                        ? positions.getFirst()
+                        : Crossing.endOf(
+                            new Slice(positions.get(i - 1), positions.get(i) - 1), cuts.index)));
+    var all = new LinkedHashMap<Long, Cut>();
+    wanted.forEach(cut -> all.put(cut.position(), cut));
+    wanted.forEach(cut -> all.computeIfAbsent(cut.comparedAt(), end -> cutAt(end, end)));
+    return List.copyOf(all.values());
+  }
+
+  @Override
+  public CompletableFuture<Published> soFar(Manifest recording, long lastPlanned) {
+    return loop.env()
+        .offload(
+            () -> {
+              CaptureStart start = server.startOf(recording);
+              Acceptance.requireRowsBeforeStop(start);
+              GrowingCuts.Prefix prefix = readOn(start);
+              Manifest soFar = recording.upTo(prefix.end() - 1, prefix.taints());
+              var cuts = new Cuts(start, soFar, prefix);
+              opened = cuts;
+              // Only the stopped capture can give the requests that a later slice runs again.
+              long redefined =
+                  cuts.index.redefinitions().stream()
+                      .mapToLong(it -> it.steps().getFirst())
+                      .min()
+                      .orElse(Long.MAX_VALUE);
+              var held = new ArrayList<String>();
+              if (redefined <= lastPlanned) {
+                held.add(redefined + ": the schema changes there, so the rest waits for the stop");
+              }
+              long last =
+                  cuts.allowed(cuts.beforeOpen(Math.min(lastPlanned, redefined - 1)), held::add);
+              return new Published(soFar, last, held.isEmpty() ? "" : held.getLast());
+            });
+  }
+
+  @Override
+  public CompletableFuture<Long> cutNear(Manifest capture, long position) {
+    return loop.env().offload(() -> open(capture).allowed(position, _ -> {}));
+  }
+
+  @Override
+  public CompletableFuture<List<Cut>> cutsOf(Manifest capture, Slice slice) {
+    return loop.env().offload(() -> cutsAt(open(capture), slice.cuts()));
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> stillAllowed(Manifest capture, List<Long> positions) {
+    return loop.env().offload(() -> positions.stream().filter(open(capture)::stands).toList());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> comparesInLastSlice(Manifest stopped) {
+    return loop.env().offload(() -> Notifications.areRecorded(server.stored(stopped)));
+  }
+
+  @Override
+  public CompletableFuture<FinalState> doubtCuts(Manifest stopped, String run) {
+    return remote == null ? proveHere(stopped, run) : remote.prove(stopped, run);
+  }
+
+  CompletableFuture<FinalState> proveHere(Manifest stopped, String run) {
+    return runs.info(run)
+        .thenCompose(info -> server.onServer(any -> proof(any.url(), open(stopped), info)))
+        .thenApply(proof -> proof.weigh(new FinalState(TableDigests.NONE, 0), true, true));
+  }
+
+  @Override
+  public void shareOut() {
+    remote = new RemoteSeat(loop.env(), cluster, server);
+  }
+
+  @Override
+  public void close() {
+    Optional.ofNullable(remote).ifPresent(RemoteSeat::close);
   }
 
   @Override
@@ -273,15 +390,16 @@ final class ServerSlicer implements Slicer.Resuming {
 
   @Override
   public CompletableFuture<Boolean> goesOnForward(Manifest capture) {
-    return loop.env().offload(() -> mayGoOn(open(capture)));
+    return loop.env()
+        .offload(
+            () -> open(capture).index.redefinitions().isEmpty() && isWorthGoingOn(open(capture)));
   }
 
-  /** After a schema change, a preparation would take the capture's definitions for the user's. */
-  private boolean mayGoOn(Cuts cuts) {
+  /** Whether that is quicker than a new database, for a capture that has stopped. */
+  private boolean isWorthGoingOn(Cuts cuts) {
     CaptureStart start = cuts.capture.start;
-    return cuts.index.redefinitions().isEmpty()
-        && !cuts.capture.whole.needs().changesSchema()
-        && (start.beginning().hasRows()
+    return cuts.end > LONG_CAPTURE
+        || (start.beginning().hasRows()
             ? start.opening.digests().tables().values().stream()
                     .mapToLong(TableDigests.Digest::rows)
                     .sum()
@@ -338,16 +456,59 @@ final class ServerSlicer implements Slicer.Resuming {
       Cut cut,
       long end,
       Progress progress) {
-    Ready last = unused;
-    if (last != null && last.cut.equals(cut) && !reused) {
+    RemoteSeat beside = remote;
+    begun = null;
+    return (beside == null
+            ? completedFuture(false)
+            : beside.restore(stillWanted, capture, cut, end))
+        .thenCompose(
+            done -> {
+              if (done) {
+                return Futures.done();
+              }
+              close();
+              remote = null;
+              return restoreHere(stillWanted, capture, cut, end, progress, () -> {});
+            });
+  }
+
+  /** A gateway checks as the attempt begins. */
+  CompletableFuture<Done> checkReady(Manifest capture) {
+    return remote == null ? server.checkReady(capture) : Futures.done();
+  }
+
+  CompletableFuture<String> beginAttempt(Manifest capture, NextAttempt next, Cut start) {
+    RemoteSeat beside = remote;
+    return beside == null || !next.isFirst()
+        ? server.beginAttemptAt(capture, next, start)
+        : beside
+            .begin(capture, next, start)
+            .thenApply(
+                attempt -> {
+                  begun = ReplayAttempt.Ticket.parse(attempt).database();
+                  return attempt;
+                });
+  }
+
+  /** {@code pulse} is called while rows are loaded, and may throw. */
+  CompletableFuture<Done> restoreHere(
+      Supplier<CompletableFuture<Done>> stillWanted,
+      Manifest capture,
+      Cut cut,
+      long end,
+      Progress progress,
+      Runnable pulse) {
+    Ready last = reused ? null : unused;
+    if (last != null && last.cut.equals(cut) && last.approach().isOf(capture)) {
       reused = true;
       return stillWanted.get();
     }
     unused = null;
-    begun = null;
     reused = false;
     Left held =
-        Optional.ofNullable(left).filter(it -> it.approach.canReach(cut.position())).orElse(null);
+        Optional.ofNullable(last == null ? left : last.held)
+            .filter(it -> it.approach.canReach(cut.position()))
+            .orElse(null);
     left = null;
     return (held != null ? Futures.done() : server.restoreIf(stillWanted, capture, progress))
         .thenCompose(
@@ -360,52 +521,70 @@ final class ServerSlicer implements Slicer.Resuming {
                     loop.call(stillWanted);
                     database.execute("SET default_transaction_read_only = off");
                     new Restored(cluster).markSpent(database, capture.name());
+                    Cuts cuts = open(capture);
                     var ready =
                         new Ready(
                             cut,
-                            held == null
-                                ? new AdvancingDatabase(open(capture), base(database, capture))
-                                : goOnIn(database, held),
+                            held == null ? atBase(database, cuts) : goOnIn(database, held, cuts),
                             new HashMap<>());
-                    ready.approach.rollToward(database, cut.lastCommit() + 1, loader);
-                    if (open(capture).redefinitions(1, cut.position()).isEmpty()) {
-                      forecast(database, open(capture), ready, end, loader);
+                    long began = loop.env().nanoTime();
+                    ready.approach().rollToward(database, cut.lastCommit() + 1, pulse);
+                    long loaded = loop.env().nanoTime();
+                    if (cuts.redefinitions(1, cut.position()).isEmpty()) {
+                      forecast(database, cuts, ready, end, pulse);
                     }
+                    LOG.info(
+                        "the rows before request {} took {} ms to load, and their forecast {} ms",
+                        cut.position(),
+                        (loaded - began) / 1_000_000,
+                        (loop.env().nanoTime() - loaded) / 1_000_000);
                     unused = ready;
                     return Done.DONE;
                   });
             });
   }
 
-  /** {@link #requireStart} checks its rows, as it does a new one's. */
-  private static AdvancingDatabase goOnIn(Database database, Left held) {
+  private static Left atBase(Database database, Cuts cuts) {
+    return new Left(
+        database.url().database(),
+        new AdvancingDatabase(cuts, BaseState.require(database, cuts.capture.start)),
+        "");
+  }
+
+  /** It loads under the last slice's token, so that the guards show anyone else's write. */
+  private static Left goOnIn(Database database, Left held, Cuts cuts) {
     if (!database.url().database().equals(held.database)) {
       throw Failure.failed("another restore has replaced " + held.database);
     }
-    LOG.warn("going on to a later slice in {}", database.url());
-    database.muteEventTriggers();
-    database.execute("DROP TABLE reprise.crossing, reprise.expected");
-    return held.approach;
+    if (!held.token.isEmpty()) {
+      LOG.warn("going on to a later slice in {}", database.url());
+      database.muteEventTriggers();
+      database.text("SELECT set_config('reprise.run', ?, false)", held.token);
+      database.execute("DROP TABLE IF EXISTS reprise.crossing, reprise.expected");
+    }
+    return new Left(held.database, held.approach.in(cuts), held.token);
   }
 
   private static Optional<TableDigests> forecast(
-      Database database, Cuts cuts, Ready ready, long end, RowLoad.Runner runner) {
+      Database database, Cuts cuts, Ready ready, long end, Runnable pulse) {
     return end == cuts.end || end > cuts.reach()
         ? Optional.empty()
-        : ready.forecasts.computeIfAbsent(end, _ -> ready.approach.forecast(database, end, runner));
+        : ready.forecasts.computeIfAbsent(
+            end, _ -> ready.approach().forecast(database, end, pulse));
   }
 
-  /** For a database in which no write can go unnoticed any more. */
-  void requireStart(Database database, Manifest capture, TableMapping layout, Cut start) {
+  /**
+   * For a database in which no write can go unnoticed any more.
+   *
+   * @param undisturbed whether none has since its last slice, so that its tables need no scan
+   */
+  void requireStart(
+      Database database, Manifest capture, TableMapping layout, Cut start, boolean undisturbed) {
     if (unused == null
         && start.position() > 1
-        && base(database, capture).position() == start.position()) {
+        && BaseState.require(database, server.startOf(capture)).position() == start.position()) {
       // A clone from inside the window needs no restore for its own cut.
-      unused =
-          new Ready(
-              start,
-              new AdvancingDatabase(open(capture), base(database, capture)),
-              new HashMap<>());
+      unused = new Ready(start, atBase(database, open(capture)), new HashMap<>());
     }
     Ready ready = unused;
     String wrong =
@@ -413,9 +592,10 @@ final class ServerSlicer implements Slicer.Resuming {
     if (ready == null || ready.cut.lastCommit() + 1 != start.position()) {
       throw Failure.failed(wrong);
     }
+    TableDigests wanted = ready.approach().digests(database);
+    boolean known = undisturbed && !ready.held.token.isEmpty();
     List<String> differing =
-        new Contents(database, ready.approach.digests(database), layout, layout.added())
-            .differingRows();
+        new Contents(database, wanted, layout, layout.added(), _ -> !known).differingRows();
     if (!differing.isEmpty()) {
       throw Failure.failed(wrong + ", in " + TableDigests.some(differing));
     }
@@ -430,9 +610,9 @@ final class ServerSlicer implements Slicer.Resuming {
     unused = null;
     begun = ticket.database();
     Cuts cuts = open(capture);
-    ready.approach.goTo(database, slice.from(), redefiner(database, cuts, ticket)::run);
+    ready.approach().goTo(database, slice.from(), redefiner(database, cuts, ticket)::run);
     Optional<TableDigests> expected =
-        forecast(database, cuts, ready, Crossing.endOf(slice, cuts.index), RowLoad.Runner.HERE);
+        forecast(database, cuts, ready, Crossing.endOf(slice, cuts.index), () -> {});
     Crossing.of(slice, cuts, RowLoad.keys(cuts, database)).saveIn(database);
     countWritesFromNow(database);
     database.execute(
@@ -454,6 +634,10 @@ final class ServerSlicer implements Slicer.Resuming {
   @Override
   public CompletableFuture<FinalState> finishSlice(
       Manifest capture, String run, String attempt, Cut end) {
+    return remote == null ? finishHere(capture, attempt) : remote.finish(capture, attempt);
+  }
+
+  CompletableFuture<FinalState> finishHere(Manifest capture, String attempt) {
     Slice slice = Objects.requireNonNull(ReplayAttempt.Ticket.parse(attempt).slice());
     return server.atEnd(capture, attempt, (finish, database) -> finish(finish, database, slice));
   }
@@ -529,16 +713,28 @@ final class ServerSlicer implements Slicer.Resuming {
         && state.foreignWrites() == 0
         && state.doubts().isEmpty()
         && expected.differences(state.digests()).isEmpty()
-        && !finish.hasMismatch()
-        && mayGoOn(cuts)) {
-      BaseState base = BaseState.of(database, cuts.capture);
-      left = new Left(database.url().database(), new AdvancingDatabase(cuts, base, end, expected));
+        && (info.plan().growing() || isWorthGoingOn(cuts))
+        && keepsSchema(database, cuts, end)) {
+      BaseState base = BaseState.require(database, cuts.capture.start);
+      left =
+          new Left(
+              database.url().database(),
+              new AdvancingDatabase(cuts, base, end, expected),
+              finish.ticket().token());
     }
     return (slice.from() > 1 || early)
+            && !cuts.capture.isPrefix()
             && (finish.hasMismatch() || hasWrongRows(cuts.capture, expected, state))
         ? proof(database.url(), cuts, info)
             .weigh(state, slice.from() == 1 || info.triesASlice(), early)
         : state;
+  }
+
+  /** The next preparation would take a change for the user's. */
+  private static boolean keepsSchema(Database database, Cuts cuts, long end) {
+    return cuts.redefinitions(1, end).isEmpty()
+        && (!cuts.capture.whole.needs().changesSchema()
+            || new AsRestored(database).hasSameSchema());
   }
 
   private static boolean hasWrongRows(
@@ -617,10 +813,9 @@ final class ServerSlicer implements Slicer.Resuming {
           () ->
               scratch.inNewest(
                   database -> {
-                    var approach =
-                        new AdvancingDatabase(cuts, BaseState.of(database, cuts.capture));
+                    var approach = atBase(database, cuts).approach;
                     if (cuts.redefinitions(1, position).isEmpty()) {
-                      approach.rollToward(database, position, RowLoad.Runner.HERE);
+                      approach.rollToward(database, position, () -> {});
                     } else {
                       Redefiner redefiner =
                           redefiner(
@@ -637,17 +832,33 @@ final class ServerSlicer implements Slicer.Resuming {
     }
   }
 
-  private BaseState base(Database database, Manifest capture) {
-    return BaseState.of(database, server.stored(capture));
-  }
-
   /** Refused unless the capture can be cut. */
-  Cuts open(Manifest capture) {
+  synchronized Cuts open(Manifest capture) {
     Cuts known = opened;
-    if (known == null || !known.capture.start.folder.equals(capture.folder())) {
-      known = new Cuts(server.stored(capture));
+    if (known == null || !known.isOf(capture)) {
+      CaptureStart start = server.startOf(capture);
+      known =
+          capture.state() == Manifest.State.RECORDING
+              ? new Cuts(start, capture, readOn(start))
+              : new Cuts(server.stored(capture));
+
       opened = known;
     }
     return known;
+  }
+
+  private synchronized GrowingCuts.Prefix readOn(CaptureStart start) {
+    if (growing == null) {
+      int generation =
+          loop.call(() -> new Segments(loop.env(), start.vault, start.folder).generation());
+      growing = new GrowingCuts(start, new Generation(generation));
+    }
+    return growing
+        .readOn()
+        .orElseThrow(
+            () ->
+                Failure.refused(
+                    start.name()
+                        + " has no cuts before its stop, since an earlier release orders it"));
   }
 }

@@ -72,6 +72,10 @@ public final class TestServer implements TestDatabase {
   final ServerSlicer slicer;
   private final Profiler profiler;
   private Set<String> trusted = Set.of();
+
+  /** Whether another process has found the server fit for the capture's start. */
+  private boolean vetted;
+
   private volatile @Nullable StoredCapture opened;
   private volatile @Nullable CaptureStart recording;
   private volatile @Nullable Admitted admitted;
@@ -97,6 +101,13 @@ public final class TestServer implements TestDatabase {
 
   public TestServer(Env env, Cluster cluster, Vault vault) {
     this(env, cluster, vault, ServerUrl.of(cluster, Node.Side.TEST), false);
+  }
+
+  /** For a test gateway, which may not reach production or the other test servers. */
+  static TestServer vetted(Env env, Cluster cluster, Vault vault) {
+    var server = new TestServer(env, cluster, vault);
+    server.vetted = true;
+    return server;
   }
 
   /** The control in the test server's place, if the cluster has one. Test gateways serve both. */
@@ -125,8 +136,10 @@ public final class TestServer implements TestDatabase {
 
   /** The same object for each call, so that a run reads each of the capture's records once. */
   StoredCapture stored(Manifest capture) {
-    if (capture.state() == Manifest.State.RECORDING) {
+    if (capture.closing() == null) {
       throw Failure.refused(capture.name() + " is still recording");
+    } else if (capture.state() == Manifest.State.RECORDING) {
+      return slicer.open(capture).capture;
     }
     StoredCapture known = opened;
     if (known == null || !known.start.folder.equals(capture.folder())) {
@@ -151,7 +164,7 @@ public final class TestServer implements TestDatabase {
 
   /** Those of all that a replay may run by now. */
   SegmentFacts factsOf(Manifest capture) {
-    return capture.state() == Manifest.State.RECORDING
+    return capture.closing() == null
         ? SegmentFacts.newest(startOf(capture))
             .orElseThrow(() -> Failure.refused(capture.name() + " has no segment yet"))
         : stored(capture).facts();
@@ -175,7 +188,7 @@ public final class TestServer implements TestDatabase {
         server -> {
           requireWanted.run();
           endChecks(server);
-          if (capture.state() == Manifest.State.RECORDING) {
+          if (capture.closing() == null) {
             CaptureStart start = startOf(capture);
             acceptance.requireFitWhileRecording(server, start, trusted);
             new Restorer(server, cluster, start, trusted, requireWanted, progress).whileRecording();
@@ -229,7 +242,7 @@ public final class TestServer implements TestDatabase {
             slicer.begin(database, capture, ticket, ticket.slice());
           }
           Notifications notifications = notificationsOf(capture);
-          Optional.ofNullable(notificationsByRun.get(next.run())).ifPresent(notifications::follow);
+          notificationsByRun.values().forEach(Notifications::stopListening);
           notificationsByRun.clear();
           notifications.listen(database.url());
           notificationsByRun.put(next.run(), notifications);
@@ -297,9 +310,18 @@ public final class TestServer implements TestDatabase {
             .exceptionally(_ -> Done.DONE);
   }
 
+  /** A listening session would keep its database from being dropped. */
+  CompletableFuture<Done> stopListening() {
+    return env.offload(
+        () -> {
+          notificationsByRun.values().forEach(Notifications::stopListening);
+          return Done.DONE;
+        });
+  }
+
   private Notifications notificationsOf(Manifest capture) {
     var notifications = new Notifications(startOf(capture));
-    if (capture.state() != Manifest.State.RECORDING) {
+    if (capture.closing() != null) {
       notifications.expect(stored(capture));
     }
     return notifications;
@@ -356,6 +378,7 @@ public final class TestServer implements TestDatabase {
   TestServer onSeat(int seat) {
     var other = new TestServer(env, cluster.onSeat(seat), vault);
     other.trust(trusted);
+    other.vetted = vetted;
     return other;
   }
 
@@ -396,7 +419,7 @@ public final class TestServer implements TestDatabase {
 
   @Override
   public CompletableFuture<Boolean> resumesAtCuts(Manifest capture) {
-    return isControl || capture.state() == Manifest.State.RECORDING
+    return isControl || capture.closing() == null
         ? CompletableFuture.completedFuture(false)
         : Refusals.recover(
             env.offload(() -> slicer.open(capture)).thenApply(_ -> true),
@@ -505,8 +528,10 @@ public final class TestServer implements TestDatabase {
   /** Refuses a capture that this server cannot, or must not, take, as far as it is known. */
   private Users accept(Database server, Manifest capture) {
     CaptureStart start = startOf(capture);
-    boolean mayGrow = capture.state() == Manifest.State.RECORDING;
-    acceptance.requireFitFor(server, start);
+    boolean mayGrow = capture.closing() == null;
+    if (!vetted) {
+      acceptance.requireFitFor(server, start);
+    }
     SegmentFacts facts = factsOf(capture);
     acceptance.requireRoomFor(server, facts, mayGrow);
     if (!mayGrow) {

@@ -159,6 +159,10 @@ public final class AsRestored {
             });
   }
 
+  public boolean hasSameSchema() {
+    return changed.values().stream().allMatch(it -> it.kind().startsWith("role"));
+  }
+
   /** The names of the code that has changed, and those of all that may use it. */
   public Set<String> changedCode() {
     return definitions.withUsers(changed.values().stream().map(Definition::name).toList());

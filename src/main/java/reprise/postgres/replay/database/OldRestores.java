@@ -7,12 +7,12 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.capture.Manifest;
 import reprise.host.deploy.UsedServers;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.PreparedTransactions;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.state.advance.Templates;
 import reprise.postgres.state.base.NewDatabase;
@@ -21,7 +21,7 @@ import reprise.runtime.Node;
 
 /** Drops databases that Reprise has made, which it knows by their comments. It ends no session. */
 public final class OldRestores {
-  private static final Logger LOG = LoggerFactory.getLogger(OldRestores.class);
+  private static final Logger LOG = RelayedLog.logger(OldRestores.class);
   private static final String IN_USE =
       "SELECT FROM pg_stat_activity WHERE datname = ? AND usename IS NOT NULL";
 

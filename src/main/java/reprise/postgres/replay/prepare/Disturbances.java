@@ -56,9 +56,15 @@ public record Disturbances(
   /**
    * Begins to note them. Guarding a table waits for the writes that are under way, such as those
    * that an earlier run left behind. This session's own schema changes do not count.
+   *
+   * @return whether an earlier attempt's guards show that no other session has changed any row
    */
-  public static void watch(Database database, String token) {
+  public static boolean watch(Database database, String token) {
     database.muteEventTriggers();
+    boolean calm =
+        isWatched(database)
+            && !database.rows("TABLE reprise.no_crash LIMIT 1").isEmpty()
+            && database.rows("TABLE reprise.foreign_commands LIMIT 1").isEmpty();
     database.text("SELECT set_config('reprise.preparing', ?, false)", token);
     database.execute("BEGIN READ WRITE");
     database.execute(
@@ -75,11 +81,14 @@ public record Disturbances(
                 + " AND pg_has_role(relowner, 'USAGE') AND "
                 + StandIns.OURS)
         .forEach(database::execute);
+    calm &= database.rows("TABLE reprise.foreign_writes LIMIT 1").isEmpty();
     database.execute("TRUNCATE reprise.foreign_writes, reprise.foreign_commands; COMMIT");
     // No guard would stop them.
     if (!isWatched(database) || UnguardedTables.existIn(database)) {
       endEarlierSessions(database);
+      return false;
     }
+    return calm;
   }
 
   public static void endEarlierSessions(Database database) {

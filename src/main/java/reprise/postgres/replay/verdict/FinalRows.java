@@ -77,11 +77,19 @@ final class FinalRows {
   }
 
   /** A sentence for each of the first rows that differ, and one for the rest. */
-  List<String> describe(List<String> partitions, Authors authors) {
+  List<String> describe(List<String> partitions, Optional<Authors> authors) {
     List<Difference> all = partitions.stream().flatMap(it -> compare(it).stream()).toList();
     List<Difference> named = all.subList(0, Math.min(all.size(), NAMED));
     Map<Version, Long> requests =
-        authors.of(named.stream().map(Difference::production).filter(Objects::nonNull).toList());
+        authors
+            .map(
+                it ->
+                    it.of(
+                        named.stream()
+                            .map(Difference::production)
+                            .filter(Objects::nonNull)
+                            .toList()))
+            .orElse(Map.of());
     var sentences = new ArrayList<String>();
     named.forEach(it -> sentences.add(it.words + author(it.production, requests) + "."));
     if (all.size() > NAMED) {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,6 +33,7 @@ import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.StoredCapture;
 import reprise.run.RunInfo;
 import reprise.run.Runs;
+import reprise.run.Slice;
 import reprise.runtime.Futures;
 
 /**
@@ -40,6 +42,8 @@ import reprise.runtime.Futures;
  * Where payloads are nondeterministic, any other one makes up for a missing one.
  */
 public final class Notifications {
+  private static final String SHARES = "notifications";
+
   /** Bounds the memory. Later ones are not compared. */
   private static final int MOST = 4 << 20;
 
@@ -88,9 +92,15 @@ public final class Notifications {
    *
    * @param sent a bit for each of production's
    * @param undecidable those of the statements that send such payloads which it could not judge
+   * @param unmatched all hashes by channel, from a slice that ran while production's were unknown
    */
   record Share(
-      long from, boolean whole, byte[] sent, Map<String, Long> others, Set<String> undecidable) {}
+      Slice slice,
+      boolean whole,
+      byte[] sent,
+      Map<String, Long> others,
+      Set<String> undecidable,
+      Map<String, long[]> unmatched) {}
 
   private @Nullable Listening listening;
 
@@ -111,7 +121,7 @@ public final class Notifications {
 
   /** Reads production's, once. Gateways record on for a while after a capture's end. */
   public void expect(StoredCapture stopped) {
-    if (early == null) {
+    if (early == null || stopped.isPrefix()) {
       return;
     }
     List<String> keys = keysOf(capture);
@@ -185,12 +195,9 @@ public final class Notifications {
     pool = new Pool(runs, attempt);
   }
 
-  /** Takes the place of a lost attempt's. The next one sends them all again. */
-  public void follow(Notifications earlier) {
-    earlier.stopListening();
-  }
+  /** It may be repeated. */
+  public void stopListening() {
 
-  private void stopListening() {
     Listening open = listening;
     listening = null;
     if (open != null) {
@@ -198,7 +205,7 @@ public final class Notifications {
     }
   }
 
-  private Share share(long from, Set<String> undecidable) {
+  private Share share(Slice slice, Set<String> undecidable) {
     var sent = new BitSet();
     int number = 0;
     for (Long2ObjectMap<State> payloads : states.values()) {
@@ -206,7 +213,10 @@ public final class Notifications {
         sent.set(number++, one.getValue() == State.SENT);
       }
     }
-    return new Share(from, whole, sent.toByteArray(), Map.copyOf(others), undecidable);
+    var unmatched = new TreeMap<String, long[]>();
+    Optional.ofNullable(early)
+        .ifPresent(it -> it.forEach((channel, all) -> unmatched.put(channel, all.toLongArray())));
+    return new Share(slice, whole, sent.toByteArray(), Map.copyOf(others), undecidable, unmatched);
   }
 
   private void add(Share share) {
@@ -220,21 +230,41 @@ public final class Notifications {
       }
     }
     share.others.forEach((channel, count) -> others.merge(channel, count, Long::sum));
+    // Slices overlap, so two may have sent the same.
+    share.unmatched.forEach(
+        (channel, hashes) -> {
+          Long2ObjectMap<State> payloads = states.get(channel);
+          for (long hash : hashes) {
+            if (payloads == null || payloads.replace(hash, State.SENT) == null) {
+              inexact.add(channel);
+              others.merge(channel, 1L, Long::sum);
+            }
+          }
+        });
   }
 
   /** Each slice saves its share before it looks, so at least one finds them all. */
   private void trade(Pool with, Set<String> undecidable) {
     String run = with.attempt.wholeRun();
     Codec<Share> codec = Codec.json(Share.class);
-    Share own = share(Objects.requireNonNull(with.attempt.slice()).from(), undecidable);
-    var heardOf = new HashSet<>(Set.of(own.from));
-    for (Share other : loop.call(() -> with.runs.trade(run, "notifications", codec, own))) {
-      if (other.whole && heardOf.add(other.from)) {
+    // Production had no channel to listen on yet.
+    whole |= early != null && channels.isEmpty();
+    Share own = share(Objects.requireNonNull(with.attempt.slice()), undecidable);
+    if (early != null) {
+      // The last slice begins only after this one has ended.
+      loop.call(() -> with.runs.offer(run, SHARES, codec, own));
+      return;
+    }
+    List<Share> shares = loop.call(() -> with.runs.trade(run, SHARES, codec, own));
+    var unheardOf = new HashSet<>(loop.call(() -> with.runs.info(run)).allSlices());
+    unheardOf.remove(own.slice);
+    for (Share other : shares) {
+      if (other.whole && unheardOf.remove(other.slice)) {
         add(other);
         undecidable.addAll(other.undecidable);
       }
     }
-    if (whole && heardOf.size() < loop.call(() -> with.runs.info(run)).slices()) {
+    if (whole && !unheardOf.isEmpty()) {
       states.clear();
     }
   }
@@ -259,10 +289,13 @@ public final class Notifications {
             .collect(Collectors.toCollection(HashSet::new));
     if (leftOut) {
       states.clear();
-    } else if (pool != null && !states.isEmpty()) {
+    } else if (pool != null && (early != null || !states.isEmpty())) {
       trade(pool, undecidable);
     }
     var findings = new ArrayList<String>();
+    if (early != null && !whole) {
+      findings.add("a slice's notifications were not compared, since the run was interrupted");
+    }
     var alike = new HashSet<String>();
     states.forEach(
         (channel, payloads) -> {

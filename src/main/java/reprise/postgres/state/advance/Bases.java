@@ -17,9 +17,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.state.base.Archive;
 import reprise.postgres.state.base.NewDatabase;
 import reprise.postgres.state.base.Remotes;
@@ -35,7 +35,7 @@ import reprise.runtime.Build;
  * Makes new databases at a capture's base. The first is restored, and later ones are copies of it.
  */
 public final class Bases {
-  private static final Logger LOG = LoggerFactory.getLogger(Bases.class);
+  private static final Logger LOG = RelayedLog.logger(Bases.class);
 
   /** What a restore's result depends on, besides the capture. */
   private static final String TERMS =

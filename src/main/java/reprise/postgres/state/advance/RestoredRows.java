@@ -7,11 +7,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.TableDigests;
 import reprise.model.TableDigests.Digest;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.connection.SessionPool;
 import reprise.postgres.state.base.Dump;
 import reprise.postgres.state.describe.BaseParts;
@@ -25,7 +25,7 @@ import reprise.postgres.state.stored.StoredCapture;
  * better, so they are named and doubted, where a later edit of them is refused.
  */
 final class RestoredRows {
-  private static final Logger LOG = LoggerFactory.getLogger(RestoredRows.class);
+  private static final Logger LOG = RelayedLog.logger(RestoredRows.class);
 
   private RestoredRows() {}
 

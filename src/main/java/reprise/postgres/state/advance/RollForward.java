@@ -19,8 +19,11 @@ import reprise.model.Failure;
 import reprise.model.TableDigests;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
+import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowObstacle;
+import reprise.postgres.changes.logical.Xids;
 import reprise.postgres.connection.Database;
+import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.base.LiftedChecks;
 import reprise.postgres.state.base.OwnersRights;
 
@@ -39,6 +42,12 @@ public final class RollForward {
   /** One batch is gathered while another is loaded. */
   private static final long BATCH_BYTES = 24 << 20;
 
+  /** A batch costs some statements for each table, and a row that it has twice is written once. */
+  private static final long LARGEST_BATCH_BYTES = 192 << 20;
+
+  private static final int HEAP_PER_BATCH_BYTE = 24;
+  private static final long HEAP_PER_PART = 64 << 20;
+  private static final int MOST_PARTS_AT_ONCE = 16;
   private static final int READERS = 4;
   private static final int COMMITS_READ_AT_ONCE = 512;
   private static final long BYTES_READ_AHEAD = 2 << 20;
@@ -101,9 +110,36 @@ public final class RollForward {
     return roll(commits, changes, false);
   }
 
+  /**
+   * As {@link #apply} or {@link #forecast}, for commits of any size that take all earlier ones of
+   * their rows along. It reads the log's parts side by side.
+   *
+   * @param first sees none of them
+   * @param heap its batches take a share of so many bytes
+   * @param pulse is called for each part, and may throw
+   */
+  public TableDigests roll(
+      RowLog log, Snapshot first, Xids commits, boolean keep, long heap, Runnable pulse) {
+    batchBytes = Math.min(heap / HEAP_PER_BATCH_BYTE, LARGEST_BATCH_BYTES);
+    int partsAtOnce = Math.clamp(heap / HEAP_PER_PART, 2, MOST_PARTS_AT_ONCE);
+    return roll(
+        log.select(
+            first,
+            commits,
+            partsAtOnce,
+            changes -> {
+              pulse.run();
+              return editsOf(changes);
+            }),
+        keep);
+  }
+
   private <T> TableDigests roll(
       Stream<T> commits, Function<T, List<RowChange>> changes, boolean keep) {
-    Iterator<List<RowEdit>> edits = read(commits, changes.andThen(this::editsOf));
+    return roll(read(commits, changes.andThen(this::editsOf)), keep);
+  }
+
+  private TableDigests roll(Iterator<List<RowEdit>> edits, boolean keep) {
     if (!edits.hasNext()) {
       return TableDigests.NONE;
     }
@@ -116,7 +152,7 @@ public final class RollForward {
     return added;
   }
 
-  /** A batch ends between transactions, where no two rows share a unique key. */
+  /** A batch may end at any change. Only a deferred check forbids what that leaves, and is off. */
   private TableDigests load(Iterator<List<RowEdit>> commits, boolean keep) {
     try (var loaders = new Loaders(database, keep, this::failed)) {
       while (commits.hasNext()) {

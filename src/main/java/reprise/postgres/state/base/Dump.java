@@ -130,18 +130,21 @@ public final class Dump {
 
   /** Fails unless that program is on the PATH, and no older than the server. */
   public static void requireProgram(String name, Database source) {
-    try (var program = new ClientProgram(source.url(), List.of(name, "--version"));
+    long version = versionOf(name, source.url());
+    if (version < source.number("SHOW server_version_num") / 10_000) {
+      throw Failure.failed(name + " is of version " + version + ", which is older than production");
+    }
+  }
+
+  /** The major version of the client program on the PATH. It does not reach the server. */
+  public static long versionOf(String name, ServerUrl server) {
+    try (var program = new ClientProgram(server, List.of(name, "--version"));
         InputStream in = program.process.getInputStream()) {
       String version =
           new String(in.readAllBytes(), UTF_8).replaceFirst("(?s)^\\D*(\\d*).*", "0$1");
       program.await();
-      if (Long.parseLong(version) < source.number("SHOW server_version_num") / 10_000) {
-        throw Failure.failed(
-            name
-                + " is of version "
-                + Long.parseLong(version)
-                + ", which is older than production");
-      }
+      return Long.parseLong(version);
+
     } catch (IOException error) {
       throw Failure.failed("could not read from " + name + ": " + error.getMessage());
     }

@@ -6,16 +6,16 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.Done;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.state.describe.NameResolution;
 import reprise.postgres.state.scan.SearchPaths;
 
 /** CHECK constraints that have been dropped for a while. */
 public final class LiftedChecks {
-  private static final Logger LOG = LoggerFactory.getLogger(LiftedChecks.class);
+  private static final Logger LOG = RelayedLog.logger(LiftedChecks.class);
   private static final String CHECKS =
       """
       SELECT format('ALTER %s %s', kind, target), quote_ident(conname), pg_get_constraintdef(k.oid),

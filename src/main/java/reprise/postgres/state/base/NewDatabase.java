@@ -6,9 +6,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.state.describe.DatabaseProperties;
 import reprise.postgres.state.describe.Rights;
@@ -21,7 +21,7 @@ public final class NewDatabase {
   /** What comes before a setting's name among the things left out. */
   public static final String SETTING = "the setting ";
 
-  private static final Logger LOG = LoggerFactory.getLogger(NewDatabase.class);
+  private static final Logger LOG = RelayedLog.logger(NewDatabase.class);
   private static final String UNFINISHED = "Being restored by Reprise, in server process ";
 
   /** The settings that only a superuser may give, and that decide what statements do. */

@@ -9,10 +9,10 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.sql.text.Outside;
 
 /** A database's ways to other servers. A replay that took them would write to production's data. */
@@ -22,7 +22,7 @@ public final class Remotes {
   /** Under this setting an immutable function that is cut off gives NULL, so that indexes build. */
   static final String BUILDING = "reprise.building";
 
-  private static final Logger LOG = LoggerFactory.getLogger(Remotes.class);
+  private static final Logger LOG = RelayedLog.logger(Remotes.class);
 
   private static final String WRAPPERS =
       "SELECT format('ALTER FOREIGN DATA WRAPPER %I NO HANDLER', fdwname)"

@@ -15,10 +15,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.connection.SessionPool;
 import reprise.postgres.state.describe.BaseParts;
@@ -31,7 +31,7 @@ import reprise.postgres.state.scan.SearchPaths;
 
 /** Makes a new database from a capture's base. */
 public final class Restore {
-  private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
+  private static final Logger LOG = RelayedLog.logger(Restore.class);
   private static final String REFRESH = "MATERIALIZED VIEW DATA";
   private static final String DATA = "TABLE DATA|" + REFRESH;
   private static final String EVENT_TRIGGER = "(COMMENT - )?EVENT TRIGGER";

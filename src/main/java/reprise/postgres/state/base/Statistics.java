@@ -1,14 +1,14 @@
 package reprise.postgres.state.base;
 
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
+import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.connection.SessionPool;
 
 /** Vacuums and analyzes a restored database. */
 final class Statistics {
-  private static final Logger LOG = LoggerFactory.getLogger(Statistics.class);
+  private static final Logger LOG = RelayedLog.logger(Statistics.class);
   private static final String LARGE =
       """
       SELECT oid::regclass FROM pg_class, pg_table_size(oid) AS size

@@ -18,6 +18,7 @@ import reprise.capture.block.Packing;
 import reprise.model.ByteReader;
 import reprise.model.Json;
 import reprise.postgres.changes.logical.EmptyPlaces;
+import reprise.postgres.changes.logical.Xids;
 import reprise.postgres.connection.OffLoop;
 import reprise.runtime.Caches;
 import reprise.vault.Vault;
@@ -181,6 +182,21 @@ public final class CutIndex {
             });
   }
 
+  /** The same in no order, on several threads. */
+  void addCommits(long from, long to, Xids commits) {
+    partsWith(from, to - 1)
+        .gather(
+            Gatherers.mapConcurrent(
+                READS_AT_ONCE,
+                part ->
+                    spansIn(part).stream()
+                        .filter(it -> it.xid() != 0 && from <= it.commit() && it.commit() < to)
+                        .mapToLong(Span::xid)
+                        .toArray()))
+        .flatMapToLong(LongStream::of)
+        .forEachOrdered(commits::add);
+  }
+
   /** For each session that is connected at a cut, what brings a new one to its state. */
   public Map<Long, List<SessionChange>> sessionsAt(long cut) {
     List<Long> starts = head.changeStarts;
@@ -197,12 +213,16 @@ public final class CutIndex {
 
   /** At least those that overlap these requests. */
   private Stream<Span> spans(long low, long high) {
+    return partsWith(low, high)
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::spansIn))
+        .flatMap(List::stream);
+  }
+
+  private Stream<Integer> partsWith(long low, long high) {
     return IntStream.range(0, head.spanParts.size())
         .filter(part -> ids.applyAsLong(head.spanParts.get(part).first) <= high)
         .filter(part -> ids.applyAsLong(head.spanParts.get(part).last) >= low)
-        .boxed()
-        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::spansIn))
-        .flatMap(List::stream);
+        .boxed();
   }
 
   private List<Span> spansIn(int part) {

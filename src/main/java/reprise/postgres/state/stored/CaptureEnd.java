@@ -31,6 +31,14 @@ public final class CaptureEnd {
     late = new Lazy<>(() -> findMoment().map(it -> new LateDigests(start, it.snapshot())));
   }
 
+  /** That of a prefix, which ends at a seam. */
+  CaptureEnd(CaptureStart start, Closing closing, CaptureBoundary seam) {
+    this.start = start;
+    this.closing = closing;
+    end = new Lazy<>(() -> Optional.of(new End(seam, null)));
+    late = new Lazy<>(Optional::empty);
+  }
+
   /** Those of production's last rows. It waits for any that are {@linkplain #late late}. */
   public TableDigests digests() {
     return late().map(it -> it.addTo(closing.digests())).orElseGet(closing::digests);

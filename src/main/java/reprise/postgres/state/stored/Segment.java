@@ -1,6 +1,7 @@
 package reprise.postgres.state.stored;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import reprise.postgres.changes.logical.Authors;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.changes.logical.RowUse;
@@ -12,8 +13,20 @@ public final class Segment {
   private final Lazy<Needs> needs;
   private final Lazy<Optional<RowUse>> rowUse;
 
+  /** Null unless the capture still records. */
+  private final @Nullable RowLog rowsSoFar;
+
+  /** All segments so far. */
+  Segment(CaptureStart start, SegmentFacts facts, RowLog rows) {
+    this.start = start;
+    needs = new Lazy<>(facts::needs);
+    rowUse = new Lazy<>(() -> Optional.ofNullable(facts.rows()));
+    rowsSoFar = rows;
+  }
+
   Segment(CaptureStart start) {
     this.start = start;
+    rowsSoFar = null;
     needs =
         new Lazy<>(
             () -> Needs.CODEC.decode(start.loop.require(start.vault, start.folder, Needs.KEY)));
@@ -31,7 +44,8 @@ public final class Segment {
 
   /** Empty unless its row changes are whole. */
   public Optional<RowLog> rowLog() {
-    return RowLog.open(start.loop, start.vault, start.folder);
+    return Optional.ofNullable(rowsSoFar)
+        .or(() -> RowLog.open(start.loop, start.vault, start.folder));
   }
 
   /** Empty too if it never had any. */
@@ -39,8 +53,9 @@ public final class Segment {
     return RowLog.whyLost(start.loop, start.vault, start.folder);
   }
 
-  public Authors authors() {
-    return generation().authors(start);
+  /** Empty while the capture records. */
+  public Optional<Authors> authors() {
+    return rowsSoFar == null ? Optional.of(generation().authors(start)) : Optional.empty();
   }
 
   public Generation generation() {

@@ -3,6 +3,7 @@ package reprise.postgres.state.stored;
 import java.util.HashSet;
 import java.util.Objects;
 import reprise.capture.Manifest;
+import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.vault.Vault;
@@ -25,6 +26,28 @@ public final class StoredCapture {
     start = new CaptureStart(loop, vault, manifest);
     whole = new Segment(start);
     end = new CaptureEnd(start, Objects.requireNonNull(manifest.closing(), "it still records"));
+  }
+
+  /**
+   * What has been published of one that records, for slices that end before the last seam and any
+   * schema change.
+   *
+   * @param soFar as {@link Manifest#upTo} gives it
+   */
+  public StoredCapture(CaptureStart start, Manifest soFar, SegmentFacts facts, RowLog rows) {
+    manifest = soFar;
+    this.start = start;
+    whole = new Segment(start, facts, rows);
+    CaptureBoundary first = start.moment();
+    var seam =
+        new CaptureBoundary(
+            facts.snapshot(), first.catalog(), first.versions(), first.fingerprint());
+    end = new CaptureEnd(start, Objects.requireNonNull(soFar.closing()), seam);
+  }
+
+  /** Whether it is only what has been published so far. */
+  public boolean isPrefix() {
+    return manifest.state() == Manifest.State.RECORDING;
   }
 
   /** Those of the whole, as its last segment would have them. */
