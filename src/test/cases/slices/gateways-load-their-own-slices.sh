@@ -1,4 +1,4 @@
-# Right: with several test databases, each one's gateway loads the rows before its cut. The command takes over at a commit that is too large for the gateway's heap.
+# Right: with several test databases, each one's gateway loads the rows before its cut. It takes a large commit in pieces, whatever its heap.
 # Cause: the command loaded every slice's rows, so 32 servers were slower than 8.
 . "$CASES_LIB"
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
@@ -17,5 +17,5 @@ loaded=0
 for url in $(r status --json | jq -r '.nodes[] | select(.role == "gateway" and .side == "test") | .metrics'); do
   loaded=$((loaded + $(metric "$url" reprise_loaded_commits)))
 done
-# The first ten come before the second slice's cut, and count for the first one's last digests.
-[ "$loaded" -ge 20 ] && [ $((loaded % 10)) = 0 ] || fail "the gateways loaded $loaded commits"
+# The first ten and the large one come before the second slice's cut, and count for the first one's last digests.
+[ "$loaded" -ge 22 ] || fail "the gateways loaded $loaded commits"
