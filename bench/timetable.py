@@ -18,7 +18,7 @@ STRETCHES, SEGMENT_SECONDS = 10, 10
 STATES = {"computing": "Computing", "network": "Network interrupts", "disk": "On disk", "stolen": "Taken by the host", "idle": "Idle"}
 SERVERS = ("postgres", "pgbouncer", "pg_dump", "pg_restore")
 LOADS = {"direct": "Direct", "unrecorded": "Through gateways that do not record", "recording": "Recording"}
-Slice = collections.namedtuple("Slice", "number host loaded ended")
+Slice = collections.namedtuple("Slice", "number database host loaded ended")
 
 
 def read(files):
@@ -151,10 +151,11 @@ class Job:
             return [(time, found) for time, line in replay["lines"] if (found := pattern.search(line))]
 
         began, report = replay["from"], replay["report"]
-        slices = [Slice(found[1], self.tests[int(found[2]) - 1], time - float(found[3]), time) for time, found in matches(FINISHED)]
-        slices = slices or [Slice("1", self.tests[0], replay["to"] - report["seconds"], replay["to"])]
+        slices = [Slice(found[1], found[2], self.tests[int(found[2]) - 1], time - float(found[3]), time) for time, found in matches(FINISHED)]
+        slices = slices or [Slice("1", "1", self.tests[0], replay["to"] - report["seconds"], replay["to"])]
         hosts, restored = self.tests[:len(slices)], {found[1]: time for time, found in reversed(matches(RESTORED))}
-        loaded, ended = marks(each.loaded for each in slices)[0], marks(each.ended for each in slices)[1]
+        firsts, lasts = {each.database: each.loaded for each in reversed(slices)}, {each.database: each.ended for each in slices}
+        loaded, ended = marks(firsts.values())[0], marks(lasts.values())[1]
         self.note("Until half were loaded", began, loaded, **{"test servers": hosts}, recorders=self.roles["recorders"], command=self.commands)
         self.note("Then until 90% had replayed", loaded, ended, **{"test servers": hosts}, command=self.commands)
         last = max(slices, key=lambda each: each.ended)
@@ -165,10 +166,15 @@ class Job:
             stolen = max(self.use([host], loaded, ended).rate(lambda sample: sample["stolen"]) for host in hosts)
             why += (f" It had {tries[last.number]} tries, and all slices {tries.total()}."
                     f" The most that a host took from a server was {stolen:.1f} cores.")
+        idle = [lasts[number] - first - sum(each.ended - each.loaded for each in slices if each.database == number) for number, first in firsts.items()]
+        between = f" There were {len(slices)} slices, and the median server spent {statistics.median(idle):.0f} s between its own." * (len(slices) > len(firsts))
         return [*([row("Base restored", restored.values())] if restored else []),
-                row("Planned, and loaded to the cut", [each.loaded for each in slices]),
-                row("Replayed", [each.ended for each in slices], why),
+                row("Planned, and loaded to the first cut", firsts.values()),
+                row("Replayed", lasts.values(), why + between),
                 ["Verdict", "", "", f"{replay['to'] - began:,.0f}", outcome(report)]]
+
+    def used(self, run):
+        return self.tests[:max(1, run["report"]["slices"])]
 
     def why_last(self, last, slices):
         def figures(one):
@@ -185,7 +191,7 @@ class Job:
         report, took = replay["report"], sum(step["to"] - step["from"] for step in (stop, replay))
         rows = [self.stop(stop), *self.replay(replay), ["**From the stop to the verdict**", "", "", f"**{took:,.0f}**", ""]]
         if direct := self.named("direct"):
-            micros, cores = min(map(self.server_micros, direct)), self.cores(self.tests[:max(1, report["slices"])])
+            micros, cores = min(map(self.server_micros, direct)), self.cores(self.used(replay))
             limit = micros * report["requests"] / 1e6 / cores
             rows.append(["**The limit**", "", "", f"**{limit:,.0f}**",
                          f"The direct {micros:.0f} µs a request, on {cores} cores. The job took {took / limit:.1f} times that."])
@@ -207,7 +213,7 @@ class Job:
             rate = f"{(counts[-1][1] - counts[0][1]) / (counts[-1][0] - counts[0][0]):,.0f}" if len(counts) > 1 else ""
             cores = self.use(planners, began, began + step).rate(lambda sample: sample["programs"].get("planner", 0))
             rows.append([f"{began + step - first:,.0f}", rate, *(typical([value for _, value in within(each)]) for each in series), f"{cores:.1f}"])
-        self.note("Following", first, last, **{"test server": self.tests[:1]}, planners=planners)
+        self.note("Following", first, last, **{"test servers": self.used(follow)}, planners=planners)
         return table(["Until second", "Production's requests a second", "Sealed, s behind: median (most)", "Ordered", "Replayed",
                       "Planner's live MiB", "Its cores"], rows)
 
@@ -220,11 +226,11 @@ class Job:
             rows += [[name, f"{time - began:,.0f}", ""] for time in times]
         rows.append(["**The verdict**", f"**{follow['to'] - began:,.0f}**", outcome(report)])
         if direct := self.named("direct"):
-            micros, cores = min(map(self.server_micros, direct)), self.cores(self.tests[:1])
+            micros, cores = min(map(self.server_micros, direct)), self.cores(self.used(follow))
             limit = micros * load["result"]["requests_per_second"] * SEGMENT_SECONDS / 1e6 / cores
             rows.append(["**The limit**", f"**{limit:,.0f}**", f"One segment at the direct {micros:.0f} µs a request, on {cores} cores, with no scan"])
         self.note("From the stop to the verdict", began, follow["to"], production=self.roles["production"],
-                  **{"test server": self.tests[:1]}, planners=self.roles["planners"])
+                  **{"test servers": self.used(follow)}, planners=self.roles["planners"])
         return table(["Seconds from the stop's start", "", ""], rows)
 
     def text(self):
