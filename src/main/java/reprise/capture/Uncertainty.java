@@ -73,6 +73,8 @@ public record Uncertainty(Cause cause, String detail, List<Range> requests, List
     UNVERIFIED_CUT(Effect.DOUBT),
     /** An earlier release ordered the requests by other rules. */
     EARLIER_ORDER(Effect.DOUBT),
+    /** Only a new order would have been exact, and the raw streams had been freed. */
+    UNSURE_ORDER(Effect.DOUBT),
 
     UNREPEATABLE_WRITE(Effect.TAINT),
 

@@ -66,6 +66,7 @@ public final class WindowSchema {
    * changed any definition.
    */
   public boolean take(Catalog now, Stream<String> statements) {
+    misfit = null;
     int known = definitions.size();
     Map<String, List<Catalog.Routine>> routines = temporary.byName();
     statements.filter(it -> !temporary.take(it)).forEachOrdered(this::note);
@@ -86,7 +87,7 @@ public final class WindowSchema {
     return true;
   }
 
-  /** A relation whose rows are now other objects than in an earlier stretch, if there is one. */
+  /** A relation whose rows the latest stretch has made other objects, if there is one. */
   public Optional<String> misfit() {
     return Optional.ofNullable(misfit);
   }
@@ -109,10 +110,11 @@ public final class WindowSchema {
   private void noteForm(String relation, Table table) {
     Form now = Form.of(table);
     Form earlier = forms.get(relation);
-    if (earlier != null && !earlier.fits(now)) {
+    boolean fits = earlier == null || earlier.fits(now);
+    if (!fits) {
       misfit = relation;
     }
-    if (earlier == null || !now.key.isEmpty()) {
+    if (earlier == null || !fits || !now.key.isEmpty()) {
       forms.put(relation, now);
     }
   }

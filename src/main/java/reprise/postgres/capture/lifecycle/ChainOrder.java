@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.model.Failure;
 import reprise.postgres.capture.chain.Generations;
 import reprise.postgres.capture.chain.Generations.Origin;
 import reprise.postgres.capture.chain.ManifestChain;
@@ -58,6 +59,7 @@ final class ChainOrder {
 
   /** Empty if it has come to the end, and else that of the generation to go on with. */
   private Optional<Origin> order(Origin origin, int first) {
+    boolean wasFinal = generations.isFinal(origin.generation());
     LiveOrder order = checkpointer.resume(origin.generation());
     SegmentManifest next = null;
     try {
@@ -91,8 +93,16 @@ final class ChainOrder {
         return Optional.of(origin);
       }
       LOG.info("order {} of {} is withdrawn: {}", origin.generation().number(), start.folder, why);
-      return Optional.of(
-          generations.withdraw(origin, next == null || next.last() ? null : next.number(), why));
+      try {
+        return Optional.of(
+            generations.withdraw(origin, next == null || next.last() ? null : next.number(), why));
+      } catch (Failure refusal) {
+        if (!wasFinal && generations.isFinal(origin.generation())) {
+          // It may now concede what it would not before.
+          return Optional.of(origin);
+        }
+        throw refusal;
+      }
     } finally {
       order.close();
       checkpointer.await();

@@ -27,6 +27,8 @@ import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.analysis.walk.WindowSchema;
+import reprise.postgres.capture.chain.Generations;
+import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.checkpoint.StateCodec;
 import reprise.postgres.capture.production.StartNotes;
 import reprise.postgres.capture.production.Surroundings;
@@ -36,6 +38,7 @@ import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.gateway.redact.KnownPasswords;
 import reprise.postgres.order.bypass.RecordedXids;
+import reprise.postgres.order.doubt.Concessions;
 import reprise.postgres.order.merge.Ordering;
 import reprise.postgres.order.merge.UpkeepSchedule;
 import reprise.postgres.order.model.Withdrawal;
@@ -85,6 +88,7 @@ final class OrderingPass {
   private final RecentManifests recent;
   private final Neighbours neighbours;
   private final WindowSchema window;
+  private final Concessions concessions;
   private final Map<String, RawStream> streams = new LinkedHashMap<>();
   private final Set<String> unlogged = new HashSet<>();
   private final Map<String, Integer> firstBlocks = new TreeMap<>();
@@ -110,6 +114,11 @@ final class OrderingPass {
     first = beginning.moment().snapshot();
     recent = new RecentManifests(start, passwords);
     neighbours = new Neighbours(start, recent);
+    concessions =
+        new Concessions(
+            () ->
+                new Generations(new ManifestChain(start.loop, start.vault, start.folder))
+                    .isFinal(order));
     window = new WindowSchema(beginning.moment().catalog());
     definitions =
         new Definitions(
@@ -252,7 +261,9 @@ final class OrderingPass {
     boolean redefined = window.take(definitions.moment().catalog(), statements);
     Optional<String> misfit = window.misfit();
     if (misfit.isPresent()) {
-      throw new Withdrawal(misfit.get() + " got another parent, another key or a namesake");
+      Objects.requireNonNull(ordering)
+          .fenceAll(
+              assembledBefore, misfit.get() + " got another parent, another key or a namesake");
     }
     RowLog.Seal seal = manifest.rows();
     RowLog log = seal == null ? null : new RowLog(start.loop, start.vault, start.folder, seal);
@@ -295,7 +306,8 @@ final class OrderingPass {
             beginning.hasRows()
                 ? new TimeWords(loads, start.base())::in
                 : TimeWords.anywhereIn(beginning.moment().catalog()));
-    return new Ordering(schema, beginning.shell().server(), first, rows, storedTimes, batches);
+    return new Ordering(
+        schema, beginning.shell().server(), first, rows, storedTimes, concessions, batches);
   }
 
   private void goOn(Ordering paused, @Nullable RowLog log, Definitions earlier, boolean redefined) {
@@ -359,8 +371,9 @@ final class OrderingPass {
       return new RowsAtTheEnd(start, ending)::of;
     }
     return table -> {
-      throw new Withdrawal(
+      concessions.make(
           "only the rows at the stop show the values that were generated for " + table.qualified());
+      return Stream.empty();
     };
   }
 

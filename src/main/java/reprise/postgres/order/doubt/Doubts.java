@@ -71,6 +71,7 @@ public final class Doubts implements Tracker {
 
   public final ConnectedSessions sessions;
   public final CauseTaints causeTaints;
+  public final Concessions concessions;
   public final Lockers lockers = new Lockers();
   public final NondeterministicChannels channels = new NondeterministicChannels();
   public final NondeterminismTracker nondeterminism;
@@ -96,7 +97,9 @@ public final class Doubts implements Tracker {
       ConnectedSessions sessions,
       StepOutput output,
       LockTimeouts lockTimeouts,
-      StoredTimes storedTimes) {
+      StoredTimes storedTimes,
+      Concessions concessions) {
+    this.concessions = concessions;
     this.schema = schema;
     this.sessions = sessions;
     this.storedTimes = storedTimes;

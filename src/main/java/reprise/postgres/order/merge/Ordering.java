@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.CaptureSource;
 import reprise.capture.Uncertainty;
@@ -24,6 +25,7 @@ import reprise.postgres.order.bypass.XidSummary;
 import reprise.postgres.order.cuts.CutSurvey;
 import reprise.postgres.order.cuts.Indexing;
 import reprise.postgres.order.doubt.CauseTaints;
+import reprise.postgres.order.doubt.Concessions;
 import reprise.postgres.order.doubt.ConnectedSessions;
 import reprise.postgres.order.doubt.Doubts;
 import reprise.postgres.order.doubt.LockTimeouts;
@@ -121,6 +123,7 @@ public final class Ordering {
       Snapshot first,
       @Nullable Rows rows,
       StoredTimes storedTimes,
+      Concessions concessions,
       Consumer<Supplier<List<Request>>> batches) {
     this.schema = schema;
     this.first = first;
@@ -144,7 +147,8 @@ public final class Ordering {
             sessions,
             output,
             new LockTimeouts(LockTimeouts.Setting.LOCK_TIMEOUT, schema.catalog(), serverDefaults),
-            storedTimes);
+            storedTimes,
+            concessions);
     mender =
         rows != null && rows.mends ? new Mender(new Mends(schema, rows.index.keys), doubts) : null;
     deadlockTimeouts =
@@ -156,7 +160,7 @@ public final class Ordering {
     bypassWrites =
         rows == null ? null : new BypassWrites(schema, rows.index, rows.upkeep, recordedXids);
     timeline = new Timeline(first, this::scheduleBypass, this::fire);
-    scheduler = new Scheduler(timeline, first);
+    scheduler = new Scheduler(timeline, first, concessions);
   }
 
   /**
@@ -193,6 +197,15 @@ public final class Ordering {
   /** For a table whose objects change at the seam that has this clock after it. */
   public void fence(long seam, Table table) {
     dispatcher.fences.add(seam, table);
+  }
+
+  /**
+   * For a relation whose rows become other objects at such a seam. Transactions that are open there
+   * may miss their conflicts in it, and its taints are left behind.
+   */
+  public void fenceAll(long seam, String why) {
+    doubts.concessions.doubtFrom(output.settled().end(), why);
+    dispatcher.fences.addAll(seam);
   }
 
   /**
@@ -349,7 +362,8 @@ public final class Ordering {
     LongUnaryOperator ids = output.ids();
     return new Summary(
         doubts.caveats(),
-        doubts.taints.history(ids),
+        Stream.concat(doubts.concessions.doubts(ids).stream(), doubts.taints.history(ids).stream())
+            .toList(),
         needs(),
         recordedXids.summary(),
         BypassReach.of(horizons, doubts.causeTaints, ids),

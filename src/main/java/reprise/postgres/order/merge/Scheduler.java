@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
+import reprise.postgres.order.doubt.Concessions;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.TransactionDraft;
-import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.session.Intake;
 import reprise.postgres.order.stamp.Event;
@@ -25,6 +25,7 @@ final class Scheduler {
 
   private final Timeline timeline;
   private final Snapshot first;
+  private final Concessions concessions;
   private final IdentityHashMap<CapturedSession, Timeline.Line> lines = new IdentityHashMap<>();
 
   /** When the latest statement ended that may have waited for an advisory lock. */
@@ -33,7 +34,8 @@ final class Scheduler {
   /** The same among those of earlier segments. */
   private long awaitedEarlier;
 
-  Scheduler(Timeline timeline, Snapshot first) {
+  Scheduler(Timeline timeline, Snapshot first, Concessions concessions) {
+    this.concessions = concessions;
     this.timeline = timeline;
     this.first = first;
   }
@@ -55,7 +57,8 @@ final class Scheduler {
     if (arrival.type == Exchange.Type.GOODBYE) {
       long earliest = client.totals.advisoryLocks ? arrival.earliest : arrival.time;
       if (client.totals.keptAdvisoryLocks && line.atLeast(earliest) < awaitedEarlier) {
-        throw new Withdrawal(
+        concessions.doubtFrom(
+            1,
             "the server ended a session whose advisory locks others may have taken before its"
                 + " gateway heard of that");
       }

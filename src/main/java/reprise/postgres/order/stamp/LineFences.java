@@ -31,6 +31,14 @@ public final class LineFences {
     pass(passed);
   }
 
+  /** The same for all objects. */
+  public void addAll(long seam) {
+    bySeam
+        .computeIfAbsent(seam, _ -> new ArrayList<>())
+        .add(Touch.wholeTable(Touch.Mode.WRITE, Touch.EVERY_TABLE));
+    pass(passed);
+  }
+
   void pass(long seam) {
     passed = seam;
     while (!bySeam.isEmpty() && bySeam.firstKey() <= seam) {

@@ -37,7 +37,6 @@ import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.Tracker;
 import reprise.postgres.order.model.TransactionDraft;
 import reprise.postgres.order.model.Watchlist;
-import reprise.postgres.order.model.Withdrawal;
 import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 import reprise.postgres.raw.Exchange;
@@ -361,7 +360,7 @@ public final class Stamper {
   private void requireLocksFreedInOrder(CapturedTransaction last, CapturedTransaction head) {
     if ((last.doomed || last.endedUnheard)
         && existenceChecks.schemaChangedSince(head.actions.getFirst())) {
-      throw new Withdrawal("a long reader failed or was cut off after a schema change");
+      doubts.concessions.doubtFrom(1, "a long reader failed or was cut off after a schema change");
     }
   }
 

@@ -18,6 +18,7 @@ import reprise.postgres.analysis.generated.SurvivingRows;
 import reprise.postgres.analysis.walk.Schema;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.order.doubt.Concessions;
 import reprise.postgres.order.doubt.UnseenLockers;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.session.Intake;
@@ -65,6 +66,7 @@ class OrderingIT {
             new Snapshot(XID, new long[0], 0),
             null,
             new StoredTimes(schema, _ -> Set.of()),
+            new Concessions(() -> false),
             batch -> requests.addAll(batch.get()));
     var last = new Snapshot(XID + 1, new long[0], 99);
     ordering.expect(last, List.of(), UnseenLockers.none());
