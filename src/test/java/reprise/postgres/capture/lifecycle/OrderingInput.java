@@ -241,6 +241,13 @@ public final class OrderingInput {
     return new Findings(summary, added, segments);
   }
 
+  /** For one that is in segments. */
+  public LiveRun live(OffLoop loop, Duration roundTrip) {
+    var start =
+        new CaptureStart(loop, vault(loop), FOLDER, OPENING_CODEC.decode(blobs.get(OPENING)));
+    return new LiveRun(start, chain, roundTrip);
+  }
+
   /** From the first snapshot to the last. */
   public Duration window(OffLoop loop) {
     Vault vault = vault(loop);

@@ -17,12 +17,14 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import reprise.capture.Captures;
 import reprise.capture.Manifest;
+import reprise.capture.PublishedSegment;
 import reprise.capture.block.BlockBuilder;
 import reprise.host.Host;
 import reprise.host.TestHosts;
 import reprise.host.deploy.ClusterFolder;
 import reprise.model.Hashes;
 import reprise.model.Request;
+import reprise.postgres.capture.lifecycle.LiveRun;
 import reprise.postgres.capture.lifecycle.OrderingInput;
 import reprise.postgres.capture.lifecycle.Production;
 import reprise.postgres.connection.OffLoop;
@@ -39,6 +41,7 @@ import reprise.vault.Vaults;
  *   <li>{@code save CLUSTER CAPTURE FILE} stops a capture, and saves its {@link OrderingInput}.
  *   <li>{@code order FILE ROUNDS} orders that, and prints each round's speed and a hash of its
  *       output.
+ *   <li>{@code live FILE ROUNDS} does so as a planner does, and has another take over near the end.
  * </ul>
  */
 public final class OrderingBenchmark {
@@ -78,7 +81,11 @@ public final class OrderingBenchmark {
               : whole.inSegments(loop, Duration.ofMillis(SEGMENT_MILLIS), Integer.MAX_VALUE);
       input.reloadingEvery(RELOADS == 0 ? Integer.MAX_VALUE : RELOADS);
       for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
-        System.out.println(file.getFileName() + ": " + new OrderingBenchmark().time(input, loop));
+        String result =
+            arguments[0].equals("live")
+                ? live(input, loop)
+                : new OrderingBenchmark().time(input, loop);
+        System.out.println(file.getFileName() + ": " + result);
       }
     }
   }
@@ -94,6 +101,34 @@ public final class OrderingBenchmark {
           loop.call(() -> new Captures(loop.env(), vault).stop(name, source, Progress.NONE));
       OrderingInput.of(loop, vault, capture).write(file);
     }
+  }
+
+  /**
+   * The rate is that of the first planner's later half, when the compiler has done most of its
+   * work.
+   */
+  private static String live(OrderingInput input, OffLoop loop) {
+    LiveRun run = input.live(loop, Duration.ofMillis(Integer.getInteger("roundTrip", 0)));
+    int lost = run.size() - 2;
+    long processorBefore = processorNanos();
+    run.orderUpTo(lost);
+    double processor = processorNanos() - processorBefore;
+    long read = run.bytesRead.sum();
+    List<PublishedSegment> segments = run.published();
+    long count = segments.getLast().last();
+    long later = count - segments.get(lost / 2 - 1).last();
+    long millis = run.steps.stream().skip(lost / 2).mapToLong(it -> it.took().toMillis()).sum();
+    run.orderUpTo(run.size());
+    return "%d requests, %d a second in the later half, %.1f µs and %d bytes read for each. Output %s. Milliseconds for each manifest: %s"
+        .formatted(
+            count,
+            1000 * later / millis,
+            processor / 1e3 / count,
+            read / count,
+            run.stream(),
+            run.steps.stream()
+                .map(it -> it.manifest() + ":" + it.took().toMillis())
+                .collect(joining(" ")));
   }
 
   private String time(OrderingInput input, OffLoop loop) {
