@@ -18,10 +18,18 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import reprise.capture.Captures;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
+import reprise.host.Host;
 import reprise.host.PostgresServer;
+import reprise.host.deploy.ClusterFolder;
+import reprise.postgres.capture.chain.Generations;
+import reprise.postgres.capture.chain.ManifestChain;
+import reprise.postgres.connection.OffLoop;
 import reprise.run.UntestedPart;
+import reprise.vault.Vault;
+import reprise.vault.Vaults;
 import tools.jackson.databind.JsonNode;
 
 /** Two PostgreSQL servers with a cluster in front, for tests that capture and replay. */
@@ -154,6 +162,17 @@ final class Rig implements AutoCloseable {
                     .get("lag")
                     .get("ordering_seconds")
                     .asLong());
+  }
+
+  /** As a sealer does before it frees raw blocks. */
+  void makeOrderFinal(String capture) {
+    var credentials = new ClusterFolder(cluster.folder()).load().credentials(null);
+    try (var host = new Host(cluster.folder().resolve(capture), credentials, Duration.ZERO)) {
+      var loop = new OffLoop(host.startLoop("final"));
+      Vault vault = Vaults.connect(loop.env(), cluster.cluster());
+      String folder = loop.call(() -> new Captures(loop.env(), vault).get(capture)).folder();
+      assertThat(new Generations(new ManifestChain(loop, vault, folder)).makeFinal(0)).isTrue();
+    }
   }
 
   String newName() {

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  *       that starts with {@code @NAME} runs in another session of that client, which bypasses the
  *       gateways if the name starts with {@code direct}. A line that ends with {@code &} is waited
  *       for only when its session is next used. The line {@code SEAMS} waits for two segments, and
- *       {@code ORDERED} until all so far is published.
+ *       {@code ORDERED} until all so far is published. {@code FINAL} makes the order final.
  *   <li>{@code \withdrawn} gives words of the reason why the capture's segments are. Otherwise,
  *       with the option {@code segments}, they must not be.
  * </ul>

@@ -43,6 +43,10 @@ final class ScriptClient implements AutoCloseable {
           servers.rig.awaitSeams(capture, 2);
           continue;
         }
+        if (line.equals("FINAL")) {
+          servers.rig.makeOrderFinal(capture);
+          continue;
+        }
         if (line.equals("ORDERED")) {
           servers.rig.awaitOrder(capture);
           continue;

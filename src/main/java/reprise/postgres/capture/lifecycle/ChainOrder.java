@@ -30,17 +30,27 @@ final class ChainOrder {
 
     /** Shows that the work goes on. */
     void beat();
+
+    /**
+     * For tests: whether to save after every segment, and go on from the saved bytes. It is off
+     * since it takes several times as long. See journal/checkpoints-of-the-orderer.md.
+     */
+    default boolean alwaysReloads() {
+      return System.getenv("REPRISE_ORDER_RELOADS") != null;
+    }
   }
 
   private final CaptureStart start;
   private final Generations generations;
   private final Host host;
+  private final SegmentCache cache;
   private final Checkpointer checkpointer;
 
   ChainOrder(CaptureStart start, Host host) {
-    this.start = start;
+    cache = new SegmentCache(start.vault, start.folder, start.loop.env().heapBytes() / 8);
+    this.start = new CaptureStart(start.loop, cache, start.folder, start.opening);
     this.host = host;
-    checkpointer = new Checkpointer(start, host::beat);
+    checkpointer = new Checkpointer(this.start, host::beat, host.alwaysReloads());
     generations = new Generations(new ManifestChain(start.loop, start.vault, start.folder));
   }
 
@@ -57,6 +67,10 @@ final class ChainOrder {
     return origin;
   }
 
+  private void fetch(SegmentManifest manifest) {
+    start.loop.call(() -> cache.take(manifest));
+  }
+
   /** Empty if it has come to the end, and else that of the generation to go on with. */
   private Optional<Origin> order(Origin origin, int first) {
     boolean wasFinal = generations.isFinal(origin.generation());
@@ -67,6 +81,8 @@ final class ChainOrder {
       while (true) {
         int number = order.manifests;
         next = host.manifest(number, order.stored);
+        long began = System.nanoTime();
+        fetch(next);
         if (next.last()) {
           EndState ending =
               EndState.CODEC.decode(start.loop.require(start.vault, start.folder, End.KEY));
@@ -79,7 +95,6 @@ final class ChainOrder {
           order.pass(next);
           continue;
         }
-        long began = System.nanoTime();
         long until = order.publish(joined.numbered(number - first));
         host.reached(next, until);
         order.sift(next, until);

@@ -17,24 +17,25 @@ import reprise.runtime.Futures;
 final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
-  /**
-   * For tests: saves after every segment, and goes on from the saved bytes. It is off since it
-   * takes several times as long. See journal/ordering-by-segment.md.
-   */
-  private static final boolean ALWAYS_RELOADS = System.getenv("REPRISE_ORDER_RELOADS") != null;
-
   private static final Duration LEAST_WORK = Duration.ofSeconds(2);
 
-  /** It orders for at least this many times as long as its last checkpoint took. */
-  private static final int WORK_FOR_COST = 10;
+  /** It rests for this many times as long as its last checkpoint took. */
+  private static final int REST_FOR_COST = 8;
 
   private final CaptureStart start;
   private final Checkpoints checkpoints;
   private final Runnable pulse;
-  private long nanosToNext = LEAST_WORK.toNanos();
+  private final boolean alwaysReloads;
+
+  /** The most manifests that any had when it last resumed. */
+  private int offered;
+
+  private long unsavedNanos;
+  private long restsUntil = System.nanoTime();
   private CompletableFuture<?> storing = Futures.done();
 
-  Checkpointer(CaptureStart start, Runnable pulse) {
+  Checkpointer(CaptureStart start, Runnable pulse, boolean alwaysReloads) {
+    this.alwaysReloads = alwaysReloads;
     this.start = start;
     this.pulse = pulse;
     checkpoints = new Checkpoints(start);
@@ -42,11 +43,12 @@ final class Checkpointer {
 
   /** From the generation's newest checkpoint that can be read, or else from its start. */
   LiveOrder resume(Generation generation) {
-    for (Checkpoints.Head head : usable(generation)) {
+    List<Checkpoints.Head> heads = usable(generation);
+    offered = heads.isEmpty() ? 0 : heads.getFirst().needs().manifests();
+    for (Checkpoints.Head head : heads) {
       try {
         LiveOrder order = codec().read(checkpoints.read(head), LiveOrder.class);
-        LOG.warn(
-            "ordering {} goes on from the checkpoint at segment {}", start.name(), order.manifests);
+        LOG.warn("ordering goes on from the checkpoint at segment {}", order.manifests);
         return order;
       } catch (RuntimeException error) {
         if (Failure.is(Failure.Kind.UNREACHABLE, error)) {
@@ -58,24 +60,26 @@ final class Checkpointer {
     return new LiveOrder(start, generation, pulse);
   }
 
-  /** Whether another orderer has saved one beyond so many manifests. */
+  /** Whether another orderer has since saved one beyond so many manifests. */
   boolean isOvertaken(Generation generation, int manifests) {
-    return usable(generation).stream().anyMatch(it -> it.needs().manifests() > manifests);
+    return usable(generation).stream()
+        .anyMatch(it -> it.needs().manifests() > Math.max(manifests, offered));
   }
 
   /** Follows a segment that took so long. Returns the order to go on with. */
   LiveOrder after(LiveOrder order, long nanos) {
-    if (ALWAYS_RELOADS) {
+    if (alwaysReloads) {
       byte[] state = codec().write(order);
       checkpoints.save(order.needs(), state);
       order.close();
       return codec().read(state, LiveOrder.class);
     }
-    nanosToNext -= nanos;
-    if (nanosToNext <= 0 && storing.isDone()) {
-      long began = System.nanoTime();
+    unsavedNanos += nanos;
+    long began = System.nanoTime();
+    if (unsavedNanos >= LEAST_WORK.toNanos() && began - restsUntil >= 0 && storing.isDone()) {
       save(order);
-      nanosToNext = Math.max(LEAST_WORK.toNanos(), WORK_FOR_COST * (System.nanoTime() - began));
+      unsavedNanos = 0;
+      restsUntil = began + (1 + REST_FOR_COST) * (System.nanoTime() - began);
     }
     return order;
   }

@@ -126,6 +126,12 @@ public final class RecordedXids implements Tracker {
     }
   }
 
+  /** Takes a time before which no transaction began that has yet to end. */
+  public void forgetBefore(long time) {
+    long kept = Objects.requireNonNull(lowestNext.floorKey(time));
+    lowestNext.subMap(Long.MIN_VALUE, false, kept, false).clear();
+  }
+
   public void noteApplied(long xid) {
     applied.set(bit(xid));
   }

@@ -148,6 +148,7 @@ public final class CutSurvey {
       }
       session.oldestHold(output.next()).ifPresent(held::add);
     }
+    lockers.headMap(Math.min(oldestOpen, output.settled().end())).clear();
     return new CutIndexWriter.Seam(
         output.settled().end(),
         oldestOpen,

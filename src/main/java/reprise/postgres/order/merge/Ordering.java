@@ -306,6 +306,7 @@ public final class Ordering {
           rows.index.log,
           doubts.taints.history(output.ids()));
     }
+    recordedXids.forgetBefore(oldestOpen());
     return new Interim(output.settled(), needs(), rowUse());
   }
 

@@ -10,14 +10,17 @@ import java.util.concurrent.atomic.LongAdder;
 import reprise.capture.PublishedSegment;
 import reprise.capture.Segments;
 import reprise.model.Done;
+import reprise.postgres.capture.chain.Checkpoints;
 import reprise.postgres.capture.chain.Generations;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.connection.OffLoop;
+import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.Generation;
 import reprise.postgres.state.stored.SegmentManifest;
 import reprise.runtime.Futures;
 import reprise.vault.ForwardingVault;
+import reprise.vault.MemoryVault;
 import reprise.vault.Vault;
 
 /** Orders a saved chain as planners do, with recorders that are a round trip away. */
@@ -31,10 +34,13 @@ public final class LiveRun {
   private final OffLoop loop;
   private final CaptureStart start;
   private final List<SegmentManifest> chain;
+  private final MemoryVault stored;
+  private boolean savesEachSegment;
 
   LiveRun(CaptureStart near, List<SegmentManifest> chain, Duration roundTrip) {
     this.chain = chain;
     loop = near.loop;
+    stored = (MemoryVault) near.vault;
     start = new CaptureStart(loop, new Distant(near.vault, roundTrip), near.folder, near.opening);
     manifests().begin(new ManifestChain.Terms(start.opening, 0, chain.getFirst().mends()));
   }
@@ -65,6 +71,11 @@ public final class LiveRun {
 
           @Override
           public void beat() {}
+
+          @Override
+          public boolean alwaysReloads() {
+            return savesEachSegment;
+          }
         };
     try {
       new ChainOrder(start, host).run(new Generations(manifests()).standing());
@@ -81,6 +92,34 @@ public final class LiveRun {
   public String stream() {
     return new SavedOrder(start, Generation.FIRST, chain.getLast().seam())
         .find().orElseThrow().stream();
+  }
+
+  LiveRun savingEachSegment() {
+    savesEachSegment = true;
+    return this;
+  }
+
+  Checkpoints checkpoints() {
+    return new Checkpoints(start);
+  }
+
+  void damage(String folder, String key) {
+    stored.damage(folder, key);
+  }
+
+  /** Returns how many those are. */
+  int damageBlocksBefore(Checkpoints.Needs needs) {
+    needs
+        .firstBlocks()
+        .forEach(
+            (stream, first) ->
+                chain.stream()
+                    .flatMap(it -> it.streams().stream())
+                    .filter(it -> it.stream().equals(stream))
+                    .flatMap(it -> it.blocks().stream())
+                    .limit(first)
+                    .forEach(key -> damage(GatewayControl.rawFolder(start.folder), key)));
+    return needs.firstBlocks().values().stream().mapToInt(it -> it).sum();
   }
 
   private ManifestChain manifests() {
