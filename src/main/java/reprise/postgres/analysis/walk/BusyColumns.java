@@ -20,10 +20,10 @@ final class BusyColumns {
 
   private final Map<String, Integer> counts = new HashMap<>();
 
-  void count(String statement) {
-    if (counts.size() < MAX_COUNTED || counts.containsKey(statement)) {
-      counts.merge(statement, 1, Integer::sum);
-    }
+  /** Returns whether it had counted the statement before. */
+  boolean count(String statement) {
+    return (counts.size() < MAX_COUNTED || counts.containsKey(statement))
+        && counts.merge(statement, 1, Integer::sum) > 1;
   }
 
   /** It may be called again after further statements. Returns the tables that it has changed. */

@@ -101,8 +101,9 @@ public final class WindowSchema {
   }
 
   private void note(String statement) {
-    busy.count(statement);
-    if (definitions.size() < MAX_DEFINITIONS && WindowCatalog.mayLearnFrom(statement)) {
+    if (!busy.count(statement)
+        && definitions.size() < MAX_DEFINITIONS
+        && WindowCatalog.mayLearnFrom(statement)) {
       definitions.add(statement);
     }
   }
