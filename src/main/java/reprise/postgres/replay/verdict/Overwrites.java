@@ -68,8 +68,7 @@ final class Overwrites {
     database.execute(
         "BEGIN READ WRITE; DECLARE notes CURSOR FOR SELECT ctid, to_json(o) FROM"
             + " reprise.overwritten o");
-    for (List<List<String>> page;
-        !(page = database.rows("FETCH " + AT_ONCE + " notes")).isEmpty(); ) {
+    for (List<List<String>> page = fetch(database); !page.isEmpty(); page = fetch(database)) {
       var settled = new StringJoiner("\",\"", "{\"", "\"}").setEmptyValue("");
       for (List<String> row : page) {
         Note note = Json.MAPPER.readValue(row.getLast(), Note.class);
@@ -85,6 +84,10 @@ final class Overwrites {
     }
     database.execute("COMMIT");
     return firsts;
+  }
+
+  private static List<List<String>> fetch(Database database) {
+    return database.rows("FETCH " + AT_ONCE + " notes");
   }
 
   private RowHistory readOn(RowLog.Window window, Set<String> tables) {
