@@ -38,7 +38,7 @@ public final class Plans {
   }
 
   /** A plan, and what gives its requests by their sorted IDs. */
-  record Readable(
+  record Traceable(
       PlanBlobs blobs, Function<List<Long>, CompletableFuture<List<Request>>> requests) {}
 
   private final Env env;
@@ -48,7 +48,7 @@ public final class Plans {
   private @Nullable PlanBlobs recent;
 
   /** By folder, the plans of recording captures, as far as they were when first read. */
-  private final Map<String, CompletableFuture<Readable>> prefixes = new HashMap<>();
+  private final Map<String, CompletableFuture<Traceable>> prefixes = new HashMap<>();
 
   public Plans(Env env, Vault vault) {
     this(env, vault, null, null);
@@ -100,17 +100,17 @@ public final class Plans {
 
   /** How many requests it has, which is more than it says if it has grown since. */
   public CompletableFuture<Long> requests(Plan plan, Manifest capture) {
-    return readable(plan, capture).thenApply(it -> it.blobs.plan.requests());
+    return traceable(plan, capture).thenApply(it -> it.blobs.plan.requests());
   }
 
-  private CompletableFuture<Readable> readable(Plan plan, Manifest capture) {
+  private CompletableFuture<Traceable> traceable(Plan plan, Manifest capture) {
     if (capture.closing() == null) {
       return prefixes.computeIfAbsent(plan.folder(), _ -> prefix(plan));
     }
     return finished(plan)
         .thenApply(
             whole ->
-                new Readable(
+                new Traceable(
                     blobsOf(whole),
                     ids ->
                         RequestLookup.of(env, new Captures(env, vault), capture)
@@ -120,11 +120,11 @@ public final class Plans {
                                         ids, BlockReader.Need.EVERYTHING, BlockReader::requests))));
   }
 
-  private CompletableFuture<Readable> prefix(Plan growing) {
+  private CompletableFuture<Traceable> prefix(Plan growing) {
     GrowingPlan source = GrowingPlan.of(env, requireNonNull(cluster), vault, growing);
     return source
         .catchUp()
-        .thenApply(_ -> new Readable(new PlanBlobs(env, vault, source, repair), source::requests));
+        .thenApply(_ -> new Traceable(new PlanBlobs(env, vault, source, repair), source::requests));
   }
 
   /** The plan itself, or what a growing one has become. Refused while its capture records. */
@@ -185,13 +185,13 @@ public final class Plans {
    */
   public CompletableFuture<Done> trace(
       Plan plan, Manifest capture, long[] sortedIds, Consumer<Trace> consumer) {
-    return readable(plan, capture).thenCompose(it -> Tracer.trace(env, it, sortedIds, consumer));
+    return traceable(plan, capture).thenCompose(it -> Tracer.trace(env, it, sortedIds, consumer));
   }
 
   /** The steps with which these sessions connected. It takes a request's ID for each session. */
   public CompletableFuture<List<Request>> connects(
       Plan plan, Manifest capture, Map<Long, Long> requestBySession) {
-    return readable(plan, capture)
+    return traceable(plan, capture)
         .thenCompose(
             it ->
                 ConnectSearch.run(env, it.blobs, requestBySession)

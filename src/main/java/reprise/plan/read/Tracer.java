@@ -52,7 +52,7 @@ final class Tracer {
   private final Function<List<Long>, CompletableFuture<List<Request>>> requests;
   private final GraphSweep sweep;
 
-  private Tracer(Env env, Plans.Readable plan, PlanIndex index) {
+  private Tracer(Env env, Plans.Traceable plan, PlanIndex index) {
     this.env = env;
     blobs = plan.blobs();
     this.index = index;
@@ -61,7 +61,7 @@ final class Tracer {
   }
 
   static CompletableFuture<Done> trace(
-      Env env, Plans.Readable plan, long[] ids, Consumer<Trace> consumer) {
+      Env env, Plans.Traceable plan, long[] ids, Consumer<Trace> consumer) {
     PlanBlobs blobs = plan.blobs();
     if (ids.length == 0) {
       return Futures.done();
