@@ -31,7 +31,8 @@ class LauncherIT {
 
     List<Running> callers = Stream.generate(this::version).limit(3).toList();
     List<Ran> ended = callers.stream().map(caller -> caller.await().expect(0)).toList();
-    assertThat(ended).allMatch(ran -> ran.out().matches("reprise [0-9.]+ \\(build [0-9a-f]{8}\\)\n"));
+    assertThat(ended)
+        .allMatch(ran -> ran.out().matches("reprise [0-9.]+ \\(build [0-9a-f]{8}\\)\n"));
     assertThat(ended).filteredOn(ran -> ran.err().contains("building")).hasSize(1);
     assertThat(version().await().expect(0).err()).isEmpty();
 
