@@ -21,7 +21,7 @@ public final class Orderers {
   public static final Method<String, State> LOOK =
       Method.of("postgres.order.look", Codec.STRING, Codec.json(State.class));
 
-  /** Has it order the capture from its first manifest, unless it does already. */
+  /** Has it order the capture from its newest checkpoint, unless it does already. */
   public static final Method<String, Done> BEGIN = Method.of("postgres.order.begin", Codec.STRING);
 
   public static final Method<String, Done> DROP = Method.of("postgres.order.drop", Codec.STRING);

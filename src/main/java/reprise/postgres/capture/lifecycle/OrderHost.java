@@ -5,6 +5,7 @@ import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ import reprise.runtime.Cluster;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.RpcServer;
+import reprise.vault.ForwardingVault;
 import reprise.vault.Room;
 import reprise.vault.Vault;
 
@@ -133,11 +135,26 @@ public final class OrderHost {
       lease = new Lease(loop.env(), vault, folder);
     }
 
+    /** A planner that takes over may read row changes for minutes, before it gives any request. */
+    private final class Watched extends ForwardingVault {
+      Watched() {
+        super(vault);
+      }
+
+      @Override
+      public CompletableFuture<Optional<byte[]>> get(
+          String folder, String key, int skip, int most) {
+        pulse = System.nanoTime();
+        return behind.get(folder, key, skip, most);
+      }
+    }
+
     void run() {
       long began = System.nanoTime();
       LOG.info("ordering {}", folder);
       try {
-        var start = new CaptureStart(loop, vault, folder, chain.terms().orElseThrow().opening());
+        var start =
+            new CaptureStart(loop, new Watched(), folder, chain.terms().orElseThrow().opening());
         new ChainOrder(start, this).run(new Generations(chain).standing());
       } catch (RuntimeException error) {
         if (!dropped) {
