@@ -296,7 +296,7 @@ final class ReplayOptions {
             || (skipIdle && !info.skipIdle())
             || (noRestore && info.restore())
             || (slices != null
-                && (slices == Fleet.AUTO || info.plan().growing()
+                && ((slices == Fleet.AUTO || info.plan().growing())
                     ? info.slices() == 0
                     : Math.min(slices, info.plan().requests()) != info.slices()))
             || (until != Long.MAX_VALUE && info.slices() > 0)
