@@ -39,6 +39,9 @@ public interface CaptureSource {
   /** Sets the time between a capture's seams. With zero it has none, and the stop orders it all. */
   default void sealEvery(Duration time) {}
 
+  /** Has what is ordered freed from the raw streams even while the recorders have room. */
+  default void freeRaw() {}
+
   /** Has the recording pause whenever it adds more than this to the mean statement. */
   default void addAtMost(Duration latency) {
     throw Failure.badInput("--max-added-latency is for PostgreSQL: the store needs no probes");
@@ -227,6 +230,12 @@ public interface CaptureSource {
     public Closing with(Salvaged origin) {
       return new Closing(
           streams, wallMicros, digests, gaps, caveats, commits, uncertainties, origin, placedReads);
+    }
+
+    public Closing doubting(List<Uncertainty> more) {
+      List<Uncertainty> all = Stream.concat(uncertainties.stream(), more.stream()).toList();
+      return new Closing(
+          streams, wallMicros, digests, gaps, caveats, commits, all, salvaged, placedReads);
     }
 
     Closing withStreams(List<String> all) {

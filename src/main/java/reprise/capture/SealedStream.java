@@ -69,6 +69,11 @@ public record SealedStream(List<String> blocks, List<Gap> gaps) {
                     .orElse(whole));
   }
 
+  /** The size of a stream's confirmed blocks, as of its latest note. */
+  public static CompletableFuture<Long> bytesSoFar(Vault vault, String folder, String name) {
+    return latestNote(vault, folder, name).thenApply(note -> note.map(Note::bytes).orElse(0L));
+  }
+
   /** Adds what is confirmed of a stream to the counts of a capture that is recording. */
   public static CompletableFuture<Manifest> countInto(
       Manifest capture, Vault vault, String folder, String name) {

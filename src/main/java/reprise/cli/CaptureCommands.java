@@ -124,6 +124,16 @@ final class CaptureCommands {
                 + ".")
     double segment = CaptureSource.SEGMENT_SECONDS;
 
+    // Saves two fifths of the recorders' bytes. Off, since a gap then ends what can be salvaged,
+    // and the default frees them once room is short. Turn it on if others need those disks. See
+    // journal/freeing-raw-streams.md.
+    @Option(
+        names = "--free-raw",
+        description =
+            "On PostgreSQL, free the raw streams as they are ordered, even while the recorders have"
+                + " room.")
+    boolean freeRaw;
+
     @Mixin OwnersTrust trust = new OwnersTrust();
 
     @Override
@@ -138,6 +148,9 @@ final class CaptureCommands {
         throw Failure.badInput("--segment must be 0, or from 0.001 to 86400");
       }
       source.sealEvery(Duration.ofMillis(Math.round(segment * 1000)));
+      if (freeRaw) {
+        source.freeRaw();
+      }
       if (noRowChanges) {
         source.withoutDecoding();
       }

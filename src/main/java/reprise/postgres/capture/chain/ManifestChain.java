@@ -1,5 +1,7 @@
 package reprise.postgres.capture.chain;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -33,8 +35,9 @@ public record ManifestChain(OffLoop loop, Vault vault, String folder) {
    * What a start fixes for all manifests. A capture without them is ordered whole, at its stop.
    *
    * @param millis from one seam to the next
+   * @param freesRaw whether raw blocks are freed even while the recorders have room
    */
-  public record Terms(Opening opening, long millis, boolean mends) {
+  public record Terms(Opening opening, long millis, boolean mends, @JsonSetter(nulls = Nulls.AS_EMPTY) boolean freesRaw) {
     static final Codec<Terms> CODEC = Codec.json(Terms.class);
   }
 
@@ -54,6 +57,12 @@ public record ManifestChain(OffLoop loop, Vault vault, String folder) {
 
   public SegmentManifest require(int number) {
     return find(number).orElseThrow(() -> Failure.refused("manifest " + number + " is lost"));
+  }
+
+  /** Whether raw blocks may have been freed, so that the order cannot begin again. */
+  public boolean isFinal() {
+    var generations = new Generations(this);
+    return terms().isPresent() && generations.isFinal(generations.standing().generation());
   }
 
   /** It may have been overtaken already. */
@@ -102,11 +111,11 @@ public record ManifestChain(OffLoop loop, Vault vault, String folder) {
         true);
   }
 
-  private static Optional<String> mismatch(SegmentManifest whole, SegmentManifest before) {
+  private Optional<String> mismatch(SegmentManifest whole, SegmentManifest before) {
     if (whole.rows() == null) {
       return Optional.of("the row changes were lost");
     }
-    if (whole.mends() != before.mends()) {
+    if (whole.mends() != before.mends() && !isFinal()) {
       return Optional.of("the test server's user has gained or lost the right to mend writes");
     }
     return follows(whole.seam(), before) && namesOf(whole).containsAll(namesOf(before))

@@ -213,6 +213,7 @@ final class Sealer {
     catalog = won ? watch : null;
     sealedAt = began;
     loop.env().execute(() -> Futures.detach(loop.env(), gateway.orderers.keepOne(folder)));
+    new RawFreeing(start, gateway.cluster, terms.freesRaw()).after(agreed);
     return reading.took();
   }
 

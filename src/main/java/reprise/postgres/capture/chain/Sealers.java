@@ -27,6 +27,7 @@ public final class Sealers {
   final OffLoop loop;
   final ServerUrl url;
   final Vault vault;
+  final Cluster cluster;
   final Orderers orderers;
   private final RpcClient self;
   private final Supplier<List<RpcClient>> peers;
@@ -42,6 +43,7 @@ public final class Sealers {
     loop = new OffLoop(env);
     url = ServerUrl.of(cluster, Node.Side.PRODUCTION);
     this.vault = vault;
+    this.cluster = cluster;
     this.peers = peers;
     self = new RpcClient(env, node.control());
     orderers = new Orderers(env, cluster);

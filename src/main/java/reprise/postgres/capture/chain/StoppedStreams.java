@@ -25,7 +25,7 @@ public record StoppedStreams(ManifestChain chain, List<String> names, List<RawBl
 
   /**
    * All records of the transactions that began before the start had ended, all that ended after a
-   * time, and maybe others.
+   * time, and maybe others. It lacks those that have been freed.
    */
   public Stream<Exchange> atTheEdges(long time) {
     SegmentManifest to = chain.newest().orElse(null);
@@ -40,7 +40,7 @@ public record StoppedStreams(ManifestChain chain, List<String> names, List<RawBl
         && from.streams().stream().anyMatch(it -> it.horizon() < started)) {
       from = chain.require(from.number() + 1);
     }
-    return outside(from, to).flatMap(RawBlocks::records);
+    return outside(from, to).flatMap(RawBlocks::keptRecords);
   }
 
   /** Leaves out the blocks that are sealed with {@code to}, and were not with {@code from}. */

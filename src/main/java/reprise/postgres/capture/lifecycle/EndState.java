@@ -1,5 +1,7 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.state.scan.ContentDigests;
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +51,15 @@ record EndState(
   static final Codec<EndState> CODEC = Codec.json(EndState.class);
 
   /** The same under an earlier snapshot. Unknown statements may have changed the rows since. */
-  EndState earlier(Snapshot last, long clock, TableDigests unknown) {
+  EndState earlier(Snapshot last, long clock, TableDigests opening) {
+    var unknown = new TreeMap<>(opening.tables());
+    unknown.putAll(digests.tables());
+    unknown.replaceAll((_, _) -> ContentDigests.UNKNOWN);
     return new EndState(
         new CaptureBoundary(last, moment.catalog(), moment.versions(), moment.fingerprint()),
         clock,
         server,
-        unknown,
+        new TableDigests(unknown),
         unread,
         null,
         false,

@@ -62,6 +62,7 @@ public final class Production implements CaptureSource {
   private boolean rowChanges = true;
   private boolean copy = true;
   private boolean trustsOwners;
+  private boolean freesRaw;
   private Duration segment = Duration.ofSeconds(SEGMENT_SECONDS);
   private @Nullable SnapshotAttempts starts;
   private volatile @Nullable String unchecked;
@@ -119,6 +120,11 @@ public final class Production implements CaptureSource {
   }
 
   @Override
+  public void freeRaw() {
+    freesRaw = true;
+  }
+
+  @Override
   public void withoutCopy() {
     copy = false;
   }
@@ -172,7 +178,7 @@ public final class Production implements CaptureSource {
         && RowRecording.mayBeWhole(loop, vault, folder)
         && !new WalCommits(loop, vault, GatewayControl.rawFolder(folder)).keys().isEmpty()) {
       new ManifestChain(loop, vault, folder)
-          .begin(new ManifestChain.Terms(opening, segment.toMillis(), rehearsal.allowsMending()));
+          .begin(new ManifestChain.Terms(opening, segment.toMillis(), rehearsal.allowsMending(), freesRaw));
     }
   }
 
@@ -189,7 +195,7 @@ public final class Production implements CaptureSource {
   public CompletableFuture<Closing> stop(String folder, Opening opening, Progress progress) {
     return env.offload(
         () -> {
-          Stop stop = stopOf(folder, opening, progress);
+          Stop stop = stopOf(new CaptureStart(loop, vault, folder, opening), progress);
           try {
             return stop.run();
           } catch (RuntimeException error) {
@@ -212,13 +218,15 @@ public final class Production implements CaptureSource {
   public CompletableFuture<Closing> salvage(Manifest capture, String folder, Progress progress) {
     return env.offload(
         () ->
-            new Salvage(loop, vault, capture, folder, progress)
-                .run(stopOf(folder, capture.opening(), progress), limits));
+            new ManifestChain(loop, vault, capture.folder()).isFinal()
+                ? new SeamSalvage(loop, vault, capture, folder, progress).run(it -> stopOf(it, progress))
+                : new Salvage(loop, vault, capture, folder, progress)
+                .run(stopOf(new CaptureStart(loop, vault, folder, capture.opening()), progress), limits));
   }
 
-  private Stop stopOf(String folder, Opening opening, Progress progress) {
+  private Stop stopOf(CaptureStart start, Progress progress) {
     return new Stop(
-        new CaptureStart(loop, vault, folder, opening),
+        start,
         url(),
         gateways,
         orderers,

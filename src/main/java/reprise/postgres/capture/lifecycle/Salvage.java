@@ -119,7 +119,7 @@ final class Salvage {
     boolean onPrefix = limit != null && limit.onPrefix;
     EndState end = limit == null ? ending : endBefore(limit);
     report("copying row changes and other parts");
-    copy(
+    copy(loop, vault,
         capture.folder(),
         folder,
         remains.keys().stream()
@@ -131,7 +131,7 @@ final class Salvage {
       stop.endRowChanges();
     }
     loop.put(vault, folder, End.KEY, EndState.CODEC.encode(end));
-    copy(
+    copy(loop, vault,
         raw,
         GatewayControl.rawFolder(folder),
         loop.call(() -> vault.keys(raw, "")).stream()
@@ -269,10 +269,7 @@ final class Salvage {
                 () ->
                     Salvaged.nothing(
                         capture, "no request came before this: " + limit.obstacle.cause()));
-    var unknown = new TreeMap<>(capture.opening().digests().tables());
-    unknown.putAll(ending.digests().tables());
-    unknown.replaceAll((_, _) -> ContentDigests.UNKNOWN);
-    return ending.earlier(last, search.until(), new TableDigests(unknown));
+    return ending.earlier(last, search.until(), capture.opening().digests());
   }
 
   private BitSet secondsNearGaps(List<StreamRepair> surveyed) {
@@ -348,7 +345,7 @@ final class Salvage {
   }
 
   /** A blob that was never confirmed may be listed, and absent. */
-  private void copy(String from, String to, Stream<String> keys) {
+  static void copy(OffLoop loop, Vault vault, String from, String to, Stream<String> keys) {
     List<String> all = keys.toList();
     loop.call(
         () ->

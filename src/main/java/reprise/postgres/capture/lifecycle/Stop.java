@@ -64,7 +64,7 @@ import reprise.vault.Vault;
 final class Stop {
   private static final Logger LOG = LoggerFactory.getLogger(Stop.class);
   private static final String ANSWERS = "postgres/answers";
-  private static final String CLOSING = "postgres/closing";
+  static final String CLOSING = "postgres/closing";
   private static final Codec<CaptureSource.Closing> CLOSING_CODEC =
       Codec.json(CaptureSource.Closing.class);
 
@@ -260,6 +260,16 @@ final class Stop {
                 () -> visit(reader -> reader.read(Passwords::keptBy)),
                 (phase, done, total, _) -> report(phase, done, total))
             .of(WholeManifest.of(start, ending, names, streams));
+    return conclude(order, ending, names, streams, gap);
+  }
+
+  /** Searches for what the order lacks, and saves what a replay must know of it. */
+  CaptureSource.Closing conclude(
+      SavedOrder.Order order,
+      EndState ending,
+      List<String> names,
+      List<RawBlocks> streams,
+      Consumer<BypassCheck.Finding> gap) {
     Ordering.Summary summary = order.summary();
     report("looking for writes that bypassed the gateways", 0, 0);
     var stopped = new StoppedStreams(new ManifestChain(loop, vault, folder), names, streams);

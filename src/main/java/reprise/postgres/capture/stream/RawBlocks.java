@@ -1,5 +1,6 @@
 package reprise.postgres.capture.stream;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -90,6 +91,16 @@ public record RawBlocks(
   public Stream<Exchange> records() {
     return keys.stream()
         .gather(Gatherers.mapConcurrent(READS_AT_ONCE, key -> decode(OffLoop.await(fetch(key)))))
+        .flatMap(List::stream);
+  }
+
+  /** Passes over the blocks that have been freed. */
+  public Stream<Exchange> keptRecords() {
+    return keys.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                READS_AT_ONCE, key -> loop.call(() -> vault.get(folder, key)).map(this::decode)))
+        .flatMap(Optional::stream)
         .flatMap(List::stream);
   }
 

@@ -55,6 +55,11 @@ public final class RowLog {
       return IntStream.range(0, parts).mapToObj(this::keyOfPart).toList();
     }
 
+    /** In a capture that has copies of its parts. */
+    public void saveAs(OffLoop loop, Vault vault, String folder) {
+      loop.put(vault, folder, SEAL, CODEC.encode(this));
+    }
+
     static Seal lost(String why) {
       return new Seal(0, RowKeys.NONE, why, List.of());
     }

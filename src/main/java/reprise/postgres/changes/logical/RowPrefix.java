@@ -45,7 +45,7 @@ public final class RowPrefix {
    * Seals it as whole, in a capture that has copies of its parts. {@code later} are the keys now.
    */
   public void saveAs(OffLoop loop, Vault vault, String folder, RowKeys later) {
-    loop.put(vault, folder, RowLog.SEAL, RowLog.Seal.CODEC.encode(asWhole(later)));
+    asWhole(later).saveAs(loop, vault, folder);
   }
 
   /** To read it while the capture still records. {@code later} are the keys now. */

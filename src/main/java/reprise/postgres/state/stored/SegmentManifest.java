@@ -64,6 +64,26 @@ public record SegmentManifest(
         last);
   }
 
+  /** For a capture that ends at its seam. */
+  public SegmentManifest asLast() {
+    return new SegmentManifest(
+        number,
+        seam,
+        after,
+        seam,
+        nextXid,
+        streams.stream()
+            .map(it -> new Stretch(it.stream, it.blocks, it.total, Long.MAX_VALUE, true))
+            .toList(),
+        rows,
+        walParts,
+        jumps,
+        definitions,
+        mends,
+        obstacle,
+        true);
+  }
+
   /** This one and the next, as one with this one's number. */
   public SegmentManifest and(SegmentManifest next) {
     return new SegmentManifest(
