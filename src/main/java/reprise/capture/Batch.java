@@ -1,5 +1,6 @@
 package reprise.capture;
 
+import reprise.model.Statement;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -51,8 +52,22 @@ final class Batch {
 
   /** It may run on another thread once nothing more is added. */
   Encoded encode() {
-    requests.sort(Comparator.comparing(Request::key));
+    return encode(new BlockBuilder());
+  }
+
+  /** Takes a little longer, and makes statements that differ only in comments a quarter smaller. */
+  Encoded encodeToKeep() {
     var builder = new BlockBuilder();
+    requests.stream()
+        .map(it -> it.call().statement())
+        .distinct()
+        .sorted(Comparator.comparing(Statement::text))
+        .forEach(builder::list);
+    return encode(builder);
+  }
+
+  private Encoded encode(BlockBuilder builder) {
+    requests.sort(Comparator.comparing(Request::key));
     var sessions = new LongOpenHashSet();
     int counted = 0;
     int commits = 0;

@@ -46,7 +46,7 @@ public final class DraftWriter {
       while (next < sorted.size() && !batch.isFull()) {
         batch.add(sorted.get(next++));
       }
-      Batch.Encoded encoded = batch.encode();
+      Batch.Encoded encoded = batch.encodeToKeep();
       Block block = encoded.block();
       String place =
           CaptureLayout.numbered(CaptureLayout.BLOCKS + DRAFT + "all", block.lowest().major());

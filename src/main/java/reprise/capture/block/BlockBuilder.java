@@ -57,6 +57,11 @@ public final class BlockBuilder {
     count++;
   }
 
+  /** Gives a statement its place ahead of its requests. Neighbours compress together. */
+  public void list(Statement statement) {
+    indexOf(statement);
+  }
+
   public int count() {
     return count;
   }

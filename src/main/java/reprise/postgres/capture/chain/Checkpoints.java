@@ -1,5 +1,6 @@
 package reprise.postgres.capture.chain;
 
+import reprise.model.Failure;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -87,6 +88,18 @@ public record Checkpoints(CaptureStart start) {
   /** Those of the oldest that is kept. */
   public Optional<Needs> needed() {
     return heads().stream().limit(KEPT).map(Head::needs).reduce((_, older) -> older);
+  }
+
+  /** For an order that cannot begin again. */
+  public void requireThisBuild() {
+    List<Head> heads = heads();
+    if (heads.isEmpty()) {
+      throw Failure.refused("the raw streams have been freed, and the order's checkpoints are lost");
+    } else if (heads.stream().noneMatch(Head::isOfThisBuild)) {
+      throw Failure.failed(
+          "the raw streams have been freed, so only the build of Reprise that ordered them can go"
+              + " on: run this with that build. Nothing is lost.");
+    }
   }
 
   public byte[] read(Head head) {

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.util.function.IntFunction;
 import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -37,6 +38,22 @@ final class ChainOrder {
      */
     default boolean alwaysReloads() {
       return System.getenv("REPRISE_ORDER_RELOADS") != null;
+    }
+
+    /** That of a command, which has all manifests at hand. */
+    static Host of(IntFunction<SegmentManifest> manifests) {
+      return new Host() {
+        @Override
+        public SegmentManifest manifest(int number, long stored) {
+          return manifests.apply(number);
+        }
+
+        @Override
+        public void reached(SegmentManifest manifest, long until) {}
+
+        @Override
+        public void beat() {}
+      };
     }
   }
 

@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.capture.chain.Checkpoints;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -94,7 +95,9 @@ record FinalOrder(
     } catch (RuntimeException error) {
       if (Failure.is(Failure.Kind.UNREACHABLE, error)
           || Refusals.isDiskFailure(error)
-          || Stop.agreedClosing(start).isPresent()) {
+          || Stop.agreedClosing(start).isPresent()
+          // Only a refusal makes a gap of it then. Another try may succeed.
+          || generations.chain().isFinal()) {
         throw error;
       }
       return generations.leaveToTheStop("ordering by segment failed: " + Failure.describe(error));
@@ -111,20 +114,15 @@ record FinalOrder(
       return origin;
     }
     LOG.warn("no planner has ordered the capture's segments, so this command does");
-    var host =
-        new ChainOrder.Host() {
-          @Override
-          public SegmentManifest manifest(int number, long stored) {
-            progress.update(PHASE, number, last.number() + 1L, "");
-            return chain.require(number);
-          }
-
-          @Override
-          public void reached(SegmentManifest manifest, long until) {}
-
-          @Override
-          public void beat() {}
-        };
+    if (chain.isFinal()) {
+      new Checkpoints(start).requireThisBuild();
+    }
+    ChainOrder.Host host =
+        ChainOrder.Host.of(
+            number -> {
+              progress.update(PHASE, number, last.number() + 1L, "");
+              return chain.require(number);
+            });
     return new ChainOrder(start, host).run(origin);
   }
 

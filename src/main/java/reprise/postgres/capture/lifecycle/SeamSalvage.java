@@ -104,7 +104,11 @@ final class SeamSalvage {
                 seam.streams().stream().map(Stretch::stream).toList(),
                 seam.streams().stream().map(this::blocksOf).toList(),
                 write -> unheld.add(Objects.requireNonNull(write.gap())));
-    Gap obstacle = capture.gaps().stream().max(Comparator.comparing(Gap::from)).orElseThrow();
+    Gap obstacle =
+        capture.gaps().stream()
+            .filter(it -> it.toMicros() >= seam.seam().clock())
+            .findFirst()
+            .orElse(capture.gaps().getLast());
     capture.gaps().stream()
         .filter(it -> it.code() == Cause.LATE_GATEWAY)
         .forEach(it -> unheld.add(it.cause()));
@@ -159,7 +163,14 @@ final class SeamSalvage {
   }
 
   private SavedOrder.Order orderUpTo(CaptureStart start, SegmentManifest seam) {
-    order(start, number -> number < seam.number() ? chain.require(number) : seam.asLast());
+    order(
+        start,
+        number -> {
+          if (number > seam.number()) {
+            throw Failure.failed("a planner still orders " + capture.name() + ": try again");
+          }
+          return number < seam.number() ? chain.require(number) : seam.asLast();
+        });
     return new SavedOrder(start, origin.generation(), seam.seam()).find().orElseThrow();
   }
 
