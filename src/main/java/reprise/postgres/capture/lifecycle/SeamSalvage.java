@@ -19,7 +19,7 @@ import reprise.capture.Segments;
 import reprise.capture.Uncertainty;
 import reprise.capture.Uncertainty.Cause;
 import reprise.model.Failure;
-import reprise.store.cluster.Checkpoints;
+import reprise.postgres.capture.chain.Checkpoints;
 import reprise.postgres.capture.chain.Generations;
 import reprise.postgres.capture.chain.Generations.Origin;
 import reprise.postgres.capture.chain.ManifestChain;
