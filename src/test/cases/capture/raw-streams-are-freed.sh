@@ -6,13 +6,14 @@
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
 pgbench -iq "$DIRECT" 2>/dev/null
 setup -c "$TABLES"
+export REPRISE_ORDER_RELOADS=1
 cluster
 before_finish() { kill "$load"; }
 # stretches NAME: the folders that a recorder has, or has deleted, for later blocks of that capture's streams.
 stretches() { compgen -G "$W/cluster/nodes/recorder-1/$1/capture%2F$2%2F*%2Fraw%2F*" >/dev/null; }
 is_freed() { stretches deleted "$1" || ! sleep 1; }
 record() {
-  r capture start "$1" --segment 0.05 --free-raw >"$W/start.log" 2>&1 || fail "capture start: $(tail -1 "$W/start.log")"
+  r capture start "$1" --segment 1 --free-raw >"$W/start.log" 2>&1 || fail "capture start: $(tail -1 "$W/start.log")"
   serve "$GW"
   pgbench -n -c 3 -R 10 -T 380 "$GW" >/dev/null 2>&1 &
   load=$!

@@ -1,5 +1,7 @@
 package reprise.run;
 
+import reprise.model.ByteWriter;
+import reprise.capture.block.Packing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
@@ -14,7 +16,7 @@ public record Checkpoint(
     Standing standing, List<Mark> marks, List<Finding> findings, Undecidable undecidable) {
   private static final Codec<Standing> STANDING = Codec.json(Standing.class);
 
-  static final Codec<Checkpoint> CODEC =
+  private static final Codec<Checkpoint> PLAIN =
       new Codec<>(
           (checkpoint, out) ->
               out.value(checkpoint.standing, STANDING)
@@ -28,6 +30,18 @@ public record Checkpoint(
                   in.list(Finding.CODEC),
                   // Those of release 0.1.0 end here.
                   in.hasMore() ? in.value(Undecidable.CODEC) : Undecidable.NONE));
+
+  /** A run saves two a second. Before version 12 they were plain, which never begins with 0. */
+  static final Codec<Checkpoint> CODEC =
+      new Codec<>(
+          (it, out) -> out.int8(0).raw(Packing.of(new ByteWriter().value(it, PLAIN))),
+          in -> {
+            if (in.array()[in.position()] != 0) {
+              return in.value(PLAIN);
+            }
+            in.skip(1);
+            return Packing.unpack(in).value(PLAIN);
+          });
 
   /**
    * The run's totals, and where its sessions are.

@@ -178,6 +178,7 @@ public final class Planning {
                                     options,
                                     progress,
                                     lost,
+                                    earlierLayout,
                                     chunks.get())
                                 : inStages(
                                     env,
@@ -208,11 +209,13 @@ public final class Planning {
       Options options,
       Progress progress,
       @Nullable Plan lost,
+      boolean earlierLayout,
       SegmentChunks chunks) {
+    chunks.earlierLayout = earlierLayout;
     var folders = new PlanFolders(vault, capture.folder());
     return (lost == null
             ? folders.chooseBySegment(chunks.generation, env.random())
-            : folders.chooseForRepair(lost, false, env.random()))
+            : folders.chooseForRepair(lost, earlierLayout, env.random()))
         .thenCompose(
             chosen ->
                 new SegmentedBuild(

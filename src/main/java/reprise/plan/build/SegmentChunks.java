@@ -29,6 +29,10 @@ final class SegmentChunks {
   private static final long MEMORY_OF_A_REQUEST = 150;
 
   final int generation;
+
+  /** As in a {@link StageJob}. */
+  boolean earlierLayout;
+
   private final Segments segments;
   private final List<Ranks.Slice> slices = new ArrayList<>();
   private final List<PublishedSegment> read = new ArrayList<>();
@@ -140,7 +144,7 @@ final class SegmentChunks {
     long memory =
         BASE_MEMORY + MEMORY_OF_A_REQUEST * (own.last() + 1 - both.first(0)) + 2 * own.bytes();
     return new Task(
-        new StageJob(segments.folder(), folder, both, 1, Plan.Granularity.ROW, false, false, chunk),
+        new StageJob(segments.folder(), folder, both, 1, Plan.Granularity.ROW, false, earlierLayout, chunk),
         new Task.Id(Stage.SEGMENT, chunk),
         own,
         context,

@@ -15,7 +15,7 @@ import reprise.model.Failure;
  * in the low.
  */
 public final class PlanIndex {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   /** The version that last changed the pages. */
   private static final int LAYOUT = 3;

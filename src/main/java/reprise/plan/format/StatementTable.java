@@ -20,6 +20,17 @@ public final class StatementTable {
   /** By number: the statement's index in the page being written, plus one. */
   private int[] indexes = {};
 
+  private final boolean sorts;
+
+  public StatementTable() {
+    this(false);
+  }
+
+  /** If it {@code sorts} a page's statements, those that are alike compress together. */
+  public StatementTable(boolean sorts) {
+    this.sorts = sorts;
+  }
+
   public int number(byte[] bytes, int offset, int length) {
     int number =
         numbers.computeIfAbsent(new String(bytes, offset, length, ISO_8859_1), _ -> size());
@@ -47,6 +58,9 @@ public final class StatementTable {
         indexes[number] = 1;
         used.add(number);
       }
+    }
+    if (sorts) {
+      used.unstableSort((int one, int other) -> Arrays.compareUnsigned(get(one), get(other)));
     }
     section.truncate(0);
     section.varint(used.size());

@@ -1,5 +1,6 @@
 package reprise.plan.stages;
 
+import java.util.HashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,11 +32,18 @@ public final class ChunkLayout {
   private final Packing packing;
   private final GraphWriter graph;
   private final List<ChunkGraph.Join> joins = new ArrayList<>();
-  private final StatementTable statements = new StatementTable();
+  private final boolean lean;
+  private final StatementTable statements;
   private final SettledEdges[] edges = new SettledEdges[Step.LANES];
   private final PageBuilder[] lanes = new PageBuilder[Step.LANES];
   private final int[] pages = new int[Step.LANES];
   private final Map<String, byte[]> blobs = new LinkedHashMap<>();
+
+  /** The graph's texts, and each statement's place among them. */
+  private final List<String> labels = new ArrayList<>();
+
+  private final IntArrayList labelOf = new IntArrayList();
+  private final Map<String, Integer> places = new HashMap<>();
   private final Touches touch = new Touches();
   private final ByteWriter scratch = new ByteWriter();
   private int joinsDealt;
@@ -43,6 +51,8 @@ public final class ChunkLayout {
   private ChunkLayout(StageJob job, int chunk, List<byte[]> ofSessions, Packing packing) {
     this.chunk = job.numberInPlan(chunk);
     this.packing = packing;
+    lean = job.isLean();
+    statements = new StatementTable(lean);
     long first = job.chunks().first(chunk);
     int size = job.chunks().size(chunk);
     graph = new GraphWriter(first, size, ofSessions.stream().mapToInt(b -> b.length).sum());
@@ -53,7 +63,7 @@ public final class ChunkLayout {
         edges[lane] = new SettledEdges(SortedRuns.next(in), first);
         lanes[lane] =
             new PageBuilder(
-                statements, Math.min(Page.MAX_STEPS, size / Step.LANES), job.earlierLayout());
+                statements, Math.min(Page.MAX_STEPS, size / Step.LANES), job.earlierLayout() && !job.bySegment());
       }
     }
     joins.sort(ChunkGraph.Join.ORDER);
@@ -88,6 +98,9 @@ public final class ChunkLayout {
       int length = in.smallVarint();
       numbers.add(statements.number(in.array(), in.skip(length), length));
     }
+    while (labelOf.size() < statements.size()) {
+      labelOf.add(label(statements.get(labelOf.size())));
+    }
     ByteReader stamps = block.stamps();
     for (int i = 0; i < firstIndex; i++) {
       touch.skipAll(stamps);
@@ -114,6 +127,23 @@ public final class ChunkLayout {
     };
   }
 
+  private int label(byte[] encoded) {
+    String text = CallFormat.decode(encoded, 0, encoded.length).label();
+    String label = lean ? withoutTags(text) : text;
+    int place = lean ? places.computeIfAbsent(label, _ -> labels.size()) : labels.size();
+    if (place == labels.size()) {
+      labels.add(label);
+    }
+    return place;
+  }
+
+  /** Tracing puts a comment before or behind a statement, which differs in each request. */
+  static String withoutTags(String text) {
+    int from = text.startsWith("/*") && text.contains("*/") ? text.indexOf("*/") + 2 : 0;
+    int to = text.endsWith("*/") || text.endsWith("*/;") ? text.lastIndexOf("/*") : text.length();
+    return to <= from || to - from == text.length() ? text : text.substring(from, to).strip();
+  }
+
   /** Adds a request's step, after the joins that hold it back, and returns its page. */
   private PageBuilder deal(long id, long session, int statement, int marks, int bodyBytes) {
     while (joinsDealt < joins.size() && joins.get(joinsDealt).position() == id) {
@@ -126,7 +156,7 @@ public final class ChunkLayout {
     into.moveTo(id);
     int last = (into.head & PageBuilder.LAST_OF_SESSION) != 0 ? ChunkGraph.LAST_OF_SESSION : 0;
     graph
-        .request(session, marks | last, statement, into.head >> PageBuilder.HEAD_BITS)
+        .request(session, marks | last, labelOf.getInt(statement), into.head >> PageBuilder.HEAD_BITS)
         .raw(into.bytes(), into.pairsAt, into.pairsLength);
     if (lanes[lane].isTooFullFor(statement, bodyBytes)) {
       turnPage(lane);
@@ -154,12 +184,7 @@ public final class ChunkLayout {
         turnPage(lane);
       }
     }
-    var texts = new ArrayList<String>();
-    for (int number = 0; number < statements.size(); number++) {
-      byte[] encoded = statements.get(number);
-      texts.add(CallFormat.decode(encoded, 0, encoded.length).label());
-    }
-    blobs.put(PlanFolders.graphKey(chunk), graph.finish(texts, joins));
+    blobs.put(PlanFolders.graphKey(chunk), graph.finish(labels, joins));
     var laidOut =
         new LaidOut(
             graph.edges(joins),

@@ -14,7 +14,8 @@ import reprise.plan.format.Step;
  * @param folder the plan's vault folder
  * @param parts how many tasks merge seams by object, and how many by session
  * @param imported true for stamps that are taken as given, with no transactions to check
- * @param earlierLayout true to repair a plan from before version 3, whose pages end elsewhere
+ * @param earlierLayout true to repair a plan from before version 3, whose pages end elsewhere, or
+ *     one by segment from before version 6, which is not {@linkplain #isLean lean}
  * @param alone in a plan by segment, the number of the one chunk that this job lays out. That is
  *     the last of {@code chunks}, and one before it is only its {@linkplain #isContext context}.
  */
@@ -40,6 +41,11 @@ public record StageJob(
 
   boolean bySegment() {
     return alone != null;
+  }
+
+  /** Whether it spends time to store fewer bytes, as the plan of a long capture must. */
+  boolean isLean() {
+    return bySegment() && !earlierLayout;
   }
 
   /**

@@ -89,6 +89,11 @@ public record Archive(int count, IntFunction<byte[]> parts) {
     return print(url, List.of(entry), List.of());
   }
 
+  /** That of all entries, each behind its number and what it depends on. */
+  String annotatedScript(ServerUrl url) {
+    return print(url, List.of(), List.of("--verbose"));
+  }
+
   /**
    * Restores the entries, and returns those that {@code errors} allowed to fail.
    *

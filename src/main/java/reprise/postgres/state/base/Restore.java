@@ -218,9 +218,23 @@ public final class Restore {
 
   /** Fails if the base's definitions do not load. It loads no row, and leaves nothing behind. */
   public void rehearse() {
+    List<TocEntry> all = listAndAmend().entries();
+    if (all.size() >= RehearsedEntries.FEWEST) {
+      try {
+        rehearse(RehearsedEntries.among(all, archive.annotatedScript(url), production));
+        return;
+      } catch (Failure failure) {
+        // It may only have lacked an entry that was left out.
+        LOG.info("rehearsing all entries, as some failed: {}", Failure.describe(failure));
+      }
+    }
+    rehearse(all);
+  }
+
+  private void rehearse(List<TocEntry> chosen) {
     target.create();
     try (var database = target.open()) {
-      var entries = new ArrayList<>(listAndAmend().entries());
+      var entries = new ArrayList<>(chosen);
       boolean detached =
           only(entries, "TABLE ATTACH").size() > MOST_REHEARSED_PARTITIONS
               && entries.removeIf(it -> it.is("(TABLE|INDEX) ATTACH"));
