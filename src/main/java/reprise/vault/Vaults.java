@@ -9,6 +9,6 @@ public final class Vaults {
 
   /** A client for one loop. It opens its connections when it first needs them. */
   public static Vault connect(Env env, Cluster cluster) {
-    return new Stretches(new RecorderVault(env, cluster));
+    return new RawStretches(new RecorderVault(env, cluster));
   }
 }

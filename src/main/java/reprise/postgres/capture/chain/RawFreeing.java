@@ -13,7 +13,7 @@ import reprise.postgres.state.stored.SegmentManifest;
 import reprise.runtime.Cluster;
 import reprise.runtime.Futures;
 import reprise.vault.Room;
-import reprise.vault.Stretches;
+import reprise.vault.RawStretches;
 
 /**
  * Deletes the raw blocks that no checkpoint needs, once the recorders need the room. From then on
@@ -63,7 +63,7 @@ final class RawFreeing {
     Checkpoints.Needs needs = heads.get(1).needs();
     List<String> unneeded =
         needs.firstBlocks().entrySet().stream()
-            .map(it -> loop.call(() -> Stretches.upTo(start.vault, raw, it.getKey(), it.getValue())))
+            .map(it -> loop.call(() -> RawStretches.upTo(start.vault, raw, it.getKey(), it.getValue())))
             .flatMap(List::stream)
             .toList();
     if (unneeded.isEmpty()) {

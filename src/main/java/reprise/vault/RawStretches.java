@@ -19,14 +19,18 @@ import reprise.runtime.Futures;
  * one for each stretch of numbers. The first stretch stays in the folder itself, as all did in
  * earlier releases. Only {@code put}, {@code get}, {@code keys} and {@code delete} know of them.
  */
-public final class Stretches extends ForwardingVault {
-  static final int BLOCKS = 64;
+public final class RawStretches extends ForwardingVault {
+  /** A deleted folder's name is kept for good, so only the first stretches are short. */
+  private static final int SHORT = 16;
+
+  private static final int LONG = 128;
+
   private static final String RAW = "/raw";
   private static final String KEYS = "block/";
   private static final Pattern BLOCK = Pattern.compile(KEYS + "(.+)/(\\d{9})");
   private static final int AT_ONCE = 16;
 
-  Stretches(Vault behind) {
+  RawStretches(Vault behind) {
     super(behind);
   }
 
@@ -39,7 +43,7 @@ public final class Stretches extends ForwardingVault {
         .thenApply(
             all ->
                 all.stream()
-                    .filter(it -> Integer.parseInt(it.substring(stem.length())) < (last + 1) / BLOCKS)
+                    .filter(it -> Integer.parseInt(it.substring(stem.length())) < stretchOf(last + 1))
                     .toList());
   }
 
@@ -91,8 +95,12 @@ public final class Stretches extends ForwardingVault {
       return folder;
     }
     Matcher block = BLOCK.matcher(key);
-    int stretch = block.matches() ? Integer.parseInt(block.group(2)) / BLOCKS : 0;
+    int stretch = block.matches() ? stretchOf(Integer.parseInt(block.group(2))) : 0;
     return stretch == 0 ? folder : stemOf(folder, block.group(1)) + stretch;
+  }
+
+  private static int stretchOf(int number) {
+    return number < LONG ? number / SHORT : LONG / SHORT - 1 + number / LONG;
   }
 
   private static String stemOf(String folder, String stream) {
