@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -58,7 +59,7 @@ final class BypassCheck {
 
   private record Suspicion(Cause cause, String why) {}
 
-  private final SnapshotReader reader;
+  private final Consumer<Consumer<SnapshotReader>> visit;
   private final Database database;
   private final EndState ending;
   private final Supplier<Stream<String>> statements;
@@ -83,24 +84,26 @@ final class BypassCheck {
   private final Map<Suspicion, Long> suspicions = new LinkedHashMap<>();
 
   /**
+   * @param visit lends a reader of production's tables, which most stops need not open
    * @param statements gives the text of every statement in the capture
    * @param decoded the tables whose row changes were recorded
    */
   BypassCheck(
-      SnapshotReader reader,
+      Database database,
+      Consumer<Consumer<SnapshotReader>> visit,
       XidSummary recordedXids,
       BypassReach reach,
       EndState ending,
       Supplier<Stream<String>> statements,
       Set<String> decoded) {
     this.decoded = decoded;
-    this.reader = reader;
+    this.visit = visit;
     this.recordedXids = recordedXids;
     this.reach = reach;
     this.ending = ending;
     this.statements = statements;
     surroundings = Objects.requireNonNullElse(ending.surroundings(), Surroundings.Change.NONE);
-    database = reader.present();
+    this.database = database;
     minimalLog = database.text("SHOW wal_level").equals("minimal");
   }
 
@@ -412,17 +415,21 @@ final class BypassCheck {
         .filter(xid -> !recordedXids.mayBe(Unseen.SUBTRANSACTIONS, xid))
         .filter(xid -> !recordedXids.mayBe(Unseen.WRITES_ROWS, xid))
         .forEach(xid -> foreign.set(bit(xid)));
-    Set<Long> unreadable =
-        foreign.isEmpty() ? Set.of() : reader.read(PlannedCode::tablesOf).keySet();
-    for (ContentDigests.Source table :
-        foreign.isEmpty() ? List.<ContentDigests.Source>of() : tables) {
+    if (!foreign.isEmpty() && !tables.isEmpty()) {
+      visit.accept(reader -> findRow(reader, foreign, tables));
+    }
+  }
+
+  private void findRow(SnapshotReader reader, BitSet foreign, List<ContentDigests.Source> tables) {
+    Set<Long> unreadable = reader.read(PlannedCode::tablesOf).keySet();
+    for (ContentDigests.Source table : tables) {
       if (unreadable.contains(table.oid())) {
         doubt(
             foreign,
             "a table whose rows might have shown it cannot be read without running a user's code");
         continue;
       }
-      List<String> row = writerOfARow(table, foreign);
+      List<String> row = writerOfARow(reader, table, foreign);
       if (!row.isEmpty()) {
         gap = "a transaction wrote to " + table.name() + unrecorded(Long.parseLong(row.getFirst()));
         return;
@@ -430,7 +437,7 @@ final class BypassCheck {
     }
   }
 
-  private List<String> writerOfARow(ContentDigests.Source table, BitSet writers) {
+  private List<String> writerOfARow(SnapshotReader reader, ContentDigests.Source table, BitSet writers) {
     String range =
         "BETWEEN %d AND %d"
             .formatted(recordedXids.base(), recordedXids.base() + writers.length() - 1);

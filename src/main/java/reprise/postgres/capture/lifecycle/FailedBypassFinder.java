@@ -45,7 +45,7 @@ record FailedBypassFinder(XidSummary recordedXids, EndState ending, StoppedStrea
                 .atTheEdges(recordedXids.last().clock() - SLACK_MICROS)
                 .anyMatch(this::isAtEdge)
         ? Stream.empty()
-        : stop.visit(it -> it.present().column(TABLES_OF_FILES, files)).stream();
+        : stop.ask(it -> it.column(TABLES_OF_FILES, files)).stream();
   }
 
   /** Whether it is a failure in the window that the order may have left out. */

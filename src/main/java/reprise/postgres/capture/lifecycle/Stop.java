@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.connection.Database;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -175,7 +176,7 @@ final class Stop {
         () ->
             gaps.isEmpty()
                 ? null
-                : visit(it -> Remains.servingSince(it.present(), opening.wallMicros())));
+                : ask(it -> Remains.servingSince(it, opening.wallMicros())));
     List<RawBlocks> streams = roster.sealedStreams(answers, opening, end, gaps::add);
     if (gaps.isEmpty() && ending.misdated() != null) {
       gap.accept(Cause.DISORDER, ending.misdated());
@@ -201,7 +202,7 @@ final class Stop {
     return !ending.unread().isEmpty()
         && StartNotes.read(loop, vault, folder)
             .map(StartNotes::notices)
-            .filter(before -> !before.equals(visit(it -> ServingNotice.tally(it.present()))))
+            .filter(before -> !before.equals(ask(ServingNotice::tally)))
             .isPresent();
   }
 
@@ -232,7 +233,7 @@ final class Stop {
       once(
           RecoveryLimit.KEY,
           RecoveryLimit.CODEC,
-          () -> visit(it -> RecoveryLimit.write(it.present())));
+          () -> ask(RecoveryLimit::write));
     }
     if (gateways
         .rowChanges(vault, folder)
@@ -257,7 +258,7 @@ final class Stop {
                 ending,
                 gateways,
                 orderers,
-                () -> visit(reader -> reader.read(Passwords::keptBy)),
+                () -> ask(Passwords::keptBy),
                 (phase, done, total, _) -> report(phase, done, total))
             .of(WholeManifest.of(start, ending, names, streams));
     return conclude(order, ending, names, streams, gap);
@@ -275,10 +276,11 @@ final class Stop {
     var stopped = new StoppedStreams(new ManifestChain(loop, vault, folder), names, streams);
     WalCommits trail = new SiftedWal(start, order.generation()).trail();
     BypassCheck.Finding bypass =
-        visit(
-            reader ->
+        ask(
+            database ->
                 new BypassCheck(
-                        reader,
+                        database,
+                        work -> visit(reader -> { work.accept(reader); return Done.DONE; }),
                         summary.recordedXids(),
                         summary.reach(),
                         ending,
@@ -327,6 +329,11 @@ final class Stop {
               reader.freeze();
               return work.apply(reader);
             });
+  }
+
+  /** As {@link SnapshotAttempts#ask}. */
+  <T> T ask(Function<Database, T> work) {
+    return new SnapshotAttempts(loop).ask(url, folder, work);
   }
 
   private void report(String phase, long done, long total) {

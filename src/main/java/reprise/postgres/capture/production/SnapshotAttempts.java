@@ -1,5 +1,7 @@
 package reprise.postgres.capture.production;
 
+import reprise.postgres.connection.Database;
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -65,10 +67,27 @@ public final class SnapshotAttempts {
 
   /** Gives the work a new reader each time that it is overtaken. */
   public <T> T repeat(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
+    return repeat(() -> once(url, folder, work));
+  }
+
+  /** The same for queries of the present that lock no table of the user's, and so need no guard. */
+  public <T> T ask(ServerUrl url, String folder, Function<Database, T> work) {
+    ServerUrl own = url.withApplication(ServerUrl.applicationOf(folder) + "asks");
+    return repeat(
+        () ->
+            overtakenIfCutOff(
+                () -> {
+                  try (var database = open(url, () -> new Database(own))) {
+                    return work.apply(database);
+                  }
+                }));
+  }
+
+  private <T> T repeat(Supplier<T> attempt) {
     while (true) {
       rest();
       try {
-        return once(url, folder, work);
+        return attempt.get();
       } catch (Overtaken overtaken) {
         count(overtaken);
       }
@@ -76,8 +95,19 @@ public final class SnapshotAttempts {
   }
 
   public <T> T once(ServerUrl url, String folder, Function<SnapshotReader, T> work) {
-    try (var reader = open(url, folder)) {
-      return work.apply(reader);
+    Supplier<SnapshotReader> login =
+        () -> new SnapshotReader(url, folder, contended, patience, new Stakes(trustsOwners));
+    return overtakenIfCutOff(
+        () -> {
+          try (var reader = open(url, login)) {
+            return work.apply(reader);
+          }
+        });
+  }
+
+  private static <T> T overtakenIfCutOff(Supplier<T> work) {
+    try {
+      return work.get();
     } catch (Failure failure) {
       throw failure.code == Failure.Code.LINK_LOST
           ? new Overtaken(Failure.describe(failure))
@@ -86,11 +116,11 @@ public final class SnapshotAttempts {
   }
 
   /** A login that gets no answer is no try, since no client stood in its way. */
-  private SnapshotReader open(ServerUrl url, String folder) {
+  private <S> S open(ServerUrl url, Supplier<S> login) {
     long first = System.nanoTime();
     while (true) {
       try {
-        return new SnapshotReader(url, folder, contended, patience, new Stakes(trustsOwners));
+        return login.get();
       } catch (Failure failure) {
         if (failure.code != Failure.Code.LINK_LOST) {
           throw failure;
