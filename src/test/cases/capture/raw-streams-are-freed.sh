@@ -10,7 +10,7 @@ export REPRISE_ORDER_RELOADS=1
 cluster
 before_finish() { kill "$load"; }
 # stretches NAME: the folders that a recorder has, or has deleted, for later blocks of that capture's streams.
-stretches() { compgen -G "$W/cluster/nodes/recorder-1/$1/capture%2F$2%2F*%2Fraw%2F*" >/dev/null; }
+stretches() { compgen -G "$W/cluster/nodes/recorder-1/data/$1/capture%2F$2%2F*%2Fraw%2F*" >/dev/null; }
 is_freed() { stretches deleted "$1" || ! sleep 1; }
 record() {
   r capture start "$1" --segment 1 --free-raw >"$W/start.log" 2>&1 || fail "capture start: $(tail -1 "$W/start.log")"

@@ -92,7 +92,8 @@ final class RehearsedEntries {
     if (sql.is(index, Token.Kind.STRING)) {
       return entry.is("COMMENT") || sql.name(index + 2).equals("regclass");
     }
-    return sql.is(index, Token.Kind.QUOTED_NAME)
+    // pg_restore itself writes the command that sets an owner, and quotes only where it must.
+    return (sql.is(index, Token.Kind.QUOTED_NAME) || sql.is(index + 1, "owner", "to"))
         && (sql.isAny(index - 1, Set.of("constraint", "index", "trigger"))
             || (names.contains(sql.name(index)) && !isUsed(sql, index)));
   }
