@@ -1,5 +1,6 @@
 package reprise.postgres.capture.chain;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,11 +62,12 @@ final class RawFreeing {
       return;
     }
     Checkpoints.Needs needs = heads.get(1).needs();
-    List<String> unneeded =
-        needs.firstBlocks().entrySet().stream()
-            .map(it -> loop.call(() -> RawStretches.upTo(start.vault, raw, it.getKey(), it.getValue())))
-            .flatMap(List::stream)
-            .toList();
+    var unneeded = new ArrayList<String>();
+    for (SegmentManifest.Stretch it : manifest.streams()) {
+      // The stop reads the last block of a stream that has ended, for its clock.
+      int last = Math.min(needs.firstBlocks().getOrDefault(it.stream(), 0), it.total() - 1);
+      unneeded.addAll(loop.call(() -> RawStretches.upTo(start.vault, raw, it.stream(), last)));
+    }
     if (unneeded.isEmpty()) {
       return;
     }
