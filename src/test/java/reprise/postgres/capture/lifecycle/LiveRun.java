@@ -42,7 +42,7 @@ public final class LiveRun {
     loop = near.loop;
     stored = (MemoryVault) near.vault;
     start = new CaptureStart(loop, new Distant(near.vault, roundTrip), near.folder, near.opening);
-    manifests().begin(new ManifestChain.Terms(start.opening, 0, chain.getFirst().mends()), false);
+    manifests().begin(new ManifestChain.Terms(start.opening, 0, chain.getFirst().mends(), false));
   }
 
   public int size() {
