@@ -1,6 +1,5 @@
 package reprise.capture;
 
-import reprise.model.Statement;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import reprise.capture.block.Block;
 import reprise.capture.block.BlockBuilder;
 import reprise.model.Call;
 import reprise.model.Request;
+import reprise.model.Statement;
 
 /** The requests of a block that is not encoded yet. */
 final class Batch {

@@ -1,9 +1,9 @@
 package reprise.run;
 
-import reprise.model.ByteWriter;
-import reprise.capture.block.Packing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reprise.capture.block.Packing;
+import reprise.model.ByteWriter;
 import reprise.model.Codec;
 
 /**

@@ -43,7 +43,8 @@ public final class RawStretches extends ForwardingVault {
         .thenApply(
             all ->
                 all.stream()
-                    .filter(it -> Integer.parseInt(it.substring(stem.length())) < stretchOf(last + 1))
+                    .filter(
+                        it -> Integer.parseInt(it.substring(stem.length())) < stretchOf(last + 1))
                     .toList());
   }
 

@@ -42,7 +42,8 @@ class RawStretchesTest {
   }
 
   private static void write(Vault to, String stream) {
-    IntStream.rangeClosed(1, BLOCKS).forEach(it -> to.put(RAW, key(stream, it), new byte[1]).join());
+    IntStream.rangeClosed(1, BLOCKS)
+        .forEach(it -> to.put(RAW, key(stream, it), new byte[1]).join());
   }
 
   private List<Integer> numbers(String stream) {

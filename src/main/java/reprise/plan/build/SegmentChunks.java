@@ -144,7 +144,8 @@ final class SegmentChunks {
     long memory =
         BASE_MEMORY + MEMORY_OF_A_REQUEST * (own.last() + 1 - both.first(0)) + 2 * own.bytes();
     return new Task(
-        new StageJob(segments.folder(), folder, both, 1, Plan.Granularity.ROW, false, earlierLayout, chunk),
+        new StageJob(
+            segments.folder(), folder, both, 1, Plan.Granularity.ROW, false, earlierLayout, chunk),
         new Task.Id(Stage.SEGMENT, chunk),
         own,
         context,

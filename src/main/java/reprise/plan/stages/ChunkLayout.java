@@ -1,8 +1,8 @@
 package reprise.plan.stages;
 
-import java.util.HashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,9 @@ public final class ChunkLayout {
         edges[lane] = new SettledEdges(SortedRuns.next(in), first);
         lanes[lane] =
             new PageBuilder(
-                statements, Math.min(Page.MAX_STEPS, size / Step.LANES), job.earlierLayout() && !job.bySegment());
+                statements,
+                Math.min(Page.MAX_STEPS, size / Step.LANES),
+                job.earlierLayout() && !job.bySegment());
       }
     }
     joins.sort(ChunkGraph.Join.ORDER);
@@ -156,7 +158,8 @@ public final class ChunkLayout {
     into.moveTo(id);
     int last = (into.head & PageBuilder.LAST_OF_SESSION) != 0 ? ChunkGraph.LAST_OF_SESSION : 0;
     graph
-        .request(session, marks | last, labelOf.getInt(statement), into.head >> PageBuilder.HEAD_BITS)
+        .request(
+            session, marks | last, labelOf.getInt(statement), into.head >> PageBuilder.HEAD_BITS)
         .raw(into.bytes(), into.pairsAt, into.pairsLength);
     if (lanes[lane].isTooFullFor(statement, bodyBytes)) {
       turnPage(lane);

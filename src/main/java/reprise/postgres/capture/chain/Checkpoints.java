@@ -1,6 +1,5 @@
 package reprise.postgres.capture.chain;
 
-import reprise.model.Failure;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reprise.model.ByteWriter;
 import reprise.model.Codec;
+import reprise.model.Failure;
 import reprise.model.Hashes;
 import reprise.postgres.state.stored.CaptureStart;
 import reprise.runtime.Build;
@@ -94,7 +94,8 @@ public record Checkpoints(CaptureStart start) {
   public void requireThisBuild() {
     List<Head> heads = heads();
     if (heads.isEmpty()) {
-      throw Failure.refused("the raw streams have been freed, and the order's checkpoints are lost");
+      throw Failure.refused(
+          "the raw streams have been freed, and the order's checkpoints are lost");
     } else if (heads.stream().noneMatch(Head::isOfThisBuild)) {
       throw Failure.failed(
           "the raw streams have been freed, so only the build of Reprise that ordered them can go"

@@ -1,7 +1,7 @@
 package reprise.postgres.capture.chain;
 
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -37,7 +37,11 @@ public record ManifestChain(OffLoop loop, Vault vault, String folder) {
    * @param millis from one seam to the next
    * @param freesRaw whether raw blocks are freed even while the recorders have room
    */
-  public record Terms(Opening opening, long millis, boolean mends, @JsonSetter(nulls = Nulls.AS_EMPTY) boolean freesRaw) {
+  public record Terms(
+      Opening opening,
+      long millis,
+      boolean mends,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean freesRaw) {
     static final Codec<Terms> CODEC = Codec.json(Terms.class);
   }
 

@@ -13,8 +13,8 @@ import reprise.postgres.state.stored.Generation;
 import reprise.postgres.state.stored.SegmentManifest;
 import reprise.runtime.Cluster;
 import reprise.runtime.Futures;
-import reprise.vault.Room;
 import reprise.vault.RawStretches;
+import reprise.vault.Room;
 
 /**
  * Deletes the raw blocks that no checkpoint needs, once the recorders need the room. From then on
@@ -90,7 +90,8 @@ final class RawFreeing {
   private boolean isRoomShort(SegmentManifest manifest) {
     long bytes =
         manifest.streams().stream()
-            .mapToLong(it -> loop.call(() -> SealedStream.bytesSoFar(start.vault, raw, it.stream())))
+            .mapToLong(
+                it -> loop.call(() -> SealedStream.bytesSoFar(start.vault, raw, it.stream())))
             .sum();
     return loop.call(() -> Room.tightest(loop.env(), cluster))
         .filter(it -> it.freeBytes() < ROOM_FOR_RAW * bytes)

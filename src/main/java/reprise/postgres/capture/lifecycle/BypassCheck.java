@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -437,7 +437,8 @@ final class BypassCheck {
     }
   }
 
-  private List<String> writerOfARow(SnapshotReader reader, ContentDigests.Source table, BitSet writers) {
+  private List<String> writerOfARow(
+      SnapshotReader reader, ContentDigests.Source table, BitSet writers) {
     String range =
         "BETWEEN %d AND %d"
             .formatted(recordedXids.base(), recordedXids.base() + writers.length() - 1);

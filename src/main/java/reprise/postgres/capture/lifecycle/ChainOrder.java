@@ -1,8 +1,8 @@
 package reprise.postgres.capture.lifecycle;
 
-import java.util.function.IntFunction;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.model.Failure;

@@ -1,9 +1,8 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.scan.ContentDigests;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Codec;
 import reprise.model.TableDigests;
@@ -15,6 +14,7 @@ import reprise.postgres.changes.logical.AlteredRelation;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.CaptureBoundary;
 import reprise.postgres.state.describe.MadeDefinitions;
+import reprise.postgres.state.scan.ContentDigests;
 
 /**
  * The database as the capture left it. Earlier releases did not save what may be null.

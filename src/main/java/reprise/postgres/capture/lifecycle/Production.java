@@ -178,7 +178,9 @@ public final class Production implements CaptureSource {
         && RowRecording.mayBeWhole(loop, vault, folder)
         && !new WalCommits(loop, vault, GatewayControl.rawFolder(folder)).keys().isEmpty()) {
       new ManifestChain(loop, vault, folder)
-          .begin(new ManifestChain.Terms(opening, segment.toMillis(), rehearsal.allowsMending(), freesRaw));
+          .begin(
+              new ManifestChain.Terms(
+                  opening, segment.toMillis(), rehearsal.allowsMending(), freesRaw));
     }
   }
 
@@ -219,19 +221,16 @@ public final class Production implements CaptureSource {
     return env.offload(
         () ->
             new ManifestChain(loop, vault, capture.folder()).isFinal()
-                ? new SeamSalvage(loop, vault, capture, folder, progress).run(it -> stopOf(it, progress))
+                ? new SeamSalvage(loop, vault, capture, folder, progress)
+                    .run(it -> stopOf(it, progress))
                 : new Salvage(loop, vault, capture, folder, progress)
-                .run(stopOf(new CaptureStart(loop, vault, folder, capture.opening()), progress), limits));
+                    .run(
+                        stopOf(new CaptureStart(loop, vault, folder, capture.opening()), progress),
+                        limits));
   }
 
   private Stop stopOf(CaptureStart start, Progress progress) {
-    return new Stop(
-        start,
-        url(),
-        gateways,
-        orderers,
-        rehearsal,
-        progress);
+    return new Stop(start, url(), gateways, orderers, rehearsal, progress);
   }
 
   /** An abort ends the command's sessions first, and deletes the folder a moment later. */

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,7 +21,6 @@ import reprise.capture.Salvaged;
 import reprise.capture.SealedStream;
 import reprise.capture.Uncertainty.Cause;
 import reprise.capture.block.Block;
-import reprise.model.TableDigests;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.logical.RowKeys;
@@ -36,7 +34,6 @@ import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Sequences;
-import reprise.postgres.state.scan.ContentDigests;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;
@@ -119,7 +116,9 @@ final class Salvage {
     boolean onPrefix = limit != null && limit.onPrefix;
     EndState end = limit == null ? ending : endBefore(limit);
     report("copying row changes and other parts");
-    copy(loop, vault,
+    copy(
+        loop,
+        vault,
         capture.folder(),
         folder,
         remains.keys().stream()
@@ -131,7 +130,9 @@ final class Salvage {
       stop.endRowChanges();
     }
     loop.put(vault, folder, End.KEY, EndState.CODEC.encode(end));
-    copy(loop, vault,
+    copy(
+        loop,
+        vault,
         raw,
         GatewayControl.rawFolder(folder),
         loop.call(() -> vault.keys(raw, "")).stream()

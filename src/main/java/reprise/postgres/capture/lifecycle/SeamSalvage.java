@@ -1,7 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +24,6 @@ import reprise.postgres.capture.chain.Generations.Origin;
 import reprise.postgres.capture.chain.ManifestChain;
 import reprise.postgres.capture.stream.RawBlocks;
 import reprise.postgres.changes.logical.Authors;
-import reprise.postgres.changes.logical.RowLog;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.state.cut.CutIndex;
@@ -92,7 +90,9 @@ final class SeamSalvage {
     report("copying the order");
     copyWhatIsLacking(remains, order.stream());
     var segments = new Segments(loop.env(), vault, folder);
-    published.subList(0, seam.number() - first).forEach(it -> loop.call(() -> segments.publish(it)));
+    published
+        .subList(0, seam.number() - first)
+        .forEach(it -> loop.call(() -> segments.publish(it)));
 
     var unheld = new ArrayList<String>();
     Closing closing =

@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.connection.Database;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -39,6 +38,7 @@ import reprise.postgres.changes.logical.RowKeys;
 import reprise.postgres.changes.logical.RowUse;
 import reprise.postgres.changes.wal.ServingNotice;
 import reprise.postgres.changes.wal.WalCommits;
+import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.order.merge.Ordering;
@@ -173,10 +173,7 @@ final class Stop {
         vault,
         folder,
         names,
-        () ->
-            gaps.isEmpty()
-                ? null
-                : ask(it -> Remains.servingSince(it, opening.wallMicros())));
+        () -> gaps.isEmpty() ? null : ask(it -> Remains.servingSince(it, opening.wallMicros())));
     List<RawBlocks> streams = roster.sealedStreams(answers, opening, end, gaps::add);
     if (gaps.isEmpty() && ending.misdated() != null) {
       gap.accept(Cause.DISORDER, ending.misdated());
@@ -230,10 +227,7 @@ final class Stop {
   private void endRowChanges(@Nullable Long lsn) {
     report("reading the row changes", 0, 0);
     if (!start.beginning().hasRows()) {
-      once(
-          RecoveryLimit.KEY,
-          RecoveryLimit.CODEC,
-          () -> ask(RecoveryLimit::write));
+      once(RecoveryLimit.KEY, RecoveryLimit.CODEC, () -> ask(RecoveryLimit::write));
     }
     if (gateways
         .rowChanges(vault, folder)
@@ -280,7 +274,12 @@ final class Stop {
             database ->
                 new BypassCheck(
                         database,
-                        work -> visit(reader -> { work.accept(reader); return Done.DONE; }),
+                        work ->
+                            visit(
+                                reader -> {
+                                  work.accept(reader);
+                                  return Done.DONE;
+                                }),
                         summary.recordedXids(),
                         summary.reach(),
                         ending,

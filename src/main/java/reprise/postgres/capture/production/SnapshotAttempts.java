@@ -1,16 +1,16 @@
 package reprise.postgres.capture.production;
 
-import reprise.postgres.connection.Database;
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reprise.capture.CaptureSource;
 import reprise.model.Failure;
+import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.state.scan.Stakes;

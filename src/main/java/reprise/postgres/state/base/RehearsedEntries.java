@@ -23,7 +23,8 @@ final class RehearsedEntries {
   static final int FEWEST = 500;
 
   private static final String NUMEROUS =
-      "TABLE(?! ATTACH)|SEQUENCE|DEFAULT(?! ACL)|(FK |CHECK )?CONSTRAINT|INDEX(?! ATTACH)|VIEW|TRIGGER|ACL|COMMENT";
+      "TABLE(?! ATTACH)|SEQUENCE|DEFAULT(?! ACL)|(FK |CHECK )?CONSTRAINT|INDEX(?!"
+          + " ATTACH)|VIEW|TRIGGER|ACL|COMMENT";
   private static final Pattern HEADER =
       Pattern.compile("(?m)^-- TOC entry (\\d+) .*\n(?:-- Dependencies: ([\\d ]+)\n)?");
   private static final int WORDS_TOGETHER = 3;
@@ -64,7 +65,8 @@ final class RehearsedEntries {
     return entries.stream().filter(it -> chosen.contains(it.id())).toList();
   }
 
-  private static Set<String> withAllNeeded(ArrayDeque<String> due, Map<String, List<String>> needs) {
+  private static Set<String> withAllNeeded(
+      ArrayDeque<String> due, Map<String, List<String>> needs) {
     var all = new HashSet<String>();
     while (!due.isEmpty()) {
       String id = due.remove();
@@ -103,6 +105,8 @@ final class RehearsedEntries {
     int first = sql.is(index - 1, ".") ? index - 2 : index;
     return sql.is(first - 1, Token.Kind.QUOTED_NAME)
         || sql.isAny(first - 1, Set.of("::", "collate", "using"))
-        || (sql.is(index + 1, "(") && sql.get(index + 1).start() == sql.get(index).end() && !sql.is(first - 1, "references"));
+        || (sql.is(index + 1, "(")
+            && sql.get(index + 1).start() == sql.get(index).end()
+            && !sql.is(first - 1, "references"));
   }
 }
