@@ -14,11 +14,13 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reprise.harness.LocalCluster;
 import reprise.host.PostgresServer;
 import reprise.model.Request;
 import reprise.model.Touch;
 import reprise.postgres.connection.Database;
+import reprise.postgres.order.model.TouchSet;
 
 /** Which sessions' requests a capture orders against each other. */
 class ObjectsIT {
@@ -100,6 +102,46 @@ class ObjectsIT {
         .map(
             it -> it.touches().stream().anyMatch(one -> last.stream().anyMatch(one::conflictsWith)))
         .containsExactly(true, true, true, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM job WHERE kind = 1 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+        "WITH s AS (SELECT id FROM job WHERE kind = 1 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)"
+            + " UPDATE job j SET tries = 1 FROM s WHERE j.id = s.id"
+      })
+  void aTakeFollowsWhatMayHaveHeldRowsOfItsQueue(String take) throws Exception {
+    RIG.reset(QueueWorkers.SCHEMA + "ALTER TABLE job ADD tries int");
+    List<Pair> others =
+        List.of(
+            new Pair("INSERT INTO job VALUES (20, 0)", "COMMIT", false),
+            new Pair("UPDATE job SET tries = 2 WHERE id = 2", "COMMIT", false),
+            new Pair(take.replace("kind = 1", "kind = 0") + "; DELETE FROM job WHERE id = 2", "COMMIT", false),
+            new Pair("INSERT INTO job VALUES (21, 1)", "COMMIT", true),
+            new Pair("UPDATE job SET tries = 2 WHERE id = 3", "COMMIT", true),
+            new Pair("UPDATE job SET kind = 0 WHERE id = 5", "COMMIT", true),
+            new Pair("UPDATE job SET kind = 1 WHERE id = 4", "COMMIT", true),
+            new Pair("UPDATE job SET tries = 2 WHERE id = 7", "ROLLBACK", true),
+            new Pair("SELECT FROM job WHERE id = 7 FOR UPDATE", "COMMIT", true),
+            new Pair("TABLE job FOR UPDATE; UPDATE job SET tries = 2 WHERE id = 6", "COMMIT", true));
+    String capture =
+        RIG.capture(
+            () -> {
+              for (int i = 0; i < others.size(); i++) {
+                run(i, "BEGIN; " + others.get(i).first + "; " + others.get(i).second);
+              }
+              run(others.size(), take);
+            });
+
+    Map<String, List<Touch>> touches = touchesByMark(capture);
+    List<Touch> ofTake = having(requests(capture), "ORDER BY").getLast().touches();
+    for (int i = 0; i < others.size(); i++) {
+      assertThat(TouchSet.conflict(touches.get(MARK + i), ofTake))
+          .as("%s", others.get(i))
+          .isEqualTo(others.get(i).ordered);
+    }
+    RIG.expectConsistent(capture);
   }
 
   @Test

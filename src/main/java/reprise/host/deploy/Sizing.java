@@ -37,8 +37,8 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
   private static final int TEST_STORE_POLL_MICROS = 2000;
 
   /**
-   * A proxy's callbacks all lead into the same large methods, which would be compiled into each.
-   * See journal/recording-floor.md.
+   * A gateway's callbacks all lead into the same large methods, which would be compiled into each.
+   * See journal/recording-floor.md and journal/lateness.md.
    */
   private static final List<String> SMALL_COMPILATIONS =
       List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600", "-XX:MaxInlineLevel=5");
@@ -87,14 +87,13 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
     if (NodeProcesses.LINUX && role != Node.Role.RECORDER && role != Node.Role.AGENT) {
       flags.add("-XX:+UseTransparentHugePages");
     }
-    if (proxies(entry.node())) {
+    if (postgres && (role == Node.Role.GATEWAY || role == Node.Role.AGENT)) {
       flags.addAll(SMALL_COMPILATIONS);
-    } else {
-      // Keeps start-up code out of the compilers' queues. See journal/compiling-later.md.
-      // But a paced replay would fall behind meanwhile. See journal/start-of-a-paced-run.md.
-      if (!postgres || entry.node().side() != Node.Side.TEST) {
-        flags.add("-XX:CompileThresholdScaling=5");
-      }
+    }
+    // Keeps start-up code out of the compilers' queues. See journal/compiling-later.md.
+    // But a paced replay would fall behind meanwhile. See journal/start-of-a-paced-run.md.
+    if (!postgres || role != Node.Role.GATEWAY) {
+      flags.add("-XX:CompileThresholdScaling=5");
     }
     flags.addAll(
         switch (role) {
@@ -121,10 +120,6 @@ public record Sizing(List<Node> neighbours, int cores, long memoryMib, boolean p
     boolean replays = role == Node.Role.STORE && entry.node().side() == Node.Side.TEST;
     int micros = replays ? TEST_STORE_POLL_MICROS : POLL_MICROS;
     return entry.pollMicros().orElse(pays ? micros : 0);
-  }
-
-  private boolean proxies(Node node) {
-    return postgres && node.side() == Node.Side.PRODUCTION;
   }
 
   int heapMib(Node.Role role) {

@@ -145,7 +145,9 @@ public final class Directions {
     /** It is all of its transaction and leaves nothing, so no later step misses it. */
     DISPENSABLE,
     /** Its only doubt is which snapshots it had. Under any one, it has one result. */
-    ONLY_RACED
+    ONLY_RACED,
+    /** It skips locked rows of one queue, and keeps no order with the table's other queues. */
+    OWN_QUEUE
   }
 
   /** What a step has to do with writes that raced with commits in production. */

@@ -139,7 +139,7 @@ public final class Search {
   /** Of the value objects that each change to those columns of such rows amends. */
   public @Nullable List<Touch> byValue(Table table, Map<Column, Choice> columns, long decisive) {
     for (ValueLine line : table.valueLines()) {
-      if (line.isOrdered() || !written.mayRead(line)) {
+      if (line.isOrdered() || line.ofQueues() || !written.mayRead(line)) {
         continue;
       }
       List<Column> own = line.layout().columns();
@@ -151,6 +151,14 @@ public final class Search {
       }
     }
     return null;
+  }
+
+  /** Of the values that the arguments give the first columns of a line of queues. */
+  public @Nullable List<Touch> inQueues(ValueLine line, Selection selection) {
+    List<long[]> values = choices.combine(line.layout().columns(), selection.columns(), true);
+    return !written.mayRead(line) || values.isEmpty() || values.getFirst().length == 0
+        ? null
+        : reads(line.name(), line.layout(), values);
   }
 
   /** Of each row that ever has such values. */

@@ -9,6 +9,7 @@ import java.util.Set;
 import reprise.postgres.analysis.catalog.Catalog.Column;
 import reprise.postgres.analysis.effects.Effects;
 import reprise.postgres.analysis.keys.KeyLayout;
+import reprise.postgres.analysis.keys.KeyValues;
 import reprise.postgres.analysis.tables.Selection;
 import reprise.postgres.analysis.tables.Table;
 import reprise.postgres.analysis.tables.TracedTable.ValueLine;
@@ -31,6 +32,9 @@ final class ValueLines {
   /** The columns that each update changes. */
   private final Set<Long> updates = new LinkedHashSet<>();
 
+  /** Those by which the most common statement that skips locked rows tells its queue. */
+  private List<Column> ofQueues = List.of();
+
   ValueLines(Table table) {
     this.table = table;
   }
@@ -46,6 +50,16 @@ final class ValueLines {
         all.stream()
             .filter(it -> !Objects.requireNonNull(columns.get(it)).has(Selection.LookedUp.class))
             .toList();
+    if (ofQueues.isEmpty()
+        && access.mode() == Effects.Mode.LOCK
+        && effects.locking.skipping.contains(table)
+        && hasExactKey()) {
+      ofQueues =
+          all.stream()
+              .filter(it -> KeyValues.canPlace(it) && !table.key().contains(it))
+              .filter(it -> Objects.requireNonNull(columns.get(it)).isGiven())
+              .toList();
+    }
     // A look-up may find too many values.
     for (List<Column> some : List.of(given, all)) {
       if (!isServedByKey(some)) {
@@ -72,9 +86,10 @@ final class ValueLines {
           lines.stream()
               .filter(
                   it -> it.layout().columns().equals(columns) && it.isOrdered() == wish.isOrdered)
+              .filter(it -> !it.ofQueues())
               .map(ValueLine::mask)
               .toList();
-      if (masks.contains(wish.mask) || lines.size() == MAX_KEPT) {
+      if (masks.contains(wish.mask) || lines.size() >= MAX_KEPT) {
         continue;
       }
       int alike = masks.size();
@@ -85,12 +100,24 @@ final class ValueLines {
                   wish.isOrdered ? "in order of" : "by",
                   String.join(", ", columns.stream().map(Column::name).toList()),
                   alike == 0 ? "" : " (" + (alike + 1) + ")");
-      lines.add(new ValueLine(name, new KeyLayout(columns), wish.mask, since, wish.isOrdered));
+      lines.add(new ValueLine(name, new KeyLayout(columns), wish.mask, since, wish.isOrdered, false));
+    }
+    if (!ofQueues.isEmpty() && table.lineOfQueues() == null) {
+      var layout = new KeyLayout(ofQueues.stream().sorted(Comparator.comparing(this::isUpdated)).toList());
+      lines.add(new ValueLine(table.name + "#queues", layout, Table.ALL, since, false, true));
     }
     lines.sort(
         Comparator.<ValueLine>comparingInt(it -> -it.layout().columns().size())
             .thenComparingInt(it -> Long.bitCount(it.mask())));
     return lines.size() > known;
+  }
+
+  /** Whether no two rows share a place on the table's line. */
+  private boolean hasExactKey() {
+    return table.key().size() == 1
+        && KeyValues.Family.of(table.key().getFirst())
+            .filter(it -> it != KeyValues.Family.TEXT)
+            .isPresent();
   }
 
   private boolean isServedByKey(List<Column> columns) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Touch;
 import reprise.postgres.analysis.actual.RowsWritten;
@@ -18,6 +20,8 @@ import reprise.postgres.analysis.tables.SameNamedTables;
 import reprise.postgres.analysis.tables.Selection;
 import reprise.postgres.analysis.tables.Selection.Reach;
 import reprise.postgres.analysis.tables.Table;
+import reprise.postgres.analysis.tables.TracedTable;
+import reprise.postgres.changes.logical.RowChange;
 
 /**
  * What an execution touched in production, from its arguments, result and row changes. Its {@link
@@ -44,6 +48,15 @@ public final class ActualFootprint {
 
   /** The tables that it reads by value, where its text confines it to a range of keys. */
   public final List<Cells> beyondKeys = new ArrayList<>(0);
+
+  /**
+   * A table with a line of queues, in which it may lock or write rows.
+   *
+   * @param changedRows reads of those whose old and new values it amends on that line
+   */
+  public record Queued(String table, String line, List<Touch> changedRows) {}
+
+  public final List<Queued> queued = new ArrayList<>(0);
 
   public final Locks locks;
   final RowsWritten written;
@@ -123,6 +136,10 @@ public final class ActualFootprint {
   private void follow(Access access, List<Touch> bound, boolean isExposed, boolean isUnseen) {
     Selection selection = footprint.call.outcome.failed() ? null : effects.selections.get(access);
     boolean named = Touch.areRows(bound);
+    TracedTable.ValueLine queues = access.mode() == Mode.READ ? null : access.table().lineOfQueues();
+    if (queues != null) {
+      queued.add(new Queued(access.table().name, queues.name(), changedRows(access)));
+    }
     List<Touch> rows =
         selection == null || named ? bound : search.byKey(access.table(), selection, bound);
     ActualWrites own = access.changes() == 0 ? null : writesTo(access.table());
@@ -162,6 +179,20 @@ public final class ActualFootprint {
         }
       }
     }
+  }
+
+  private List<Touch> changedRows(Access access) {
+    Table table = access.table();
+    List<RowChange> all = access.changes() == 0 ? null : written.in(table);
+    return all == null || all.size() > Spans.FEW
+        ? List.of()
+        : all.stream()
+            .flatMap(
+                change ->
+                    Stream.of(true, false)
+                        .map(old -> written.place(table, change, old, table.name, table.layout(), true)))
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   /** Whether it is known to have changed a row. */

@@ -46,6 +46,8 @@ public final class Claim {
   /** Reads of all that another transaction may hold to make it skip a row. */
   public final List<Touch> obstacles;
 
+  public final @Nullable OwnQueue ownQueue;
+
   /** Whether, besides, a row that it passes over can neither make it fail nor run code. */
   private final boolean onlyTestsRows;
 
@@ -94,6 +96,19 @@ public final class Claim {
             && effects.code.routines.isEmpty()
             && !footprint.takesAnyRows();
     scanned = FirstRows.of(footprint, source, whole ? rows : List.of());
+    ownQueue = whole ? OwnQueue.of(footprint, source) : null;
+  }
+
+  /** Those who lock a table's rows amend this line, and those who skip them read it. */
+  public static String locksLine(String table) {
+    return table + "#row locks";
+  }
+
+  /** Whether a touch is of its table's rows by their keys, or of the locks on them. */
+  public boolean isAboutRows(Touch touch) {
+    return touch.table().equals(table)
+        || touch.table().equals(source.steadyLine)
+        || touch.table().equals(locksLine(table));
   }
 
   /** Those of a query's cells on which its result depends. */

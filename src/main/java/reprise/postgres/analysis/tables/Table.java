@@ -304,6 +304,15 @@ public final class Table {
     return traced == null ? formerLines : traced.lines;
   }
 
+  public TracedTable.@Nullable ValueLine lineOfQueues() {
+    for (TracedTable.ValueLine line : valueLines()) {
+      if (line.ofQueues()) {
+        return line;
+      }
+    }
+    return null;
+  }
+
   /** Whether a unique index may take nulls for equal. */
   public boolean nullsCollide() {
     return nullsCollide;

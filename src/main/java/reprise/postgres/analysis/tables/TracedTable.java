@@ -20,10 +20,12 @@ public final class TracedTable {
    *
    * @param since by then, all transactions had ended that were stamped without it
    * @param isOrdered whether it has one column, whose values lie in their order, nulls too
+   * @param ofQueues whether those who lock its rows amend it too, for statements that skip locks
    */
-  public record ValueLine(String name, KeyLayout layout, long mask, long since, boolean isOrdered) {
+  public record ValueLine(
+      String name, KeyLayout layout, long mask, long since, boolean isOrdered, boolean ofQueues) {
     ValueLine unread() {
-      return new ValueLine(name, layout, mask, Long.MAX_VALUE, isOrdered);
+      return new ValueLine(name, layout, mask, Long.MAX_VALUE, isOrdered, ofQueues);
     }
   }
 

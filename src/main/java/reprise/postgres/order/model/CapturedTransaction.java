@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Request;
 import reprise.model.Touch;
+import reprise.postgres.analysis.footprint.ActualFootprint;
 import reprise.postgres.analysis.footprint.UniqueKeys;
 import reprise.postgres.analysis.tables.Cells;
 import reprise.postgres.raw.Exchange;
@@ -119,6 +120,9 @@ public final class CapturedTransaction {
 
   public final List<Touch> heldAtEnd;
 
+  /** Those of all its statements. */
+  public final List<ActualFootprint.Queued> queued = new ArrayList<>(0);
+
   /** Whether its session changed a setting in an earlier transaction that the capture drops. */
   public final boolean followsDroppedSetting;
 
@@ -161,6 +165,7 @@ public final class CapturedTransaction {
       // An object's first hash is slow, and would fall to the stamping thread.
       var _ = action.hashCode();
       actions.add(action);
+      queued.addAll(action.footprint.actual.queued);
       fails |= action.failed() && call.savepoint() == null && !action.isForced();
       lastCounted = action.kind() == Request.Kind.AUXILIARY ? lastCounted : action;
       if (committed && !action.hadNoEffect) {
@@ -230,6 +235,11 @@ public final class CapturedTransaction {
         && !end.outcome.failed()
         && actions.stream().noneMatch(Action::failed)
         && actions.stream().anyMatch(it -> !it.claims.isEmpty());
+  }
+
+  /** For a step of another transaction that frees its locks. */
+  public List<Touch> allQueues() {
+    return queued.stream().map(it -> Touch.wholeTable(Touch.Mode.AMEND, it.line())).toList();
   }
 
   public boolean failedDeferredCheck() {

@@ -113,7 +113,7 @@ public final class PendingStep {
     if (mend != null) {
       directions.edits = mend.encode();
     }
-    List<Touch> stamp = TouchSet.union(touches);
+    List<Touch> stamp = QueueStamps.narrow(this, TouchSet.union(touches));
     var request =
         new Request(
             new OrderKey(place, 0),

@@ -78,13 +78,8 @@ final class Queues {
     this.lockers = lockers;
   }
 
-  /** Those who lock a table's rows amend this object, and those who skip them read it. */
   static Touch locks(Touch.Mode mode, Claim claim) {
-    return Touch.wholeTable(mode, locksLine(claim.table));
-  }
-
-  private static String locksLine(String table) {
-    return table + "#row locks";
+    return Touch.wholeTable(mode, Claim.locksLine(claim.table));
   }
 
   void observe(Snapshot snapshot) {
@@ -272,7 +267,7 @@ final class Queues {
 
   private static boolean isOrdered(Action locker, Claim any) {
     return locker.stamping.queueLocks.stream()
-        .anyMatch(it -> it.table().equals(locksLine(any.table)));
+        .anyMatch(it -> it.table().equals(Claim.locksLine(any.table)));
   }
 
   private void meet(Placement taker, Claim claim, CapturedTransaction holder) {

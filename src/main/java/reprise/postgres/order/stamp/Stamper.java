@@ -395,7 +395,7 @@ public final class Stamper {
     }
     List<Touch> held = transaction.stamping.heldInReplay();
     if (secondPhase != null) {
-      output.add(secondPhase.touch(held));
+      output.add(secondPhase.touch(held).touch(transaction.allQueues()));
     } else if (transaction.stamping.block || transaction.endCounts) {
       PendingStep step = ending(transaction).touch(held).touch(transaction.stamping.checked);
       StepOutput.Place place = output.reserve(transaction.client);

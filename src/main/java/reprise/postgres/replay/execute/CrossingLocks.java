@@ -23,7 +23,11 @@ import reprise.postgres.state.cut.Crossing;
 final class CrossingLocks {
   private static final int MAX_ROWS = 1000;
 
-  private record Lock(long commit, String table, Call call) {}
+  /** The slice's database got that table's row behind all others. */
+  private static final String AS_AT_THE_CUT =
+      " AND pg_catalog.age(xmin) >= (SELECT pg_catalog.age(xmin) FROM reprise.crossing)";
+
+  private record Lock(long commit, String table, Edit edit) {}
 
   private final List<Lock> locks = new ArrayList<>();
 
@@ -33,25 +37,28 @@ final class CrossingLocks {
         for (Edit edit : Json.MAPPER.readValue(edits, Edit[].class)) {
           if (edit.unique() && edit.kind() != RowChange.Kind.INSERT) {
             String name = edit.table().substring(edit.table().lastIndexOf('.') + 1);
-            locks.add(new Lock(earlier.commit(), bare(name), callFor(edit)));
+            locks.add(new Lock(earlier.commit(), bare(name), edit));
           }
         }
       }
     }
   }
 
-  /** The calls that lock the rows of those tables which a step's statement names. */
-  List<Call> before(long position, Statement statement) {
+  /** The calls that lock the rows of those tables which a step's statement names.
+   *
+   * @param ownQueue whether a later commit may have been applied already, so that others need its rows
+   */
+  List<Call> before(long position, Statement statement, boolean ownQueue) {
     String text = bare(statement.text());
     return locks.stream()
         .filter(it -> it.commit > position && text.contains(it.table))
         .limit(MAX_ROWS)
-        .map(Lock::call)
+        .map(it -> callFor(it.edit, ownQueue ? AS_AT_THE_CUT : ""))
         .toList();
   }
 
   /** Several sessions may need the same row held at once. */
-  private static Call callFor(Edit edit) {
+  private static Call callFor(Edit edit, String condition) {
     var key = new StringJoiner(" AND ");
     var arguments = new ArrayList<byte @Nullable []>();
     edit.key()
@@ -63,7 +70,7 @@ final class CrossingLocks {
     var directions = new Directions(Directions.Action.RUN);
     directions.flags.add(Directions.Flag.UNDONE);
     String query =
-        "SELECT FROM ONLY %s WHERE %s FOR SHARE SKIP LOCKED".formatted(edit.table(), key);
+        "SELECT FROM ONLY %s WHERE %s%s FOR SHARE SKIP LOCKED".formatted(edit.table(), key, condition);
     return new Call(Statement.plain(query), arguments, directions.encode());
   }
 

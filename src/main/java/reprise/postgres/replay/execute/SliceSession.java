@@ -121,7 +121,8 @@ public final class SliceSession implements ReplayBackend.Session {
     if (locks == null) {
       locks = new CrossingLocks(crossing.join());
     }
-    List<Call> calls = locks.before(position, work.call().statement());
+    boolean ownQueue = Directions.decode(work.call().context()).is(Directions.Flag.OWN_QUEUE);
+    List<Call> calls = locks.before(position, work.call().statement(), ownQueue);
     if (calls.isEmpty()) {
       return step.get();
     }

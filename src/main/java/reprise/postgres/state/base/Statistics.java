@@ -1,5 +1,6 @@
 package reprise.postgres.state.base;
 
+import java.util.ArrayList;
 import org.slf4j.Logger;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
@@ -15,6 +16,17 @@ final class Statistics {
       WHERE relkind IN ('r', 'm') AND size > 8 << 20 ORDER BY size DESC
       """;
 
+  /**
+   * The server plans for ten pages in a table that it has never looked at, and for none in one that
+   * it has found empty. Such a plan scans the table, and may be kept while that fills.
+   */
+  private static final String NOT_EMPTY =
+      """
+      SELECT oid::regclass FROM pg_class
+      WHERE relkind IN ('r', 'p', 'm') AND relpersistence <> 't' AND NOT relispartition
+        AND (relhassubclass OR pg_relation_size(oid) > 0)
+      """;
+
   private Statistics() {}
 
   /** Large tables are vacuumed side by side first, which leaves the last pass little to do. */
@@ -26,12 +38,15 @@ final class Statistics {
 
   /** A table's statistics may need code or a foreign partition that is cut off. */
   private static void analyze(Database database) {
+    var tables = new ArrayList<>(database.column(NOT_EMPTY));
     try {
-      database.execute("VACUUM (ANALYZE)");
+      database.execute("VACUUM (ANALYZE) " + String.join(", ", tables));
     } catch (Failure mayQuoteARow) {
-      database.execute("VACUUM");
-      for (String table :
-          database.column("SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'p', 'm')")) {
+      database.execute("VACUUM " + String.join(", ", tables));
+      tables.addAll(
+          database.column(
+              "SELECT oid::regclass FROM pg_class WHERE relispartition AND relkind IN ('r', 'p')"));
+      for (String table : tables) {
         try {
           database.execute("ANALYZE " + table);
         } catch (Failure mayQuoteOneToo) {
