@@ -17,7 +17,7 @@ import reprise.postgres.order.model.TouchSet;
 /**
  * Keeps the queues of one table apart. A take that has an {@link OwnQueue} reads only its values on
  * the table's line of queues. So each step that locks, frees or changes the table's rows amends
- * that line too: at those rows' values if its transaction's row changes show them, or else all of
+ * that line too: at those rows' values if its transaction's takes or row changes show them, or else all of
  * it. This looks only at finished stamps, so no rule that adds a touch can be overlooked.
  */
 final class QueueStamps {
@@ -40,23 +40,14 @@ final class QueueStamps {
     var done = new HashSet<String>();
     for (Queued queued : transaction.queued) {
       List<Touch> taken = stamp.stream().filter(it -> takes(it, queued.table())).toList();
-      if (taken.isEmpty() || !done.add(queued.table())) {
-        continue;
+      if (!taken.isEmpty() && done.add(queued.table())) {
+        // In a wrong place, a take still keeps to its queue.
+        boolean isTake = claim != null && own != null && claim.table.equals(queued.table());
+        narrowed.addAll(
+            isTake || staysInItsPlace(step)
+                ? queuesOf(taken, transaction, queued)
+                : List.of(allOf(queued)));
       }
-      List<Touch> amended = new ArrayList<>();
-      boolean isTake = claim != null && own != null && claim.table.equals(queued.table());
-      if (!(isTake || staysInItsPlace(step)) || !areShown(taken, transaction, queued.table())) {
-        amended.add(Touch.wholeTable(Touch.Mode.AMEND, queued.line()));
-      } else {
-        transaction.heldAtEnd.stream()
-            .filter(it -> it.table().equals(queued.line()))
-            .forEach(amended::add);
-        // In a wrong place, it locks other rows of its queue for a moment.
-        for (Touch read : isTake && own != null ? own.reads() : List.<Touch>of()) {
-          amended.add(new Touch(Touch.Mode.AMEND, read.table(), read.low(), read.high()));
-        }
-      }
-      narrowed.addAll(amended);
     }
     return TouchSet.union(List.of(narrowed));
   }
@@ -86,17 +77,37 @@ final class QueueStamps {
         && step.directions.action != Directions.Action.LAST_TRY;
   }
 
-  /** Whether the transaction has changed each of those rows and of its own, and held it since. */
-  private static boolean areShown(List<Touch> taken, CapturedTransaction transaction, String table) {
-    var changed = new HashSet<Touch>();
+  /** Amends the queues of those rows, and of all others that the transaction holds there. */
+  private static List<Touch> queuesOf(
+      List<Touch> taken, CapturedTransaction transaction, Queued queued) {
+    var known = new HashSet<Touch>();
+    var amended = new ArrayList<Touch>();
+    transaction.heldAtEnd.stream()
+        .filter(it -> it.table().equals(queued.line()))
+        .forEach(amended::add);
     transaction.queued.stream()
-        .filter(it -> it.table().equals(table))
-        .forEach(it -> changed.addAll(it.changedRows()));
-    return transaction.committed
-        && !transaction.rollsBackTo
-        && transaction.actions.stream().noneMatch(Action::failed)
-        && Stream.concat(taken.stream(), transaction.heldAtEnd.stream())
-            .filter(it -> it.table().equals(table))
-            .allMatch(it -> it.isRow() && changed.contains(it.asRead()));
+        .filter(it -> transaction.committed && it.table().equals(queued.table()))
+        .forEach(it -> known.addAll(it.changedRows()));
+    for (Action action : transaction.actions) {
+      Claim claim = action.claimIn(queued.table());
+      if (claim != null && claim.ownQueue != null) {
+        known.addAll(claim.rows);
+        claim.ownQueue.reads().stream()
+            .map(it -> new Touch(Touch.Mode.AMEND, it.table(), it.low(), it.high()))
+            .forEach(amended::add);
+      }
+    }
+    // A row that was freed may have been locked again with other values.
+    boolean areKnown =
+        !transaction.rollsBackTo
+            && transaction.actions.stream().noneMatch(Action::failed)
+            && Stream.concat(taken.stream(), transaction.heldAtEnd.stream())
+                .filter(it -> it.table().equals(queued.table()))
+                .allMatch(it -> it.isRow() && known.contains(it.asRead()));
+    return areKnown ? amended : List.of(allOf(queued));
+  }
+
+  private static Touch allOf(Queued queued) {
+    return Touch.wholeTable(Touch.Mode.AMEND, queued.line());
   }
 }
