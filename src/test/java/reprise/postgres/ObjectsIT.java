@@ -117,14 +117,18 @@ class ObjectsIT {
         List.of(
             new Pair("INSERT INTO job VALUES (20, 0)", "COMMIT", false),
             new Pair("UPDATE job SET tries = 2 WHERE id = 2", "COMMIT", false),
-            new Pair(take.replace("kind = 1", "kind = 0") + "; DELETE FROM job WHERE id = 2", "COMMIT", false),
+            new Pair(
+                take.replace("kind = 1", "kind = 0") + "; DELETE FROM job WHERE id = 2",
+                "COMMIT",
+                false),
             new Pair("INSERT INTO job VALUES (21, 1)", "COMMIT", true),
             new Pair("UPDATE job SET tries = 2 WHERE id = 3", "COMMIT", true),
             new Pair("UPDATE job SET kind = 0 WHERE id = 5", "COMMIT", true),
             new Pair("UPDATE job SET kind = 1 WHERE id = 4", "COMMIT", true),
             new Pair("UPDATE job SET tries = 2 WHERE id = 7", "ROLLBACK", true),
             new Pair("SELECT FROM job WHERE id = 7 FOR UPDATE", "COMMIT", true),
-            new Pair("TABLE job FOR UPDATE; UPDATE job SET tries = 2 WHERE id = 6", "COMMIT", true));
+            new Pair(
+                "TABLE job FOR UPDATE; UPDATE job SET tries = 2 WHERE id = 6", "COMMIT", true));
     String capture =
         RIG.capture(
             () -> {

@@ -100,10 +100,12 @@ final class ValueLines {
                   wish.isOrdered ? "in order of" : "by",
                   String.join(", ", columns.stream().map(Column::name).toList()),
                   alike == 0 ? "" : " (" + (alike + 1) + ")");
-      lines.add(new ValueLine(name, new KeyLayout(columns), wish.mask, since, wish.isOrdered, false));
+      lines.add(
+          new ValueLine(name, new KeyLayout(columns), wish.mask, since, wish.isOrdered, false));
     }
     if (!ofQueues.isEmpty() && table.lineOfQueues() == null) {
-      var layout = new KeyLayout(ofQueues.stream().sorted(Comparator.comparing(this::isUpdated)).toList());
+      var layout =
+          new KeyLayout(ofQueues.stream().sorted(Comparator.comparing(this::isUpdated)).toList());
       lines.add(new ValueLine(table.name + "#queues", layout, Table.ALL, since, false, true));
     }
     lines.sort(

@@ -136,7 +136,8 @@ public final class ActualFootprint {
   private void follow(Access access, List<Touch> bound, boolean isExposed, boolean isUnseen) {
     Selection selection = footprint.call.outcome.failed() ? null : effects.selections.get(access);
     boolean named = Touch.areRows(bound);
-    TracedTable.ValueLine queues = access.mode() == Mode.READ ? null : access.table().lineOfQueues();
+    TracedTable.ValueLine queues =
+        access.mode() == Mode.READ ? null : access.table().lineOfQueues();
     if (queues != null) {
       queued.add(new Queued(access.table().name, queues.name(), changedRows(access)));
     }
@@ -190,7 +191,10 @@ public final class ActualFootprint {
             .flatMap(
                 change ->
                     Stream.of(true, false)
-                        .map(old -> written.place(table, change, old, table.name, table.layout(), true)))
+                        .map(
+                            old ->
+                                written.place(
+                                    table, change, old, table.name, table.layout(), true)))
             .filter(Objects::nonNull)
             .toList();
   }

@@ -53,8 +53,7 @@ public record OwnQueue(List<Touch> reads, Set<String> wider) {
     return reads == null
         ? null
         : new OwnQueue(
-            reads,
-            table.valueLines().stream().map(ValueLine::name).collect(Collectors.toSet()));
+            reads, table.valueLines().stream().map(ValueLine::name).collect(Collectors.toSet()));
   }
 
   /** Whether its last WHERE outside brackets equates the key with that of the rows that it took. */
@@ -62,8 +61,7 @@ public record OwnQueue(List<Touch> reads, Set<String> wider) {
     int where = sql.find(0, Set.of("where"));
     Tokens test = sql.slice(where + 1, sql.find(where, Set.of("returning")));
     int query = test.find(0, Set.of("("));
-    Tokens taken =
-        query < test.size() ? test.inside(query) : sql.inside(sql.find(0, Set.of("(")));
+    Tokens taken = query < test.size() ? test.inside(query) : sql.inside(sql.find(0, Set.of("(")));
     Tokens shown = taken.slice(1, taken.find(0, Set.of("from")));
     String key = table.key().getFirst().name();
     return taken.is(0, "select")
@@ -75,7 +73,8 @@ public record OwnQueue(List<Touch> reads, Set<String> wider) {
 
   /** Whether it names that column, if any, and no other, and computes nothing. */
   private static boolean isKey(Tokens part, Table table, String key) {
-    return (key.isEmpty() || IntStream.range(0, part.size()).anyMatch(i -> part.name(i).equals(key)))
+    return (key.isEmpty()
+            || IntStream.range(0, part.size()).anyMatch(i -> part.name(i).equals(key)))
         && IntStream.range(0, part.size())
             .allMatch(
                 i ->

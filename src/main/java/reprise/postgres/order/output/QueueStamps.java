@@ -17,8 +17,8 @@ import reprise.postgres.order.model.TouchSet;
 /**
  * Keeps the queues of one table apart. A take that has an {@link OwnQueue} reads only its values on
  * the table's line of queues. So each step that locks, frees or changes the table's rows amends
- * that line too: at those rows' values if its transaction's takes or row changes show them, or else all of
- * it. This looks only at finished stamps, so no rule that adds a touch can be overlooked.
+ * that line too: at those rows' values if its transaction's takes or row changes show them, or else
+ * all of it. This looks only at finished stamps, so no rule that adds a touch can be overlooked.
  */
 final class QueueStamps {
   private QueueStamps() {}

@@ -44,9 +44,11 @@ final class CrossingLocks {
     }
   }
 
-  /** The calls that lock the rows of those tables which a step's statement names.
+  /**
+   * The calls that lock the rows of those tables which a step's statement names.
    *
-   * @param ownQueue whether a later commit may have been applied already, so that others need its rows
+   * @param ownQueue whether a later commit may have been applied already, so that others need its
+   *     rows
    */
   List<Call> before(long position, Statement statement, boolean ownQueue) {
     String text = bare(statement.text());
@@ -70,7 +72,8 @@ final class CrossingLocks {
     var directions = new Directions(Directions.Action.RUN);
     directions.flags.add(Directions.Flag.UNDONE);
     String query =
-        "SELECT FROM ONLY %s WHERE %s%s FOR SHARE SKIP LOCKED".formatted(edit.table(), key, condition);
+        "SELECT FROM ONLY %s WHERE %s%s FOR SHARE SKIP LOCKED"
+            .formatted(edit.table(), key, condition);
     return new Call(Statement.plain(query), arguments, directions.encode());
   }
 
