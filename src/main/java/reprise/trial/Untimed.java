@@ -26,7 +26,8 @@ public record Untimed(String statement, double ratio, boolean suspect) {
     return whole.statements().stream()
         .filter(it -> !names.contains(it.name()))
         .map(it -> of(it, limit))
-        .sorted(Comparator.comparing(Untimed::suspect).thenComparingDouble(Untimed::ratio).reversed())
+        .sorted(
+            Comparator.comparing(Untimed::suspect).thenComparingDouble(Untimed::ratio).reversed())
         .toList();
   }
 
