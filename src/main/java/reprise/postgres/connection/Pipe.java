@@ -175,6 +175,10 @@ public final class Pipe {
     return readiesDue > 0;
   }
 
+  public int readiesDue() {
+    return readiesDue;
+  }
+
   /** How many Syncs and Queries have been sent. */
   public long readiesAsked() {
     return readiesAsked;

@@ -117,7 +117,8 @@ public final class Directions {
     SKIPS_LOCKED,
     /**
      * A run as bound is undone even if it fits. Under an older snapshot than production's, it may
-     * have locked rows that it does not return, and that others go on to write.
+     * have locked rows that it does not return, and that others go on to write. So is an early
+     * try of a read.
      */
     GIVES_UP_LOCKS,
     /** These two tell how its check of a row's xmin came out in production. */
@@ -260,7 +261,8 @@ public final class Directions {
               RecordCodecs.listOf(RecordCodecs.NATURAL),
               d -> d.described.versionColumns,
               (d, v) -> d.described.versionColumns = v)
-          .with(RecordCodecs.NATURAL, d -> d.described.twin, (d, v) -> d.described.twin = v);
+          .with(RecordCodecs.NATURAL, d -> d.described.twin, (d, v) -> d.described.twin = v)
+          .with(Codec.LONG, d -> d.search, (d, v) -> d.search = v);
 
   public Action action;
   public final DescribedTypes described = new DescribedTypes();
@@ -280,6 +282,9 @@ public final class Directions {
 
   /** A savepoint to roll back to afterwards, or empty. */
   public String rollBackTo = "";
+
+  /** Tells apart a session's statements that seek their places at the same time. */
+  public long search;
 
   /** How many rows to fetch, or 0 for all. */
   public int rowLimit;

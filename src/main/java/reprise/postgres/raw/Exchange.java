@@ -76,7 +76,8 @@ public final class Exchange {
           .with(RecordCodecs.NATURAL, e -> e.commitMillis, (e, v) -> e.commitMillis = v)
           .with(RecordCodecs.NATURAL, e -> e.twin, (e, v) -> e.twin = v)
           .with(Codec.LONG, e -> e.pastReaders, (e, v) -> e.pastReaders = v)
-          .with(Sight.CODEC, e -> e.sight, (e, v) -> e.sight = v);
+          .with(Sight.CODEC, e -> e.sight, (e, v) -> e.sight = v)
+          .with(Codec.LONG, e -> e.overrun, (e, v) -> e.overrun = v);
 
   /** What a record stands for. */
   public enum Type {
@@ -151,7 +152,13 @@ public final class Exchange {
     /** Since its Parse, it has run under other settings for reading a time. */
     PARSED_UNDER_OTHER_TIMES,
     /** A replica refused it for a reason that no read-only transaction on a primary has. */
-    ONLY_A_STANDBY_REFUSES
+    ONLY_A_STANDBY_REFUSES,
+    /**
+     * It took its snapshot between {@link #before}, which may be another session's, and its {@link
+     * #overrun}. Its start is from before that snapshot, and so may lie ahead of the end of its
+     * session's previous passive read.
+     */
+    PASSIVE
   }
 
   /**
@@ -191,6 +198,9 @@ public final class Exchange {
 
   /** After it had taken all its locks, and no later than the session's next start. */
   public long end;
+
+  /** For a passive read, the most that the server's clock was past {@link #end} as it answered. */
+  public long overrun;
 
   /** No later than when the server began to end the transaction or session that ends here. */
   public long closing;
@@ -338,6 +348,11 @@ public final class Exchange {
   /** Whether a goodbye's session may have ended well before its gateway heard of that. */
   public boolean isLateGoodbye() {
     return closing != 0 && (closing < horizon || start - closing > PROMPT_MICROS);
+  }
+
+  /** About when its client sent it. */
+  public long sent() {
+    return is(Flag.PASSIVE) ? Math.max(start, end - outcome.micros()) : start;
   }
 
   public boolean isHeartbeat() {

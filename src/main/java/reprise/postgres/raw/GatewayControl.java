@@ -128,6 +128,12 @@ public final class GatewayControl {
   public static final Method<Hazards.Quoting.Pieces, Done> QUOTING =
       Method.of("postgres.quoting", Codec.json(Hazards.Quoting.Pieces.class));
 
+  /** From another gateway: the names in a client's command that defines code. */
+  public static final Method<Redefined, Done> REDEFINED =
+      Method.of("postgres.redefined", Codec.json(Redefined.class));
+
+  public record Redefined(String folder, Set<String> names) {}
+
   /** From another gateway: a client is about to make probing unsafe, for this cause. */
   public static final Method<String, Done> VETO = Method.of("postgres.veto", Codec.STRING);
 
@@ -160,7 +166,8 @@ public final class GatewayControl {
       boolean deallocates,
       @Nullable String veto,
       Exposed exposed,
-      Hazards.Quoting.Pieces quoting) {}
+      Hazards.Quoting.Pieces quoting,
+      Set<String> redefined) {}
 
   /** From another gateway: what its clients have drawn lately. */
   public static final Method<Drawn, Done> DRAWN =

@@ -22,6 +22,7 @@ import reprise.postgres.sql.text.Tokens;
  * @param views the relations whose rows are another's
  * @param keys by table, the first column of its primary key
  * @param changing the routines and operators that are volatile
+ * @param manySnapshots those of them whose statements take snapshots of their own
  * @param deallocating the routines that may drop the session's prepared statements
  */
 public record Hints(
@@ -35,6 +36,7 @@ public record Hints(
     Set<String> views,
     Map<String, String> keys,
     Set<String> changing,
+    Set<String> manySnapshots,
     Set<String> deallocating) {
   /** These touch a sequence without drawing from it, after which {@code currval} may fail. */
   public static final Set<String> PEEKS =

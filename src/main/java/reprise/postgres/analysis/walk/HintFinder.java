@@ -37,6 +37,7 @@ final class HintFinder {
     var drawn = new TreeMap<String, List<Long>>();
     var peeking = new TreeSet<String>();
     var outgoing = new TreeSet<String>();
+    var manySnapshots = new TreeSet<String>();
     for (Use use : uses()) {
       drawn.merge(
           use.name,
@@ -49,6 +50,9 @@ final class HintFinder {
     for (String name : schema.routines.keySet()) {
       if (schema.effects(callOf(name)).doubts.contains(Doubt.UNREPLAYED)) {
         outgoing.add(name);
+      }
+      if (schema.routines(name).size() == 1 && schema.effects(callOf(name)).seesOwnWrites()) {
+        manySnapshots.add(name);
       }
     }
     drawn.values().removeIf(List::isEmpty);
@@ -80,6 +84,7 @@ final class HintFinder {
             .filter(routine -> routine.volatility().equals("v"))
             .map(Catalog.Routine::name)
             .collect(Collectors.toSet()),
+        manySnapshots,
         deallocatingRoutines());
   }
 

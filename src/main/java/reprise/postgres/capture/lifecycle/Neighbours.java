@@ -65,7 +65,7 @@ final class Neighbours {
       return true;
     }
     Snapshot seam = limit.seam();
-    return Math.max(record.start, record.end) < seam.clock() - Tracker.PROBE_MICROS
+    return Math.max(record.start, record.end + record.overrun) < seam.clock() - Tracker.PROBE_MICROS
         && (record.xid == 0 || !record.is(Exchange.Flag.COMMITS) || seam.sees(record.xid))
         && isBefore(record.before, seam)
         && isBefore(record.after, seam)

@@ -228,7 +228,8 @@ final class Joining {
           false,
           null,
           new GatewayControl.Exposed(Map.of(), Set.of()),
-          new Hazards.Quoting.Pieces(Set.of()));
+          new Hazards.Quoting.Pieces(Set.of()),
+ Set.of());
     }
   }
 

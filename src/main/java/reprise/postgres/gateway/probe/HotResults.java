@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.probe;
 
+import reprise.postgres.gateway.statement.ChangeRate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
@@ -18,7 +19,23 @@ public final class HotResults {
   private static final double HOT = 10;
 
   /** A result's latest digest, and the count of its changes as of that time. */
-  private record Entry(long key, long digest, long nanos, double changes) {
+  private static final class Entry {
+    final long key;
+    final long digest;
+    final long nanos;
+    final double changes;
+
+    /** When it was last read. */
+    long seenNanos;
+
+    Entry(long key, long digest, long nanos, double changes) {
+      this.key = key;
+      this.digest = digest;
+      this.nanos = nanos;
+      this.changes = changes;
+      seenNanos = nanos;
+    }
+
     double changesAt(long now) {
       return changes == 0 ? 0 : changes * Math.exp(Math.min(0, nanos - now) / MEMORY_NANOS);
     }
@@ -35,14 +52,20 @@ public final class HotResults {
   }
 
   public boolean isHot(long key, long nanos) {
-    Entry entry = entries[slot(key)];
-    return entry != null && entry.key == key && entry.changesAt(nanos) >= HOT;
+    return changesASecond(key, nanos) >= HOT;
   }
 
-  /** A result that has changed of late keeps its slot. */
-  public void note(long key, long digest, long nanos) {
+  public double changesASecond(long key, long nanos) {
+    Entry entry = entries[slot(key)];
+    return entry != null && entry.key == key ? entry.changesAt(nanos) : 0;
+  }
+
+  /** A result that has changed of late keeps its slot. {@code rate} is that of its query. */
+  public void note(long key, long digest, long nanos, ChangeRate rate) {
     Entry entry = entries[slot(key)];
     if (entry != null && entry.key == key) {
+      rate.note(nanos - entry.seenNanos, entry.digest != digest);
+      entry.seenNanos = nanos;
       if (entry.digest != digest) {
         entries[slot(key)] = new Entry(key, digest, nanos, entry.changesAt(nanos) + 1);
       }

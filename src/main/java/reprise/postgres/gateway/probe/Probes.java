@@ -154,6 +154,11 @@ public final class Probes {
     draws = new DrawQueries(this, deallocation);
   }
 
+  /** Whether the latest transaction that a probe has asked ran under READ COMMITTED. */
+  public boolean lastReadCommitted() {
+    return isolation.startsWith("read ");
+  }
+
   /** After the client has deallocated the session's statements. */
   public void forget() {
     prepared.clear();

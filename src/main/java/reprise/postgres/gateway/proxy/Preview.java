@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.proxy;
 
+import reprise.postgres.gateway.statement.ReadAnalyst;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class Preview {
   final Set<Hazards.Quoting.Piece> quoting;
   final List<NewCode> newCode;
   final Set<String> newPasswords;
+  final Set<String> redefined;
 
   /** Set for a Query. */
   final @Nullable SimpleQuery query;
@@ -48,6 +50,7 @@ final class Preview {
     quoting = onRows ? Set.of() : NewQuoting.broughtBy(text, recording.hazards.quoting());
     newCode = onRows ? List.of() : NewCode.in(text);
     newPasswords = onRows ? Set.of() : NewPasswords.in(sql);
+    redefined = onRows ? Set.of() : ReadAnalyst.redefinedBy(text);
     query = simple ? new SimpleQuery(sql, settings, recording.hazards) : null;
   }
 
@@ -63,6 +66,9 @@ final class Preview {
     }
     if (!newCode.isEmpty()) {
       known = recording.exposures.announce(newCode).thenCombine(known, (done, _) -> done);
+    }
+    if (!redefined.isEmpty()) {
+      worker.commons.redefine().accept(redefined);
     }
     if (!newPasswords.isEmpty()) {
       known =

@@ -1,5 +1,8 @@
 package reprise.postgres.gateway.proxy;
 
+import reprise.postgres.gateway.statement.ReadAnalyst;
+import reprise.postgres.state.describe.Beginning;
+import reprise.capture.Captures;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -66,6 +69,9 @@ public final class Proxy implements FrontDoor.Service {
   private static final Duration TELL_DRAWS = Duration.ofMillis(5);
   private static final Duration TELL_VISITS = Duration.ofMillis(50);
   private static final Duration ASK_IF_STOPPED = Duration.ofSeconds(2);
+
+  /** With less, a gateway has no room for the parser and the catalog. */
+  private static final long HEAP_FOR_ANALYSIS = 900 << 20;
 
   private final Env env;
   private final ServerUrl url;
@@ -141,7 +147,7 @@ public final class Proxy implements FrontDoor.Service {
     var budget = new MemoryBudget(env.heapBytes() / 2);
     var statements = new StatementPool(env.heapBytes() / 3, budget::charge);
     var commons =
-        new Worker.Commons(deallocation, veto, quoting, exposures, budget, statements, captured);
+        new Worker.Commons(deallocation, veto, quoting, exposures, budget, statements, captured, this::redefine);
     loops.forEach(loop -> loads.put(new Worker(loop, url, commons, primary != null), 0));
   }
 
@@ -149,6 +155,7 @@ public final class Proxy implements FrontDoor.Service {
   public void answer(RpcServer control, GatewayPeers others) {
     peers = others;
     var _ = AddedLatency.Totals.of(env.metrics());
+    var _ = Recording.unprobedReads(env.metrics());
     env.metrics().gauge("gateway_recording", "1 during a capture", () -> recording == null ? 0 : 1);
     env.metrics()
         .counter(
@@ -178,6 +185,7 @@ public final class Proxy implements FrontDoor.Service {
             })
         .answer(GatewayControl.NEWS, this::news)
         .answer(GatewayControl.VETO, this::veto)
+        .answer(GatewayControl.REDEFINED, this::hearRedefined)
         .answer(GatewayControl.QUOTING, quoting::hear)
         .answer(GatewayControl.BRAKE, why -> veto.pause(new Loss(Cause.OVERFLOW, why)))
         .on(GatewayControl.EXPOSED, news -> exposures.hear(news).thenApplyAsync(done -> done, env))
@@ -314,6 +322,36 @@ public final class Proxy implements FrontDoor.Service {
         .start(() -> peers == null ? Futures.done() : peers.tell(news, body, Cancels.TIMEOUT));
   }
 
+  /** Call it from any loop. Nothing need wait for it: ordering doubts a read that it outdates. */
+  private void redefine(Set<String> names) {
+    env.execute(
+        () -> {
+          var news = new GatewayControl.Redefined(folder(), names);
+          hearRedefined(news);
+          Futures.detach(env, announce(GatewayControl.REDEFINED, news));
+        });
+  }
+
+  private Done hearRedefined(GatewayControl.Redefined news) {
+    ReadAnalyst analyst = analystOf(news.folder());
+    return analyst == null ? Done.DONE : analyst.redefine(news.names());
+  }
+
+  private @Nullable ReadAnalyst analystOf(String folder) {
+    return recording != null && recording.folder.equals(folder) ? sharedFor(folder).analyst() : null;
+  }
+
+  private @Nullable ReadAnalyst newAnalyst(GatewayControl.Survey terms, String folder) {
+    return primary == null && terms.rowChanges() && env.heapBytes() >= HEAP_FOR_ANALYSIS
+        ? new ReadAnalyst(
+            env,
+            () ->
+                new OffLoop(env)
+                    .call(() -> vault.get(folder, Captures.baseKey(0)))
+                    .map(it -> Beginning.CODEC.decode(it).moment().catalog()))
+        : null;
+  }
+
   private List<RpcClient> peers() {
     return peers == null ? List.of() : peers.clients();
   }
@@ -439,8 +477,14 @@ public final class Proxy implements FrontDoor.Service {
 
   private GatewayControl.News news(String folder) {
     long clock = sharedFor(folder).clock().at(env.nanoTime());
+    ReadAnalyst analyst = analystOf(folder);
     return new GatewayControl.News(
-        clock, deallocation.isPossible(), veto.cause(), exposures.soFar(), quoting.soFar());
+        clock,
+        deallocation.isPossible(),
+        veto.cause(),
+        exposures.soFar(),
+        quoting.soFar(),
+        analyst == null ? Set.of() : analyst.redefined());
   }
 
   /** Records in a capture that others have begun. Call it after {@link #prepare}. */
@@ -455,6 +499,7 @@ public final class Proxy implements FrontDoor.Service {
     }
     long clock = news.stream().mapToLong(GatewayControl.News::clock).max().orElseThrow();
     begin(new GatewayControl.Start(folder, clock, Set.of()), taken);
+    news.forEach(told -> hearRedefined(new GatewayControl.Redefined(folder, told.redefined())));
     // The survey's positions are no bounds if a sequence has been set back since.
     sharedFor(folder).positions().forget();
     tellAll(worker -> worker.open(Set.of()));
@@ -494,7 +539,10 @@ public final class Proxy implements FrontDoor.Service {
       recording = new RawWriter(env, vault, start, stream(start.folder()), replica());
       shared =
           new Recording.Shared(
-              survey, recording.clock, Objects.requireNonNullElse(taken, survey.seat()));
+              survey,
+              recording.clock,
+              Objects.requireNonNullElse(taken, survey.seat()),
+              newAnalyst(survey, start.folder()));
       shareOut(shared, recording, Worker::record);
       keepTellingDraws(recording);
       if (primary != null) {

@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.proxy;
 
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -42,7 +43,11 @@ public final class Worker {
   /** How long statements are watched for a start that may never come. */
   private static final Duration SURVEY_LIFE = Duration.ofMinutes(10);
 
-  /** What all of a gateway's workers have in common, capture or not. */
+  /**
+   * What all of a gateway's workers have in common, capture or not.
+   *
+   * @param redefine tells every gateway of the names in a command that defines code
+   */
   public record Commons(
       Deallocation deallocation,
       ProbeVeto veto,
@@ -50,7 +55,8 @@ public final class Worker {
       PasswordExposures exposures,
       MemoryBudget budget,
       StatementPool statements,
-      CapturedDatabase database) {}
+      CapturedDatabase database,
+      Consumer<Set<String>> redefine) {}
 
   /** Asked at a session's first request, which waits for it. A failure ends the session. */
   interface Clearance {

@@ -40,7 +40,7 @@ public final class PipelinedStatements {
     return running != null
         && !running.withholdsProbe()
         && statements < MAX_STATEMENTS
-        && !recorder.pipe.awaitsReady()
+        && !recorder.begin.awaitsOtherReady()
         && !recorder.sessionLog.transaction.isAborted()
         && mayBeFollowed(running.shape)
         && mayFollow(next);
@@ -64,8 +64,9 @@ public final class PipelinedStatements {
 
   private boolean needsNoPin(ReadHistory history, Frame bind) {
     try {
-      var arguments = ((Frontend.Bind) Frontend.parse(bind)).arguments();
-      return !new PlainRead(recorder.recording, history, arguments).needsAPin();
+      var parsed = (Frontend.Bind) Frontend.parse(bind);
+      return !new PlainRead(recorder.recording, history, parsed.arguments(), parsed.resultFormats())
+          .needsAPin();
     } catch (Failure malformed) {
       return false;
     }
@@ -81,7 +82,7 @@ public final class PipelinedStatements {
   }
 
   private static boolean isRead(StatementShapes.Shape shape) {
-    return shape.reads() != null && !shape.mayDeallocate();
+    return shape.isPlainRead() && !shape.mayDeallocate();
   }
 
   private static boolean isWrite(StatementShapes.Shape shape) {

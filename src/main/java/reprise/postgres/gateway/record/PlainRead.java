@@ -10,11 +10,17 @@ import reprise.postgres.result.NoticeDigest;
 
 /**
  * One run of a query that has no effect. Unless it needs a {@link SnapshotPin}, it goes between two
- * probes as a write does. If those differ, a replay finds its place between them.
+ * probes as a write does, or as a {@link PassiveRead}. If a commit changes its rows meanwhile, a
+ * replay finds its place.
  */
 record PlainRead(Recording recording, ReadHistory history, long key) {
-  PlainRead(Recording recording, ReadHistory history, List<byte @Nullable []> arguments) {
-    this(recording, history, HotResults.keyOf(history.hash, arguments));
+  /** A driver may change its result's {@code formats}, and with them its digest. */
+  PlainRead(
+      Recording recording,
+      ReadHistory history,
+      List<byte @Nullable []> arguments,
+      List<Integer> formats) {
+    this(recording, history, HotResults.keyOf(history.hash + formats.hashCode(), arguments));
   }
 
   /** Among a hot row's many places, a wrong result might fit one. */
@@ -22,8 +28,12 @@ record PlainRead(Recording recording, ReadHistory history, long key) {
     return history.needsAPin() || recording.hotResults.isHot(key, recording.env.nanoTime());
   }
 
-  /** Learns from its record. */
-  void finished(Exchange record, boolean pinned) {
+  double changesASecond(long nanos) {
+    return Math.max(history.changes.perSecond(), recording.hotResults.changesASecond(key, nanos));
+  }
+
+  /** Learns from its record. {@code tripMicros} passed between its pin and its Execute. */
+  void finished(Exchange record, boolean pinned, long tripMicros) {
     Snapshot before = record.before;
     Snapshot after = record.after;
     if (record.outcome.failed()
@@ -32,13 +42,15 @@ record PlainRead(Recording recording, ReadHistory history, long key) {
       history.ranOddly();
       return;
     }
-    recording.hotResults.note(key, record.outcome.digest(), recording.env.nanoTime());
+    recording.hotResults.note(
+        key, record.outcome.digest(), recording.env.nanoTime(), history.changes);
+    history.ran(record.outcome.micros(), recording.analystIfBusy());
     if (before == null || after == null) {
       return;
     }
     boolean missed = before.finished() != after.finished() || record.endedWhileBinding > 0;
     if (pinned) {
-      history.ranPinned(record.outcome.micros(), missed);
+      history.ranPinned(after.clock() - before.clock() - tripMicros, missed);
     } else {
       history.ranUnpinned(after.clock() - before.clock(), missed);
     }

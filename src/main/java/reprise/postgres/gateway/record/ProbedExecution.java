@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.record;
 
+import reprise.postgres.gateway.probe.Samples;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -48,6 +49,11 @@ public final class ProbedExecution {
   private SnapshotProbe.@Nullable Tally tallyAhead;
   private @Nullable SnapshotPin pin;
   private @Nullable PlainRead read;
+  private @Nullable PassiveRead passive;
+
+  /** The latest from before its first message. */
+  private Samples.@Nullable Sample sample;
+
   private @Nullable WithheldProbe withheld;
 
   private @Nullable ProbedExecution displaced;
@@ -88,6 +94,7 @@ public final class ProbedExecution {
     limit = new TimeLimit(recorder, () -> isUnderWay() || (pin != null && recorder.binding == pin));
     exchange = sessionLog.newExchange(Exchange.Type.STATEMENT);
     startedNanos = recorder.recording.env.nanoTime();
+    sample = shape.reads() == null ? null : recorder.recording.samples.latest();
   }
 
   Verb verb() {
@@ -106,6 +113,15 @@ public final class ProbedExecution {
   /** If so, its record is closed, and a later request's error is not its own. */
   boolean hasRun() {
     return executed;
+  }
+
+  boolean hasBorrowed() {
+    return passive != null && passive.borrowed() != null;
+  }
+
+  /** Whether it or one ahead of it in its round trip may. */
+  boolean mayWrite() {
+    return !(shape.isPlainRead() || verb() == Verb.BEGIN) || writeAhead != null;
   }
 
   /** Whether it has been sent to run, and has not ended. */
@@ -201,14 +217,16 @@ public final class ProbedExecution {
       return;
     }
     boolean probedBehind = shape.locksAsItReads();
-    if (rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && shape.readsAtBind()) {
-      ReadHistory history = shape.reads();
-      read =
-          history == null
-              ? null
-              : new PlainRead(recorder.recording, history, transcript.arguments(exchange));
+    if (readsUnderOwnSnapshot()) {
+      if (borrows()) {
+        pipe.send(piece.frame(), relay(piece, _ -> {}));
+        return;
+      }
       // One that follows others with no round trip was let in as needing no pin.
-      probedBehind = read == null || (recorder.running == null && read.needsAPin());
+      probedBehind =
+          read == null
+              ? isOnAReplica() || !shape.takesOwnSnapshots()
+              : recorder.running == null && passive == null && read.needsAPin();
       // A conflict with recovery would end a session that waits for a pin, and not just its query.
       if (probedBehind && !isOnAReplica()) {
         pin = new SnapshotPin(recorder, this, exchange, piece, bind.portal());
@@ -228,6 +246,35 @@ public final class ProbedExecution {
 
   private boolean isOnAReplica() {
     return recorder.recording.replica != null;
+  }
+
+  private boolean readsUnderOwnSnapshot() {
+    return rules.isProbed() && !sessionLog.transaction.hasOneSnapshot() && shape.readsAtBind();
+  }
+
+  /** Chooses how such a read goes. Returns whether it has another probe's snapshot ahead of it. */
+  private boolean borrows() {
+    ReadHistory history = shape.reads();
+    if (history == null) {
+      return false;
+    }
+    read = new PlainRead(recorder.recording, history, transcript.arguments(exchange), transcript.resultFormats());
+    passive = PassiveRead.of(recorder, read, sample, exchange.start);
+    sample = null;
+    if (passive == null || passive.borrowed() == null) {
+      return false;
+    }
+    sessionLog.borrow(passive.borrowed(), exchange);
+    return true;
+  }
+
+  /** Whether a whole simple query is a read that needs no probe. If so, it must run as this one. */
+  boolean goesPassively() {
+    return shape.reads() != null
+        && shape.reads().mayBePassive()
+        && !needsNoProbe()
+        && readsUnderOwnSnapshot()
+        && borrows();
   }
 
   /** Whether its Bind makes a plan that the server keeps for the next one. */
@@ -294,10 +341,15 @@ public final class ProbedExecution {
     executed = true;
     probeIfFirstToTakeASnapshot(piece);
     forgetPositions();
-    boolean probed =
+    boolean unprobed =
+        passive != null
+            && !(passive.probedBehind() || exchange.is(Exchange.Flag.BOUND_EARLY))
+            && execute.maxRows() == 0;
+    boolean due =
         rules.isProbed()
             || rules.isProbedBehind()
             || (sessionLog.transaction.owesProbe() && shape.keepsTransaction() && !shape.isEmpty());
+    boolean probed = due && !unprobed;
     boolean maySuspend = probed && execute.maxRows() > 0 && mayReturnRows();
     tallies &= !(maySuspend || exchange.is(Exchange.Flag.BOUND_EARLY));
     probeDraws(piece);
@@ -382,7 +434,7 @@ public final class ProbedExecution {
   }
 
   private void probeDraws(OutgoingMessage piece) {
-    boolean may = rules.isProbed() && !rules.mustComeFirst() && !isOnAReplica();
+    boolean may = rules.isProbed() && !rules.mustComeFirst() && !isOnAReplica() && passive == null;
     List<Long> sequences =
         may ? recorder.temporaryDraws.around(shape, recorder.recording.shapes) : List.of();
     TableSequences ofTarget = may ? shape.ofTarget() : null;
@@ -419,6 +471,13 @@ public final class ProbedExecution {
     }
     pipe.send(piece.frame(), results(piece, false));
     forgetWhatItDrops();
+  }
+
+  /** Records a command that needs no probe as if it had got this tag. */
+  void assume(Frame tag) {
+    recorder.statementsSent++;
+    stepsLeft = 1;
+    completed(SessionRecorder.OWN_SYNC, tag, false);
   }
 
   private void queryBetweenProbes(OutgoingMessage piece) {
@@ -637,7 +696,7 @@ public final class ProbedExecution {
   private void endsAt(Probes.Reading reading) {
     exchange.after = reading.readCommitted() ? reading.snapshot() : null;
     exchange.end = reading.snapshot().clock();
-    if (read != null && pin == null) {
+    if (read != null && pin == null && passive == null) {
       Snapshot before = exchange.before;
       exchange.set(
           Exchange.Flag.PINNED,
@@ -658,6 +717,8 @@ public final class ProbedExecution {
       recorder.probes.process(failed(piece), recorder::noteProcess);
     }
     long start = sessionLog.transaction.probing(recorder.recording.now());
+    long sentNanos = recorder.recording.env.nanoTime();
+    recorder.recording.samples.asking(sentNanos);
     recorder.probes.snapshot(
         recorder.recording,
         parts
@@ -668,6 +729,9 @@ public final class ProbedExecution {
         reading -> {
           requireSameTransaction(sessionLog.transaction.note(reading, start));
           limit.note(reading.timing());
+          if (reading.readCommitted()) {
+            recorder.recording.samples.add(new Samples.Sample(reading.snapshot(), sentNanos, start));
+          }
           found.accept(reading);
         });
   }
@@ -820,7 +884,8 @@ public final class ProbedExecution {
       prepared.timeReading = null;
       exchange.set(Exchange.Flag.PARSED_UNDER_OTHER_TIMES, true);
     }
-    if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY)) {
+    exchange.set(Exchange.Flag.PASSIVE, wasPassive(outcome));
+    if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY) && !exchange.is(Exchange.Flag.PASSIVE)) {
       exchange.start = batchedStart();
     }
     if (batched && verb() == Verb.BEGIN && exchange.end == 0 && !outcome.failed()) {
@@ -830,9 +895,22 @@ public final class ProbedExecution {
     end();
     sessionLog.finished(exchange);
     if (read != null) {
-      read.finished(exchange, pin != null || exchange.bound != null);
+      read.finished(exchange, pin != null || exchange.bound != null, pin == null ? 0 : pin.tripMicros);
+    }
+    if (exchange.is(Exchange.Flag.PASSIVE)) {
+      exchange.after = null;
     }
     dropArguments();
+  }
+
+  /** With a probe of its own, one that has turned out to be no such read is like any other. */
+  private boolean wasPassive(Outcome outcome) {
+    return passive != null
+        && (hasBorrowed()
+            || (exchange.before != null
+                && !(outcome.failed()
+                    || sessionLog.transaction.hasWritten()
+                    || exchange.is(Exchange.Flag.BOUND_EARLY))));
   }
 
   /** Its portal lasts until its transaction ends, and its message's room does not. */
@@ -843,6 +921,7 @@ public final class ProbedExecution {
     exchange.start = recorded.start;
     pin = null;
     read = null;
+    passive = null;
     tallies = false;
   }
 

@@ -62,7 +62,7 @@ final class ProbedTransaction {
   void ran(StatementShapes.Shape shape) {
     didMoreThanRead =
         didMoreThanRead
-            || !(shape.reads() != null
+            || !(shape.isPlainRead()
                 || shape.verb() == Verb.BEGIN
                 || shape.tokens().isAny(0, OF_READERS)
                 || shape.tokens().is(0, "select", "set_config"));
@@ -74,6 +74,16 @@ final class ProbedTransaction {
         && suspended == 0
         && unrecorded == null
         && portals.values().stream().allMatch(ProbedExecution::hasRun);
+  }
+
+  /** False until a probe has shown it. */
+  boolean isReadCommitted() {
+    return latest != null && latest.readCommitted();
+  }
+
+  /** Whether a Parse from before that time may have taken its snapshot. */
+  boolean parsedBefore(long time) {
+    return parsedAt < time;
   }
 
   boolean hasOneSnapshot() {

@@ -55,6 +55,9 @@ final class QuerySplitter {
   /** Whether its one statement goes as a Query with no block, whatever it is. */
   boolean commitsItself;
 
+  /** Set if its one statement is a {@link PassiveRead} that goes as it came. */
+  @Nullable ProbedExecution passive;
+
   private final SessionRecorder recorder;
   private final Pipe pipe;
   private final SimpleQuery query;
@@ -175,7 +178,8 @@ final class QuerySplitter {
     if (!rules.hasPassed()) {
       return giveUp();
     }
-    boolean probed = !execution.needsNoProbe();
+    passive = query.isSingle() && !commitsItself && execution.goesPassively() ? execution : null;
+    boolean probed = passive == null && !execution.needsNoProbe();
     boolean asQuery = commitsItself || (!onePipeline && (!probed || execution.isProbedAsAQuery()));
     Tokens sql = execution.tokens();
     if (!sql.isAny(0, SimpleQuery.CONTROL)) {

@@ -1,5 +1,10 @@
 package reprise.postgres.gateway.record;
 
+import reprise.runtime.Metrics;
+import java.util.concurrent.atomic.LongAdder;
+import reprise.postgres.gateway.statement.ReadAnalyst;
+import reprise.postgres.gateway.probe.Samples;
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -52,6 +57,9 @@ public final class Recording implements Probes.Observer {
   /** After a gap, this many sessions may be greeted at once, and one more at each hand-over. */
   private static final int GREETINGS_AT_ONCE = 32;
 
+  /** A worker that has recorded fewer has no query analysed. */
+  private static final int BUSY_STATEMENTS = 2000;
+
   /** What all of a gateway's workers have in common. */
   public record Shared(
       GatewayControl.Survey survey,
@@ -61,8 +69,16 @@ public final class Recording implements Probes.Observer {
       Pooler pooler,
       PileUp pileUp,
       AddedLatency latency,
-      HotResults hotResults) {
+      HotResults hotResults,
+      Samples samples,
+      @Nullable ReadAnalyst analyst) {
     public Shared(GatewayControl.Survey survey, ServerClock clock, Seat seat) {
+      this(survey, clock, seat, null);
+    }
+
+    /** With no {@code analyst}, every read keeps its probes. */
+    public Shared(
+        GatewayControl.Survey survey, ServerClock clock, Seat seat, @Nullable ReadAnalyst analyst) {
       this(
           survey,
           clock,
@@ -71,7 +87,9 @@ public final class Recording implements Probes.Observer {
           new Pooler(),
           new PileUp(),
           new AddedLatency(survey.mostAddedMicros()),
-          new HotResults());
+          new HotResults(),
+          new Samples(),
+          analyst);
     }
   }
 
@@ -87,6 +105,8 @@ public final class Recording implements Probes.Observer {
 
   final SequencePositions positions;
   final HotResults hotResults;
+  final Samples samples;
+  final LongAdder unprobedReads;
   public final Pooler pooler;
   public final Hazards hazards;
   public final PasswordExposures exposures;
@@ -110,7 +130,13 @@ public final class Recording implements Probes.Observer {
   private final AddedLatency.Totals totals;
   private final Set<SessionLog> diaries = new LinkedHashSet<>();
   private final ArrayDeque<CompletableFuture<Done>> untaken = new ArrayDeque<>();
-  private List<Exchange> batch = new ArrayList<>();
+  private final Outbox outbox = new Outbox();
+  private final @Nullable ReadAnalyst analyst;
+  private long statements;
+
+  /** The latest horizon that it has given. */
+  private long promised;
+
   private final Map<Loss, Long> lasting = new LinkedHashMap<>();
   private AddedLatency.Tally tally = new AddedLatency.Tally();
   private int untimedProbes = AddedLatency.PROBES_A_SAMPLE;
@@ -136,6 +162,9 @@ public final class Recording implements Probes.Observer {
 
     positions = shared.positions;
     hotResults = shared.hotResults;
+    samples = shared.samples;
+    unprobedReads = unprobedReads(env.metrics());
+    analyst = shared.analyst;
     pooler = shared.pooler;
     hazards = shared.survey.hazards();
     planned = hazards.planned();
@@ -191,6 +220,19 @@ public final class Recording implements Probes.Observer {
     tally.furtherTripTook(micros);
   }
 
+  @Nullable ReadAnalyst analystIfBusy() {
+    return early || statements < BUSY_STATEMENTS ? null : analyst;
+  }
+
+  /** Whether a record may still say that its transaction began at this time. */
+  boolean mayBeginAt(long time) {
+    return time >= promised;
+  }
+
+  public static LongAdder unprobedReads(Metrics metrics) {
+    return metrics.events("gateway_unprobed_reads", "Reads that were recorded with no probe");
+  }
+
   private void brake(Loss why) {
     if (veto.inForce() == null) {
       gap(why);
@@ -209,8 +251,10 @@ public final class Recording implements Probes.Observer {
   /** The record must not change afterwards. */
   void append(Exchange exchange) {
     if (!closed) {
-      batch.add(exchange);
+      outbox.add(exchange, exchange.is(Exchange.Flag.PASSIVE) ? env.nanoTime() : 0);
+      outbox.note(samples.latest());
       if (exchange.type == Exchange.Type.STATEMENT) {
+        statements++;
         tally.statement();
       }
     }
@@ -220,7 +264,7 @@ public final class Recording implements Probes.Observer {
   void store(String key, ByteWriter piece) {
     if (!closed && !feed.store(key, piece)) {
       // The loss concerns only the sessions whose greetings come before it.
-      handOver();
+      handOver(true);
       feed.dropped("a COPY's data was dropped because two recorders did not confirm it in time");
     }
   }
@@ -291,7 +335,10 @@ public final class Recording implements Probes.Observer {
               pooler.sharedSince().ifPresent(since -> prolong(Pooler.SHARES, since));
               lasting.forEach(this::gapSince);
               closed = true;
-              return feed.append(batch, horizon(), horizonPastReaders());
+              closeBatch();
+              var taken = new ArrayList<CompletableFuture<Done>>();
+              outbox.drain(env.nanoTime(), true, batch -> taken.add(send(batch)));
+              return taken.getLast();
             });
   }
 
@@ -303,26 +350,37 @@ public final class Recording implements Probes.Observer {
       if (added > 0) {
         brake(latency.lossFor(added));
       }
-      handOver();
+      handOver(false);
       env.schedule(HAND_OVER, this::keepHandingOver);
     }
   }
 
-  private long horizon() {
-    long horizon = now();
+  private void closeBatch() {
+    long now = now();
+    long horizon = earliestStart(now);
+    long pastReaders = horizon;
     for (SessionLog sessionLog : diaries) {
       horizon = Math.min(horizon, sessionLog.busySince());
+      pastReaders = Math.min(pastReaders, sessionLog.unsplitSince(now));
     }
-    return horizon;
+    promised = Math.max(promised, pastReaders);
+    outbox.note(samples.latest());
+    outbox.close(horizon, pastReaders, env.nanoTime());
   }
 
-  private long horizonPastReaders() {
-    long now = now();
-    long horizon = now;
-    for (SessionLog sessionLog : diaries) {
-      horizon = Math.min(horizon, sessionLog.unsplitSince(now));
-    }
-    return horizon;
+  /** That of a transaction which is yet to be sent. A passive read begins at its sample. */
+  private long earliestStart(long now) {
+    Samples.Sample sample = samples.latest();
+    return sample == null
+            || closed
+            || analystIfBusy() == null
+            || env.nanoTime() - sample.sentNanos() > PassiveRead.OLDEST_NANOS
+        ? now
+        : Math.min(now, Math.max(promised, sample.start()));
+  }
+
+  private CompletableFuture<Done> send(Outbox.Batch batch) {
+    return feed.append(batch.records, batch.horizon, batch.pastReaders);
   }
 
   /** See {@link GatewayControl.Flush}. */
@@ -330,17 +388,21 @@ public final class Recording implements Probes.Observer {
     return feed.readersBefore();
   }
 
-  private void handOver() {
+  private void handOver(boolean all) {
     diaries.forEach(SessionLog::setAsideIfDue);
     greetings = Math.min(greetings + 1, GREETINGS_AT_ONCE);
     lasting.forEach(this::gapSince);
     lasting.clear();
     untaken.removeIf(CompletableFuture::isDone);
+    closeBatch();
+    outbox.drain(env.nanoTime(), all, this::sendOrDrop);
+  }
+
+  private void sendOrDrop(Outbox.Batch batch) {
     if (untaken.size() < MAX_BATCHES_UNTAKEN) {
-      untaken.add(feed.append(batch, horizon(), horizonPastReaders()));
-    } else if (!batch.isEmpty()) {
+      untaken.add(send(batch));
+    } else if (!batch.records.isEmpty()) {
       feed.dropped("requests were dropped because the gateway's main loop stood still");
     }
-    batch = new ArrayList<>(batch.size());
   }
 }

@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.record;
 
+import reprise.postgres.gateway.probe.Samples;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,15 @@ public final class SessionLog {
 
   private long syncedAt;
 
+  /** When it last did anything but passive reads, by the gateway's clock. */
+  private long activeNanos;
+
+  /** How many transactions had ended at the start of its latest statement with a snapshot. */
+  private long seenEnded;
+
+  /** The statements since its last transaction ended. */
+  private int inTransaction;
+
   /** No later than when the server can have ended the session. */
   private long endsAfter;
 
@@ -70,11 +80,13 @@ public final class SessionLog {
     unrun = new UnrunStatements(recording, this);
     endsAfter = recording.now();
     drops = recording.drops();
+    activeNanos = recording.env.nanoTime();
     recording.join(this);
   }
 
   /** The record must not change afterwards. */
   void append(Exchange exchange) {
+    noteUnlessPassive(exchange);
     if (loss == null) {
       recording.append(exchange);
     }
@@ -119,6 +131,33 @@ public final class SessionLog {
         && transaction.hasOnlyRead()) {
       append(Exchange.stillOpen(session, recording.now()));
       unsplitSince = Long.MAX_VALUE;
+    }
+  }
+
+  /** Whether a statement that goes now begins a transaction with no BEGIN. */
+  boolean isAtFirstStatement() {
+    return !inBlock && inTransaction == 0 && transaction.needsFirstProbe();
+  }
+
+  /** Only its passive reads may be ordered as if they ran beside each other. */
+  boolean mayBorrow(Samples.Sample sample) {
+    return sample.sentNanos() - activeNanos > 0
+        && sample.snapshot().finished() >= seenEnded
+        && recording.mayBeginAt(sample.start());
+  }
+
+  /** Has a read begin at an earlier probe. */
+  void borrow(Samples.Sample sample, Exchange read) {
+    read.start = sample.start();
+    read.before = sample.snapshot();
+    becomeBusy(read.start);
+    transaction.parsing(read.start);
+    recording.unprobedReads.increment();
+  }
+
+  private void noteUnlessPassive(Exchange record) {
+    if (!record.is(Exchange.Flag.PASSIVE) || record.outcome.failed()) {
+      activeNanos = recording.env.nanoTime();
     }
   }
 
@@ -204,6 +243,9 @@ public final class SessionLog {
     if (transaction.metAPromotion() && loss == null) {
       gap(ReplicaClock.PROMOTED);
     }
+    noteUnlessPassive(exchange);
+    seenEnded = exchange.before == null ? seenEnded : exchange.before.finished();
+    inTransaction++;
     last = exchange;
     if (exchange.is(Exchange.Flag.COMMITS) || exchange.is(Exchange.Flag.ROLLS_BACK)) {
       exchange.closing = Math.max(exchange.closing, exchange.start);
@@ -288,6 +330,10 @@ public final class SessionLog {
 
   private void endTransaction() {
     appendLast();
+    if (inTransaction > 1) {
+      activeNanos = recording.env.nanoTime();
+    }
+    inTransaction = 0;
     transaction = new ProbedTransaction(recording.replica);
   }
 

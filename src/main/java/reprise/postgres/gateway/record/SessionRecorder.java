@@ -74,6 +74,7 @@ public final class SessionRecorder {
   final SessionSecrets secrets;
   public final PipelinedStatements batch = new PipelinedStatements(this);
 
+  final SimpleBegin begin = new SimpleBegin(this);
   final TemporaryDraws temporaryDraws = new TemporaryDraws();
   public final ReportedSettings reported;
 
@@ -475,7 +476,7 @@ public final class SessionRecorder {
   }
 
   private boolean mayTake(char type) {
-    if (pipe.awaitsReady() || pipe.isCopyingIn()) {
+    if (begin.awaitsOtherReady() || pipe.isCopyingIn()) {
       return false;
     }
     if (binding != null) {
@@ -565,11 +566,18 @@ public final class SessionRecorder {
   private void query(OutgoingMessage piece) {
     if (splitter != null) {
       memory.noteSettings(splitter.current().sql.text());
-      new ProbedExecution(this, splitter.current()).query(piece, splitter.commitsItself);
+      ProbedExecution execution =
+          splitter.passive != null
+              ? splitter.passive
+              : new ProbedExecution(this, splitter.current());
+      execution.query(piece, splitter.commitsItself);
       splitter.sentLast();
       return;
     }
     SimpleQuery query = taking;
+    if (query != null && begin.takes(piece, query)) {
+      return;
+    }
     if (query == null) {
       // It is malformed. The server answers it with an error, and goes on.
       placeholder().query(piece, false);

@@ -25,6 +25,10 @@ final class SnapshotPin {
   private static final long SLOW_BIND_MICROS = 1_000;
 
   final ProbedExecution execution;
+
+  /** What its latest Bind took on the way to the server and back. */
+  long tripMicros;
+
   private final SessionRecorder recorder;
   private final Exchange exchange;
   private final OutgoingMessage again;
@@ -75,8 +79,8 @@ final class SnapshotPin {
     long micros = before == null ? 0 : bound.clock() - before.clock();
     bindingMicros += micros;
     if (before != null) {
-      recorder.recording.furtherTripTook(
-          (recorder.recording.env.nanoTime() - sentNanos) / 1000 - micros);
+      tripMicros = (recorder.recording.env.nanoTime() - sentNanos) / 1000 - micros;
+      recorder.recording.furtherTripTook(tripMicros);
       first = first == 0 ? before.finished() : first;
       exchange.endedWhileBinding = (int) (before.finished() - first);
     }

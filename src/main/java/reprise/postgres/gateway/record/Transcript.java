@@ -55,6 +55,10 @@ public final class Transcript {
     resultFormats = bind.resultFormats();
   }
 
+  List<Integer> resultFormats() {
+    return resultFormats;
+  }
+
   /** Call it once a simple query is described. Only a binary cursor answers one in binary. */
   void noteFormats() {
     if (prepared.resultOrNone().binary()) {

@@ -70,6 +70,7 @@ public final class StatementShapes {
    * @param names each of its names and keywords once
    * @param mayWriteAtCommit true for a held cursor, whose commit runs the rest of it
    * @param reads set for a query that may go unpinned
+   * @param takesOwnSnapshots true if it calls a routine that does, so that a pin would tell nothing
    */
   public record Shape(
       Tokens tokens,
@@ -93,7 +94,13 @@ public final class StatementShapes {
       boolean mayWriteAtCommit,
       Sorting sorting,
       @Nullable RowVersions versions,
-      @Nullable ReadHistory reads) {
+      @Nullable ReadHistory reads,
+      boolean takesOwnSnapshots) {
+    /** Whether it is a query that is taken to have no effect. */
+    public boolean isPlainRead() {
+      return reads != null && !reads.mayHaveEffects();
+    }
+
     /** Whether it ends a transaction and begins the next. */
     public boolean chains() {
       return tokens.has("and", "chain");
@@ -303,7 +310,10 @@ public final class StatementShapes {
         RowVersions.ofTables(tokens, hints.plainTables()),
         verb == Verb.QUERY && drawn.isEmpty() && !peeks(tokens)
             ? ReadHistory.of(text, tokens, hints, rowChanges)
-            : null);
+            : null,
+        IntStream.range(0, tokens.size())
+            .anyMatch(
+                i -> tokens.is(i + 1, "(") && hints.manySnapshots().contains(tokens.name(i))));
   }
 
   private List<Hazards.Serial> serialsOfTarget(Tokens sql) {
@@ -361,6 +371,10 @@ public final class StatementShapes {
                     || (Repeatable.isBody(sql, i) && codePeeks(sql.string(i))));
   }
 
+  private static boolean isLockMode(Tokens sql, int index) {
+    return sql.is(index - 1, "for", "update") || sql.is(index - 3, "for", "no", "key", "update");
+  }
+
   /** A column may share the name of the sequence that fills it. */
   private static boolean isAssignedColumn(Tokens sql, int index) {
     return sql.is(index + 1, "=") && (sql.is(index - 1, "set") || sql.is(index - 1, ","));
@@ -374,7 +388,8 @@ public final class StatementShapes {
   /** Every sequence that a name in the text could lead to, apart from one name. */
   private List<Long> sequences(Tokens sql, String except) {
     var found = new TreeSet<Long>();
-    boolean writes = sql.hasAny(MAY_DRAW);
+    boolean writes =
+        IntStream.range(0, sql.size()).anyMatch(i -> sql.isAny(i, MAY_DRAW) && !isLockMode(sql, i));
     DefaultUse defaults = new DefaultUse(sql);
     for (int i = 0; i < sql.size(); i++) {
       if (Repeatable.isBody(sql, i)) {

@@ -38,6 +38,9 @@ public final class VisibilityHorizons implements Tracker {
   private Snapshot latest;
   private long sweptAt;
 
+  /** The first place of the passive reads that the next snapshot follows. */
+  private long firstPassed = Long.MAX_VALUE;
+
   public VisibilityHorizons(Snapshot first) {
     latest = first;
     base = first.lowestUnseen();
@@ -61,6 +64,10 @@ public final class VisibilityHorizons implements Tracker {
   @Override
   public void observe(Snapshot snapshot) {
     latest = snapshot;
+    if (firstPassed != Long.MAX_VALUE) {
+      note(firstPassed, snapshot.xmax());
+      firstPassed = Long.MAX_VALUE;
+    }
     long taken = snapshot.clock() - PROBE_MICROS;
     if (taken - sweptAt > PROBE_MICROS) {
       sweptAt = taken;
@@ -82,8 +89,19 @@ public final class VisibilityHorizons implements Tracker {
       note(place, Long.MAX_VALUE);
     } else if (action.call.after != null) {
       note(place, action.call.after.xmax());
+    } else if (action.isPassive) {
+      action.stamping.firstPlace = place;
     } else {
       await(client, place, action.latestEnd);
+    }
+  }
+
+  /** Takes a passive read's end. If that is {@code early}, the next snapshot may lie ahead of it. */
+  public void passed(Action read, boolean early) {
+    if (early) {
+      await(read.transaction.client, read.stamping.firstPlace, read.latestEnd);
+    } else {
+      firstPassed = Math.min(firstPassed, read.stamping.firstPlace);
     }
   }
 
@@ -98,7 +116,7 @@ public final class VisibilityHorizons implements Tracker {
   /** What it has found so far. {@code idOfPlace} must keep the places' order. */
   public Firsts firsts(LongUnaryOperator idOfPlace) {
     long place =
-        pending.values().stream().mapToLong(Pending::firstPlace).min().orElse(Long.MAX_VALUE);
+        pending.values().stream().mapToLong(Pending::firstPlace).reduce(firstPassed, Math::min);
     var ids = new long[firstPlaces.length];
     for (int i = ids.length - 1; i >= 0; i--) {
       place = Math.min(place, firstPlaces[i]);

@@ -193,6 +193,11 @@ public final class CutSurvey {
     /** The transaction's first statement that may have changed the schema. */
     private @Nullable Action redefining;
 
+    /** The first place of the transaction with such a try, and the number of the latest read. */
+    private long triedSince = NEVER;
+
+    private long triedAhead;
+
     private long lastStatement;
     private long commitsBefore;
 
@@ -260,6 +265,7 @@ public final class CutSurvey {
               && step.statement.equals(TwoPhaseSteps.PREPARE);
       opening = opening == 0 && step.kind != Request.Kind.AUXILIARY ? place : opening;
       followPlans(step);
+      followEarlyTries(step, place);
       switch (step.directions.action) {
         // A statement outside a block commits by itself.
         case RUN, COMMIT -> commit = place;
@@ -303,6 +309,18 @@ public final class CutSurvey {
       }
       if (open != null && (step.closes || open.bypassed) && wrote(open)) {
         commits++;
+      }
+    }
+
+    /** A passive read may be tried in an earlier transaction, which must then run too. */
+    private void followEarlyTries(PendingStep step, long place) {
+      Action read = step.action;
+      if (read != null && read.isPassive && !read.transaction.equals(open)) {
+        triedSince = Math.min(triedSince, first);
+        triedAhead = Math.max(triedAhead, read.call.number);
+      } else if (read != null && triedSince != NEVER && read.call.number >= triedAhead) {
+        index.pin(triedSince, place, "a read that has been tried");
+        triedSince = NEVER;
       }
     }
 

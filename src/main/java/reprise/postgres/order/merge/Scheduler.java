@@ -94,6 +94,9 @@ final class Scheduler {
       schedule(line, action, onlyRecovers(action, previous));
       previous = action;
     }
+    if (transaction.endsWithItsRead) {
+      return;
+    }
     if (transaction.continues && transaction.head == null) {
       // It stands for the snapshot and the locks of the whole, and ends with the last part.
       return;
@@ -143,6 +146,11 @@ final class Scheduler {
       timeline.atSnapshot(line, call.before, call.start, begin);
     } else {
       timeline.at(line, call.start, begin);
+    }
+    if (action.isPassive) {
+      var end = new Event.End(action, false);
+      timeline.by(new Timeline.Line(), action.latestEnd, Long.MAX_VALUE, List.of(), end);
+      return;
     }
     if (action.seeksPlace) {
       observeIfLater(call.bound, call);

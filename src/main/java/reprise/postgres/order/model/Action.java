@@ -73,7 +73,13 @@ public final class Action {
   /** Whether it only reads, under one snapshot that lies between two probes which differ. */
   public final boolean isUnpinnedRead;
 
-  /** Whether it is that or locks rows, and what it does may depend on its exact place. */
+  /**
+   * Whether it is such a read with no probe behind it. It may have run beside its session's other
+   * such reads, as far as the order can tell.
+   */
+  public final boolean isPassive;
+
+  /** Whether it is an unpinned read or locks rows, and what it does may depend on its exact place. */
   public final boolean seeksPlace;
 
   /** Whether such a statement can take its snapshot in one place, and its locks in a later one. */
@@ -127,20 +133,21 @@ public final class Action {
     failed = call.outcome.failed();
     Effects effects = footprint.effects;
     boolean skips = effects.skipsLockedRows();
+    isPassive = call.is(Exchange.Flag.PASSIVE) && call.before != null;
     isUnpinnedRead =
-        !call.is(Exchange.Flag.PINNED)
+        isPassive || (!call.is(Exchange.Flag.PINNED)
             // One whose pin has failed may have a plan from ahead of a migration, so it is tried
             // there.
             && call.bound == null
             && footprint.isDecidedAtBind()
             && canRunInSeveralPlaces()
-            && !exportsSnapshot();
+            && !exportsSnapshot());
     boolean locksInPlaces =
         !footprint.releases.isEmpty()
             && (skips ? !effects.maySubcommit() : !footprint.exposed.isEmpty())
             && canRunInSeveralPlaces()
             && (skips || !hadNoEffect || LockedRows.areChosenAtBind(footprint));
-    seeksPlace = locksInPlaces || (isUnpinnedRead && !footprint.exposed.isEmpty());
+    seeksPlace = locksInPlaces || isPassive || (isUnpinnedRead && !footprint.exposed.isEmpty());
     bindsItsSnapshot = locksInPlaces && LockedRows.areChosenAtBind(footprint);
     claims = seeksPlace && skips ? Claim.of(footprint) : List.of();
     boolean isEmptyHanded = hadNoEffect && !seeksPlace && !spread && canRunInSeveralPlaces();

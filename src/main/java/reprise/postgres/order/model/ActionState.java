@@ -70,6 +70,9 @@ public final class ActionState {
   /** Those of the values that it makes up, once its doubts are known. */
   public Consequences consequences = Consequences.NONE;
 
+  /** For a passive read, no step of it has an earlier place. */
+  public long firstPlace;
+
   /** How many transactions had ended when it began. */
   public long begunAt;
 

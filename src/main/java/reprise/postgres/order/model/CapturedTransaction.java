@@ -106,6 +106,9 @@ public final class CapturedTransaction {
   /** Whether it is an autocommit write that holds a lock on all it read. */
   public final boolean runsAtItsCommit;
 
+  /** Whether it is a passive read and nothing else, and so ends where that does. */
+  public final boolean endsWithItsRead;
+
   /** Everything that is read or written under its one snapshot, if it has one. */
   public final List<Touch> footprint;
 
@@ -194,6 +197,13 @@ public final class CapturedTransaction {
             && committed
             && xid != 0
             && actions.getFirst().locksAllItReads();
+    endsWithItsRead =
+        end == null
+            && head == null
+            && committed
+            && xid == 0
+            && actions.size() == 1
+            && actions.getFirst().isPassive;
     mayOutlastItsLastAnswer =
         draft.leftIdle
             && xid != 0

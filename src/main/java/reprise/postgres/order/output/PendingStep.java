@@ -70,7 +70,7 @@ public final class PendingStep {
   public static PendingStep of(Action action, Directions.Action how) {
     CapturedTransaction transaction = action.transaction;
     var step =
-        new PendingStep(transaction.client, transaction, action.call.start, new Directions(how));
+        new PendingStep(transaction.client, transaction, action.call.sent(), new Directions(how));
     step.action = action;
     return step;
   }

@@ -1,5 +1,7 @@
 package reprise.postgres.order.session;
 
+import reprise.postgres.analysis.effects.PlainReads;
+import reprise.postgres.analysis.effects.Doubt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -145,6 +147,8 @@ final class Assembler {
     for (Exchange record : records) {
       transaction.xid = Math.max(transaction.xid, record.xid);
       transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
+      // The session's default isolation level has changed, and no probe saw the snapshot taken.
+      transaction.doubtful |= transaction.oneSnapshot && records.getFirst().is(Exchange.Flag.PASSIVE);
       schemas.add(session.routines.follow(schema, record));
       ofTexts.add(schemas.getLast().effects(record.statement.text()));
       statements.add(ofTexts.getLast().in(record));
@@ -331,6 +335,9 @@ final class Assembler {
     } else if (sql.is(0, "declare") || UnnamedPortals.areIn(call.statement)) {
       ofCursors.addAll(footprint.needs);
     }
+    if (call.is(Exchange.Flag.PASSIVE)) {
+      checkPassive(call, footprint);
+    }
     boolean spread = fetchedLater || call.is(Exchange.Flag.BOUND_EARLY);
     if (call.is(Exchange.Flag.COMMITS_INSIDE)) {
       transaction.committingCall =
@@ -347,7 +354,9 @@ final class Assembler {
             spread,
             aborted && failed,
             savepoints.peek(),
-            session.lag.latest(call.end)));
+            call.is(Exchange.Flag.PASSIVE)
+                ? call.end + call.overrun
+                : session.lag.latest(call.end)));
     transaction.block |=
         !footprint.releases.isEmpty() && !verb.commitsUnseen() && verb != Verb.SESSION;
     transaction.block |= failed && verb.isProbed();
@@ -361,6 +370,28 @@ final class Assembler {
   /** Such a one comes to no row. */
   private static boolean isRefusedWrite(Exchange call, Verb verb) {
     return verb != Verb.QUERY && call.outcome.sqlState().equals("25006");
+  }
+
+  /**
+   * A read whose gateway took it to need no probe may have failed, or met code that has changed
+   * since. It then goes by its time alone, and is in doubt. What it may have written is in the
+   * capture as a commit that bypassed the gateways.
+   */
+  private void checkPassive(Exchange read, Footprint footprint) {
+    Effects effects = footprint.effects;
+    if (read.before != null
+        && read.start >= session.misjudgedUntil
+        && !(read.outcome.failed() || transaction.oneSnapshot || effects.readsClock())
+        && read.portals.isEmpty()
+        && PlainReads.include(effects)
+        && footprint.isDecidedAtBind()
+        && !footprint.doubts.contains(Doubt.UNREPLAYED)) {
+      return;
+    }
+    read.before = null;
+    read.start = read.sent();
+    session.misjudgedUntil = read.end;
+    footprint.doubts.add(effects.mayWrite() || effects.notifies() ? Doubt.UNREPLAYED : Doubt.RACED);
   }
 
   /** Notes what a successful command did to the session. Returns whether replay needs it. */

@@ -48,6 +48,9 @@ final class OpenSession {
   /** That of its latest whole transaction. */
   long lastEnd;
 
+  /** The end of its latest passive read that could not be ordered as one. */
+  long misjudgedUntil;
+
   /** What AND CHAIN has handed on to its next transaction. */
   AccessMode chainedMode = AccessMode.DEFAULT;
 

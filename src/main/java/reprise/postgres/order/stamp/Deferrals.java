@@ -1,5 +1,6 @@
 package reprise.postgres.order.stamp;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,14 @@ final class Deferrals {
 
   void hold(CapturedTransaction transaction) {
     held.add(transaction);
+  }
+
+  boolean isEmpty() {
+    return held.isEmpty();
+  }
+
+  void forEach(Consumer<CapturedTransaction> visitor) {
+    held.forEach(visitor);
   }
 
   /** The next snapshot in the order sees them all. */

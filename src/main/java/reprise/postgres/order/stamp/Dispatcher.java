@@ -38,6 +38,7 @@ public final class Dispatcher {
         }
         failures.then(action.transaction.client, mayWait, event);
       }
+      case Event.End(Action read, _) when read.isPassive -> stamper.passed(read);
       case Event.End(Action action, boolean mayWait) -> {
         departures.before(action);
         failures.then(action.transaction.client, mayWait, event);
@@ -83,6 +84,7 @@ public final class Dispatcher {
   /** Runs an event that no failure of its session holds back. */
   void run(Event event) {
     switch (event) {
+      case Event.Begin(Action read, _) when read.isPassive -> stamper.beginPassive(read);
       case Event.Begin(Action action, _) -> {
         stamper.begin(action);
         if (action.isInstant()) {

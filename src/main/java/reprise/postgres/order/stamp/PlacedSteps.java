@@ -1,5 +1,6 @@
 package reprise.postgres.order.stamp;
 
+import reprise.postgres.order.model.CapturedTransaction;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ record PlacedSteps(Placement placement) {
     last.directions.action = Directions.Action.LAST_TRY;
     last.directions.flags.remove(Directions.Flag.BINDS_SECOND_QUERIES);
     last.directions.flags.add(Directions.Flag.SEEKS_PLACE);
-    PendingStep bind = step(query, last, Directions.Action.NOTHING);
+    PendingStep bind = step(query, last.transaction, last, Directions.Action.NOTHING);
     bind.directions.flags.add(Directions.Flag.BINDS);
     last.directions.flags.add(Directions.Flag.RUNS_AS_BOUND);
     return bind;
@@ -63,6 +64,9 @@ record PlacedSteps(Placement placement) {
       return;
     }
     PendingStep lock = lockingStep();
+    if (action.isPassive) {
+      last.directions.search = action.call.number;
+    }
     var touches = new ArrayList<Touch>(0);
     for (Claim claim : action.claims) {
       touches.addAll(claim.obstacles);
@@ -88,7 +92,7 @@ record PlacedSteps(Placement placement) {
     if (placement.claimable != placement.start) {
       placement.start.fill(null);
     }
-    placement.claimable.fill(lock);
+    placement.claimable.fill(placement.beginsAhead ? idle(last) : lock);
     for (Placement.Spot spot : earlier()) {
       spot.place.fill(tries(spot) || binds(spot) ? step(spot, last).touch(touches) : null);
     }
@@ -148,8 +152,13 @@ record PlacedSteps(Placement placement) {
     PendingStep step =
         step(
             placement.action,
+            spot.host == null ? last.transaction : spot.host,
             last,
             tries(spot) ? Directions.Action.LAST_TRY : Directions.Action.NOTHING);
+    if (placement.action.isPassive) {
+      // It may lie ahead of a schema change, which its locks would keep waiting.
+      step.directions.flags.add(Directions.Flag.GIVES_UP_LOCKS);
+    }
     if (binds(spot)) {
       step.directions.flags.add(Directions.Flag.BINDS);
     }
@@ -159,13 +168,22 @@ record PlacedSteps(Placement placement) {
     return step;
   }
 
-  private static PendingStep step(Action action, PendingStep last, Directions.Action how) {
+  private static PendingStep idle(PendingStep last) {
+    return new PendingStep(
+        last.client, last.transaction, last.time, new Directions(Directions.Action.NOTHING));
+  }
+
+  private static PendingStep step(
+      Action action,
+      @Nullable CapturedTransaction transaction,
+      PendingStep last,
+      Directions.Action how) {
     Directions directions = Directions.decode(last.directions.encode());
     directions.action = how;
     directions.flags.remove(Directions.Flag.UNDONE);
     directions.flags.add(Directions.Flag.PROVISIONAL);
     directions.flags.add(Directions.Flag.CHOOSES_ROWS);
-    var step = new PendingStep(last.client, last.transaction, last.time, directions);
+    var step = new PendingStep(last.client, transaction, last.time, directions);
     step.action = action;
     step.mend = last.mend;
     return step.touch(action.footprint.actual.reads);

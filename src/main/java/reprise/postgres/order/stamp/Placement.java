@@ -37,6 +37,9 @@ final class Placement {
     /** Whether a lock that it took was freed only later. */
     boolean locked;
 
+    /** The earlier transaction of its session among whose steps it lies, if any. */
+    @Nullable CapturedTransaction host;
+
     private Spot(StepOutput.Place place, boolean ofSnapshot) {
       this.place = place;
       this.ofSnapshot = ofSnapshot;
@@ -44,7 +47,7 @@ final class Placement {
   }
 
   final Action action;
-  final StepOutput.Place start;
+  StepOutput.Place start;
   final List<Spot> spots = new ArrayList<>(0);
 
   /** Whether the order has passed a commit that changed what it read, and that it cannot see. */
@@ -74,6 +77,11 @@ final class Placement {
   /** Whether such a statement has a place ahead of its last one, and must find its rows locked. */
   boolean locksAhead;
 
+  /** Whether its block needs a step of its own to begin, since the next may send nothing. */
+  boolean beginsAhead;
+
+  private boolean metSchemaStep;
+
   /** Those of them that have ended. */
   final List<Placement> dependants = new ArrayList<>(0);
 
@@ -90,6 +98,7 @@ final class Placement {
     this.action = action;
     this.start = start;
     claimable = start;
+    needsTries = action.isPassive;
   }
 
   /**
@@ -103,7 +112,7 @@ final class Placement {
     if (sealed) {
       return;
     }
-    sealed = source.xid != 0 && !latestSnapshot().sees(source.xid);
+    sealed = source.xid != 0 && !action.isPassive && !latestSnapshot().sees(source.xid);
     if (sealed) {
       spots.add(new Spot(output.reserve(action.transaction.client), true));
       return;
@@ -138,6 +147,31 @@ final class Placement {
             .findFirst()
             .filter(it -> it.sees(xid))
             .isPresent();
+  }
+
+  /** For a passive read. One that waits for a long migration is tried only ahead of it. */
+  void beforeSchemaStep(StepOutput output, boolean commits) {
+    if (commits || !metSchemaStep) {
+      add(output, true);
+    }
+    metSchemaStep = true;
+    raced = true;
+    overtaken = true;
+    mayFitNowhere = true;
+    action.stamping.overtaken = true;
+  }
+
+  /** For a passive read, once its session's previous one has got steps behind its first place. */
+  void moveBehind(CapturedTransaction previous, StepOutput output) {
+    start.fill(null);
+    start = output.reserve(previous.client);
+    claimable = start;
+    for (Spot spot : spots) {
+      if (spot.host == null && previous != action.transaction) {
+        spot.host = previous;
+        beginsAhead = true;
+      }
+    }
   }
 
   /** Takes any other end of a transaction whose locks it may have skipped. */

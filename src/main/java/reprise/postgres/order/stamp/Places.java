@@ -49,13 +49,15 @@ final class Places implements Tracker {
     queues.observe(snapshot);
   }
 
-  void begin(Action action, StepOutput.Place start) {
+  /** Null if it seeks no place. */
+  @Nullable Placement begin(Action action, StepOutput.Place start) {
     Placement placement = action.seeksPlace ? new Placement(action, start) : null;
     if (placement != null) {
       running.put(action, placement);
       unwatched.add(placement);
     }
     queues.begin(action, placement);
+    return placement;
   }
 
   /** Empties all places but the first of a statement that the capture's end cuts off. */
@@ -95,7 +97,7 @@ final class Places implements Tracker {
       } else {
         placement.beforeUnlock(output);
       }
-      if (placement.spots.size() > spots) {
+      if (placement.spots.size() > spots && !action.isPassive) {
         waiters.watch(
             placement,
             action.needs.isEmpty() ? PendingStep.SCHEMA_CELLS : allColumns(action.needs));

@@ -1,5 +1,7 @@
 package reprise.postgres.order.stamp;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,6 +69,7 @@ public final class Stamper {
   private final Places places;
   private final Tries tries;
   private final RaceRules raceRules;
+  private final PassiveReads passiveReads;
 
   /** How many reads have had several places. */
   public long placedReads;
@@ -98,6 +101,7 @@ public final class Stamper {
     raceRules = new RaceRules(doubts, mender);
     places = new Places(output, open, doubts.lockers, raceRules);
     tries = new Tries(output);
+    passiveReads = new PassiveReads(this, output);
     lateCauses = new LateCauses(doubts);
     trackers =
         List.of(
@@ -119,6 +123,7 @@ public final class Stamper {
   /** Takes the next snapshot in the order, after all commits that it sees. */
   void observe(Snapshot snapshot) {
     deferrals.releaseAll();
+    passiveReads.observe();
     for (Tracker tracker : trackers) {
       tracker.observe(snapshot);
     }
@@ -140,6 +145,7 @@ public final class Stamper {
 
   void prepare(CapturedSession client, Exchange record) {
     deferrals.releaseOf(client);
+    passiveReads.endAll(client, true);
     var step =
         new PendingStep(client, null, record.start, new Directions(Directions.Action.PREPARE));
     step.statement = record.statement;
@@ -151,6 +157,7 @@ public final class Stamper {
   void disconnect(PendingStep step) {
     CapturedSession client = step.client;
     deferrals.releaseOf(client);
+    passiveReads.endAll(client, true);
     List<Touch> locks =
         client.totals.advisoryLocks ? List.of(Footprint.advisoryLocks()) : List.of();
     output.add(step.touch(locks));
@@ -162,6 +169,8 @@ public final class Stamper {
   void begin(Action action) {
     deferrals.releaseOf(action.transaction.client);
     CapturedTransaction transaction = action.transaction;
+    passiveReads.endAll(transaction.client, action.call.before == null);
+    beforeStepOf(action);
     List<Touch> heldBefore = action.failed() ? transaction.stamping.held() : List.of();
     advance(action);
     noteBegun(action);
@@ -184,6 +193,58 @@ public final class Stamper {
     }
   }
 
+  void beginPassive(Action read) {
+    CapturedSession client = read.transaction.client;
+    deferrals.releaseOf(client);
+    advance(read);
+    noteBegun(read);
+    passiveReads.add(Objects.requireNonNull(places.begin(read, output.reserve(client))));
+  }
+
+  /** Takes a passive read at the latest time of its answer. */
+  void passed(Action read) {
+    if (deferrals.isEmpty()) {
+      passiveReads.end(read);
+    } else {
+      passiveReads.endAtNextSnapshot(read);
+    }
+  }
+
+  /** If it is {@code early}, the order may yet come to a commit that it saw. */
+  void endPassive(Placement placement, boolean early) {
+    Action read = placement.action;
+    CapturedTransaction transaction = read.transaction;
+    places.end(read);
+    doubledKeys.follow(read);
+    horizons.passed(read, early);
+    var steps = new PlacedSteps(placement);
+    placedReads += steps.hasEarlierSteps() ? 1 : 0;
+    StepOutput.Place place = steps.lastPlace(output);
+    PendingStep last = run(read, false, placement);
+    steps.fillEarlier(last);
+    if (early && last.check != Request.Check.UNDECIDABLE) {
+      lateCauses.watch(
+          new LateCauses.Early(last, Doubt.RACED, read.latestEnd, place, last),
+          Stream.concat(read.footprint.actual.exposed.stream(), PendingStep.SCHEMA_CELLS.stream())
+              .toList());
+      deferrals.forEach(lateCauses::closed);
+    } else {
+      place.fill(last);
+    }
+    if (transaction.endsWithItsRead) {
+      close(transaction, null);
+    }
+  }
+
+  /** Call it wherever a statement may get its place. */
+  private void beforeStepOf(Action action) {
+    if (!passiveReads.isEmpty() && !action.tooLate && action.footprint.effects.mayLockTables()) {
+      passiveReads.beforeSchemaStep(false);
+      // It may have waited for one of them.
+      action.stamping.waited |= action.stamping.ended;
+    }
+  }
+
   /** Takes a failure at its gateway's time for it, which may be too early. */
   void mayHaveEnded(Action failure) {
     running.mayHaveEnded(failure);
@@ -200,6 +261,7 @@ public final class Stamper {
     StepOutput.Place start = running.remove(action);
     Footprint footprint = action.footprint;
     Placement placement = places.end(action);
+    beforeStepOf(action);
     doubledKeys.follow(action);
     boolean early = action.stamping.endedUnderLock && isLockedByOthers(action);
     action.stamping.skippedItsWork = existenceChecks.skippedBesideACommit(action);
@@ -285,6 +347,7 @@ public final class Stamper {
 
   /** An autocommit write that holds a lock on all it read can run where it committed. */
   void runAndCommit(Action action) {
+    passiveReads.endAll(action.transaction.client, false);
     deferrals.releaseBefore(action);
     advance(action);
     noteBegun(action);
@@ -308,6 +371,9 @@ public final class Stamper {
     recordedXids.noteApplied(transaction.xid);
     doubts.followBypass(write);
     places.beforeEnd(transaction);
+    if (transaction.redefines) {
+      passiveReads.beforeSchemaStep(false);
+    }
     for (byte[] edits : steps) {
       var directions = new Directions(Directions.Action.APPLY);
       directions.edits = edits;
@@ -321,6 +387,7 @@ public final class Stamper {
 
   void close(CapturedTransaction transaction) {
     deferrals.releaseOf(transaction.client);
+    passiveReads.endAll(transaction.client, true);
     CapturedTransaction head = transaction.head;
     if (head != null && transaction.continues) {
       head.stamping.inherit(transaction.stamping);
@@ -387,6 +454,9 @@ public final class Stamper {
     open.remove(transaction);
     transaction.stamping.placed = true;
     places.beforeEnd(transaction);
+    if (transaction.committed && (transaction.mayDrop || transaction.redefines)) {
+      passiveReads.beforeSchemaStep(true);
+    }
     tries.beforeEnd(transaction);
     places.queues.closed(transaction);
     if (!transaction.deferred.isEmpty() || transaction.commitFailed) {
@@ -424,7 +494,9 @@ public final class Stamper {
   /** Drops the statements that had not ended when the capture did, and rolls back what is open. */
   void finish(long time) {
     deferrals.releaseAll();
+    passiveReads.observe();
     lateCauses.releaseBefore(Long.MAX_VALUE);
+    passiveReads.takeAll().forEach(this::dropPassive);
     places.queues.finish();
     running.forEach(
         (action, start) -> {
@@ -440,6 +512,17 @@ public final class Stamper {
     var latest = new LinkedHashMap<CapturedTransaction, CapturedTransaction>();
     open.forEach(part -> latest.put(part.firstPart(), part));
     latest.values().forEach(transaction -> abandon(transaction, time));
+  }
+
+  private void dropPassive(Placement read) {
+    CapturedTransaction transaction = read.action.transaction;
+    places.abandon(read.action);
+    read.start.fill(null);
+    if (transaction.endsWithItsRead) {
+      open.remove(transaction);
+    } else {
+      transaction.stamping.block = true;
+    }
   }
 
   private void abandon(CapturedTransaction transaction, long time) {

@@ -1,5 +1,7 @@
 package reprise.postgres.replay.execute;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -53,7 +55,7 @@ final class ReplaySession implements ReplayBackend.Session {
   /** The try of the current statement that gave production's result. */
   private @Nullable Outcome matched;
 
-  private @Nullable PlaceSearch search;
+  private final Map<Long, PlaceSearch> searches = new HashMap<>(0);
   private @Nullable SnapshotSearch snapshots;
 
   /** In a slice, the last step of the transactions that are open at its cut. Otherwise 0. */
@@ -142,8 +144,10 @@ final class ReplaySession implements ReplayBackend.Session {
                       its -> send(link, position, work, directions, shape, its)));
     }
     if (directions.is(Directions.Flag.SEEKS_PLACE)) {
-      PlaceSearch current = search == null ? new PlaceSearch(link) : search;
-      search = directions.is(Directions.Flag.PROVISIONAL) ? current : null;
+      PlaceSearch current = searches.computeIfAbsent(directions.search, _ -> new PlaceSearch(link));
+      if (!directions.is(Directions.Flag.PROVISIONAL)) {
+        searches.remove(directions.search);
+      }
       return admitted(
           shape,
           () -> current.run(directions, its -> send(link, position, work, directions, shape, its)));

@@ -274,7 +274,8 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
               answer.undone = mending == null && !(fits && sameRows);
               answer.provisional &= !(fits && sameRows);
               boolean givesUp =
-                  directions.is(Directions.Flag.GIVES_UP_LOCKS) && !answer.portal.isEmpty();
+                  directions.is(Directions.Flag.GIVES_UP_LOCKS)
+                      && (!answer.portal.isEmpty() || directions.is(Directions.Flag.PLACES_A_READ));
               return endTry(
                   answer, fits && sameRows && !givesUp, answer.provisional ? null : mending);
             })

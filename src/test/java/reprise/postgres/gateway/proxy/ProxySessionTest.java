@@ -275,7 +275,8 @@ class ProxySessionTest {
         new PasswordExposures(_ -> Futures.done()),
         new MemoryBudget(1 << 20),
         new StatementPool(1 << 20, _ -> {}),
-        new CapturedDatabase(null, URL));
+        new CapturedDatabase(null, URL),
+ _ -> {});
   }
 
   private static Peer logIn(Peer client) {

@@ -41,6 +41,7 @@ public class ProxyTest {
               Set.of("v"),
               Map.of("t", "id"),
               Set.of(),
+              Set.of(),
               Set.of()),
           new Hazards(
               Set.of(),

@@ -1,0 +1,2 @@
+\set aid random(1, 500000)
+SELECT abalance FROM accounts WHERE aid = :aid;
