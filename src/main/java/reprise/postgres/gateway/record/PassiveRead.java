@@ -12,8 +12,14 @@ import reprise.postgres.gateway.probe.Samples;
  * @param probedBehind whether that probe must show more than the snapshot
  */
 record PassiveRead(Samples.@Nullable Sample borrowed, boolean probedBehind) {
+  /**
+   * For tests: makes reads passive from a capture's start, however hot their rows, so that short
+   * workloads have many with several places. It is off since trying can pass a wrong result.
+   */
+  static final boolean ALWAYS = System.getenv("REPRISE_ALWAYS_PASSIVE") != null;
+
   /** The highest chance that its result changes in its interval. */
-  private static final double MOST_RISK = 0.005;
+  private static final double MOST_RISK = ALWAYS ? 1e6 : 0.005;
 
   /** A read brings a probe if no other has for this long. */
   private static final long SAMPLE_NANOS = 1_000_000;

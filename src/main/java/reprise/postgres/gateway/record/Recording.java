@@ -58,7 +58,7 @@ public final class Recording implements Probes.Observer {
   private static final int GREETINGS_AT_ONCE = 32;
 
   /** A worker that has recorded fewer has no query analysed. */
-  private static final int BUSY_STATEMENTS = 2000;
+  private static final int BUSY_STATEMENTS = PassiveRead.ALWAYS ? 0 : 2000;
 
   /** What all of a gateway's workers have in common. */
   public record Shared(

@@ -27,4 +27,21 @@ class PileUpTest {
                 .anyMatch(clock -> pileUp.isDeepenedBy(new Snapshot(writers, running, clock))))
         .isEqualTo(ends);
   }
+
+  @ParameterizedTest
+  @CsvSource({"50000, 2000, true", "50000, 1000, false", "5000, 10000, false"})
+  void onAWarmGatewayASeverePileUpEndsProbingWithinTwoSeconds(
+      int probesPerSecond, int millis, boolean ends) {
+    var pileUp = new PileUp();
+    assertThat(pileUp.isDeepenedBy(new Snapshot(0, new long[0], 0))).isFalse();
+    var running = new long[2000];
+    long from = 60_000_000;
+    assertThat(
+            LongStream.iterate(
+                    from,
+                    clock -> clock < from + millis * 1000L,
+                    clock -> clock + 1_000_000 / probesPerSecond)
+                .anyMatch(clock -> pileUp.isDeepenedBy(new Snapshot(2000, running, clock))))
+        .isEqualTo(ends);
+  }
 }
