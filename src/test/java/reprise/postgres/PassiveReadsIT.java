@@ -1,7 +1,5 @@
 package reprise.postgres;
 
-import org.postgresql.jdbc.PreferQueryMode;
-import org.postgresql.core.BaseConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reprise.postgres.Rig.execute;
 import static reprise.postgres.Rig.run;
@@ -16,6 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 import reprise.harness.LocalCluster;
 import reprise.host.PostgresServer;
 import tools.jackson.databind.JsonNode;
@@ -108,7 +108,8 @@ class PassiveReadsIT {
 
   private static long unprobedReads() {
     return Stream.of(Rig.GATEWAY, Rig.OTHER_GATEWAY)
-        .mapToLong(it -> rig.cluster.metric(it, "reprise_gateway_unprobed_reads_total").orElseThrow())
+        .mapToLong(
+            it -> rig.cluster.metric(it, "reprise_gateway_unprobed_reads_total").orElseThrow())
         .sum();
   }
 
@@ -151,7 +152,10 @@ class PassiveReadsIT {
       return;
     }
     if (number / 2 == 2) {
-      client.unwrap(BaseConnection.class).getQueryExecutor().setPreferQueryMode(PreferQueryMode.SIMPLE);
+      client
+          .unwrap(BaseConnection.class)
+          .getQueryExecutor()
+          .setPreferQueryMode(PreferQueryMode.SIMPLE);
     }
     boolean block = number / 2 == 1;
     client.setAutoCommit(!block);

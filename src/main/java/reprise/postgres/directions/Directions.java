@@ -117,8 +117,8 @@ public final class Directions {
     SKIPS_LOCKED,
     /**
      * A run as bound is undone even if it fits. Under an older snapshot than production's, it may
-     * have locked rows that it does not return, and that others go on to write. So is an early
-     * try of a read.
+     * have locked rows that it does not return, and that others go on to write. So is an early try
+     * of a read.
      */
     GIVES_UP_LOCKS,
     /** These two tell how its check of a row's xmin came out in production. */

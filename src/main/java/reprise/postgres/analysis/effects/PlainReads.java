@@ -29,8 +29,7 @@ public final class PlainReads {
         && query.accesses.stream().allMatch(it -> isNarrow(it, query.selections.get(it)));
   }
 
-  private static boolean isNarrow(
-      Effects.Access read, @Nullable Selection selection) {
+  private static boolean isNarrow(Effects.Access read, @Nullable Selection selection) {
     return read.rows() instanceof RowReach.Keys
         || (selection != null && !selection.columns().isEmpty());
   }

@@ -229,7 +229,7 @@ final class Joining {
           null,
           new GatewayControl.Exposed(Map.of(), Set.of()),
           new Hazards.Quoting.Pieces(Set.of()),
- Set.of());
+          Set.of());
     }
   }
 

@@ -1,9 +1,9 @@
 package reprise.postgres.gateway.probe;
 
-import reprise.postgres.gateway.statement.ChangeRate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Hashes;
+import reprise.postgres.gateway.statement.ChangeRate;
 
 /**
  * Finds the queries whose results keep changing for the same arguments, as those of a hot row do. A

@@ -1,6 +1,5 @@
 package reprise.postgres.gateway.proxy;
 
-import reprise.postgres.gateway.statement.ReadAnalyst;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import reprise.postgres.gateway.redact.NewPasswords;
 import reprise.postgres.gateway.statement.Deallocation;
 import reprise.postgres.gateway.statement.NewCode;
 import reprise.postgres.gateway.statement.ParseCost;
+import reprise.postgres.gateway.statement.ReadAnalyst;
 import reprise.postgres.gateway.statement.SimpleQuery;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.gateway.wire.ReportedSettings;

@@ -1,8 +1,5 @@
 package reprise.postgres.gateway.proxy;
 
-import reprise.postgres.gateway.statement.ReadAnalyst;
-import reprise.postgres.state.describe.Beginning;
-import reprise.capture.Captures;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -22,6 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.Captures;
 import reprise.capture.Lease;
 import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.FrontDoor;
@@ -45,6 +43,7 @@ import reprise.postgres.gateway.record.RawWriter;
 import reprise.postgres.gateway.record.Recording;
 import reprise.postgres.gateway.redact.PasswordExposures;
 import reprise.postgres.gateway.statement.Deallocation;
+import reprise.postgres.gateway.statement.ReadAnalyst;
 import reprise.postgres.gateway.statement.StatementPool;
 import reprise.postgres.gateway.wire.Cancels;
 import reprise.postgres.gateway.wire.IdleWireListener;
@@ -52,6 +51,7 @@ import reprise.postgres.gateway.wire.MemoryBudget;
 import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.raw.Hazards;
 import reprise.postgres.raw.Suspect;
+import reprise.postgres.state.describe.Beginning;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
 import reprise.runtime.Method;
@@ -147,7 +147,8 @@ public final class Proxy implements FrontDoor.Service {
     var budget = new MemoryBudget(env.heapBytes() / 2);
     var statements = new StatementPool(env.heapBytes() / 3, budget::charge);
     var commons =
-        new Worker.Commons(deallocation, veto, quoting, exposures, budget, statements, captured, this::redefine);
+        new Worker.Commons(
+            deallocation, veto, quoting, exposures, budget, statements, captured, this::redefine);
     loops.forEach(loop -> loads.put(new Worker(loop, url, commons, primary != null), 0));
   }
 
@@ -338,7 +339,9 @@ public final class Proxy implements FrontDoor.Service {
   }
 
   private @Nullable ReadAnalyst analystOf(String folder) {
-    return recording != null && recording.folder.equals(folder) ? sharedFor(folder).analyst() : null;
+    return recording != null && recording.folder.equals(folder)
+        ? sharedFor(folder).analyst()
+        : null;
   }
 
   private @Nullable ReadAnalyst newAnalyst(GatewayControl.Survey terms, String folder) {

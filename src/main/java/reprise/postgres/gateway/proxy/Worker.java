@@ -1,6 +1,5 @@
 package reprise.postgres.gateway.proxy;
 
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reprise.gateway.FrontDoor;
 import reprise.model.Done;

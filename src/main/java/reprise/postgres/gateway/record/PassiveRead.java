@@ -55,7 +55,9 @@ record PassiveRead(Samples.@Nullable Sample borrowed, boolean probedBehind) {
     // A lone statement has a snapshot of its own at any isolation level.
     boolean hasOwnSnapshot =
         log.transaction.isReadCommitted()
-            || (running == null && log.isAtFirstStatement() && !log.transaction.parsedBefore(start));
+            || (running == null
+                && log.isAtFirstStatement()
+                && !log.transaction.parsedBefore(start));
     if (!hasOwnSnapshot || read.history().isDueForProbes()) {
       return new PassiveRead(null, true);
     }

@@ -1,6 +1,5 @@
 package reprise.postgres.gateway.record;
 
-import reprise.postgres.gateway.probe.Samples;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -14,6 +13,7 @@ import reprise.pgwire.Frontend;
 import reprise.postgres.connection.Pipe;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.probe.ReplicaProgress;
+import reprise.postgres.gateway.probe.Samples;
 import reprise.postgres.gateway.probe.SnapshotProbe;
 import reprise.postgres.gateway.statement.ParsedStatement;
 import reprise.postgres.gateway.statement.ReadHistory;
@@ -258,7 +258,12 @@ public final class ProbedExecution {
     if (history == null) {
       return false;
     }
-    read = new PlainRead(recorder.recording, history, transcript.arguments(exchange), transcript.resultFormats());
+    read =
+        new PlainRead(
+            recorder.recording,
+            history,
+            transcript.arguments(exchange),
+            transcript.resultFormats());
     passive = PassiveRead.of(recorder, read, sample, exchange.start);
     sample = null;
     if (passive == null || passive.borrowed() == null) {
@@ -730,7 +735,8 @@ public final class ProbedExecution {
           requireSameTransaction(sessionLog.transaction.note(reading, start));
           limit.note(reading.timing());
           if (reading.readCommitted()) {
-            recorder.recording.samples.add(new Samples.Sample(reading.snapshot(), sentNanos, start));
+            recorder.recording.samples.add(
+                new Samples.Sample(reading.snapshot(), sentNanos, start));
           }
           found.accept(reading);
         });
@@ -895,7 +901,8 @@ public final class ProbedExecution {
     end();
     sessionLog.finished(exchange);
     if (read != null) {
-      read.finished(exchange, pin != null || exchange.bound != null, pin == null ? 0 : pin.tripMicros);
+      read.finished(
+          exchange, pin != null || exchange.bound != null, pin == null ? 0 : pin.tripMicros);
     }
     if (exchange.is(Exchange.Flag.PASSIVE)) {
       exchange.after = null;

@@ -1,20 +1,15 @@
 package reprise.postgres.gateway.record;
 
-import reprise.runtime.Metrics;
-import java.util.concurrent.atomic.LongAdder;
-import reprise.postgres.gateway.statement.ReadAnalyst;
-import reprise.postgres.gateway.probe.Samples;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import reprise.capture.Uncertainty.Cause;
 import reprise.gateway.Seat;
@@ -28,9 +23,11 @@ import reprise.postgres.gateway.probe.Pooler;
 import reprise.postgres.gateway.probe.ProbeVeto;
 import reprise.postgres.gateway.probe.Probes;
 import reprise.postgres.gateway.probe.ReplicaProgress;
+import reprise.postgres.gateway.probe.Samples;
 import reprise.postgres.gateway.probe.SequencePositions;
 import reprise.postgres.gateway.probe.ServerClock;
 import reprise.postgres.gateway.redact.PasswordExposures;
+import reprise.postgres.gateway.statement.ReadAnalyst;
 import reprise.postgres.gateway.statement.ResultDescription;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.gateway.wire.MemoryBudget;
@@ -42,6 +39,7 @@ import reprise.postgres.raw.ReceivedNotifications;
 import reprise.postgres.raw.Snapshot;
 import reprise.runtime.Env;
 import reprise.runtime.Futures;
+import reprise.runtime.Metrics;
 
 /**
  * One worker's part in one capture: what its sessions' recorders share, and their latest records.

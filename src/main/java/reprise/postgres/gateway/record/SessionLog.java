@@ -1,6 +1,5 @@
 package reprise.postgres.gateway.record;
 
-import reprise.postgres.gateway.probe.Samples;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import reprise.model.Statement;
 import reprise.pgwire.Backend;
 import reprise.pgwire.Frame;
 import reprise.postgres.gateway.probe.Loss;
+import reprise.postgres.gateway.probe.Samples;
 import reprise.postgres.gateway.statement.StatementShapes;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.result.NoticeDigest;

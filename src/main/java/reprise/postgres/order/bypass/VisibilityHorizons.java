@@ -96,7 +96,9 @@ public final class VisibilityHorizons implements Tracker {
     }
   }
 
-  /** Takes a passive read's end. If that is {@code early}, the next snapshot may lie ahead of it. */
+  /**
+   * Takes a passive read's end. If that is {@code early}, the next snapshot may lie ahead of it.
+   */
   public void passed(Action read, boolean early) {
     if (early) {
       await(read.transaction.client, read.stamping.firstPlace, read.latestEnd);

@@ -79,7 +79,9 @@ public final class Action {
    */
   public final boolean isPassive;
 
-  /** Whether it is an unpinned read or locks rows, and what it does may depend on its exact place. */
+  /**
+   * Whether it is an unpinned read or locks rows, and what it does may depend on its exact place.
+   */
   public final boolean seeksPlace;
 
   /** Whether such a statement can take its snapshot in one place, and its locks in a later one. */
@@ -135,13 +137,15 @@ public final class Action {
     boolean skips = effects.skipsLockedRows();
     isPassive = call.is(Exchange.Flag.PASSIVE) && call.before != null;
     isUnpinnedRead =
-        isPassive || (!call.is(Exchange.Flag.PINNED)
-            // One whose pin has failed may have a plan from ahead of a migration, so it is tried
-            // there.
-            && call.bound == null
-            && footprint.isDecidedAtBind()
-            && canRunInSeveralPlaces()
-            && !exportsSnapshot());
+        isPassive
+            || (!call.is(Exchange.Flag.PINNED)
+                // One whose pin has failed may have a plan from ahead of a migration, so it is
+                // tried
+                // there.
+                && call.bound == null
+                && footprint.isDecidedAtBind()
+                && canRunInSeveralPlaces()
+                && !exportsSnapshot());
     boolean locksInPlaces =
         !footprint.releases.isEmpty()
             && (skips ? !effects.maySubcommit() : !footprint.exposed.isEmpty())

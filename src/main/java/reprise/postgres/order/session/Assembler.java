@@ -1,7 +1,5 @@
 package reprise.postgres.order.session;
 
-import reprise.postgres.analysis.effects.PlainReads;
-import reprise.postgres.analysis.effects.Doubt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +11,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.Statement;
+import reprise.postgres.analysis.effects.Doubt;
 import reprise.postgres.analysis.effects.Effects;
+import reprise.postgres.analysis.effects.PlainReads;
 import reprise.postgres.analysis.footprint.ChangeOutline;
 import reprise.postgres.analysis.footprint.Footprint;
 import reprise.postgres.analysis.generated.SearchPath;
@@ -148,7 +148,8 @@ final class Assembler {
       transaction.xid = Math.max(transaction.xid, record.xid);
       transaction.oneSnapshot |= record.is(Exchange.Flag.ONE_SNAPSHOT);
       // The session's default isolation level has changed, and no probe saw the snapshot taken.
-      transaction.doubtful |= transaction.oneSnapshot && records.getFirst().is(Exchange.Flag.PASSIVE);
+      transaction.doubtful |=
+          transaction.oneSnapshot && records.getFirst().is(Exchange.Flag.PASSIVE);
       schemas.add(session.routines.follow(schema, record));
       ofTexts.add(schemas.getLast().effects(record.statement.text()));
       statements.add(ofTexts.getLast().in(record));

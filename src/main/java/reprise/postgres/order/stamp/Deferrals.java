@@ -1,9 +1,9 @@
 package reprise.postgres.order.stamp;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import reprise.model.Touch;
 import reprise.postgres.order.model.Action;

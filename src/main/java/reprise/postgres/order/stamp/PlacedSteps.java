@@ -1,6 +1,5 @@
 package reprise.postgres.order.stamp;
 
-import reprise.postgres.order.model.CapturedTransaction;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import reprise.postgres.analysis.footprint.Claim;
 import reprise.postgres.analysis.footprint.Deviations;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.order.model.Action;
+import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.output.StepOutput;
 

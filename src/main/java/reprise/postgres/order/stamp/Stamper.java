@@ -1,12 +1,12 @@
 package reprise.postgres.order.stamp;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Outcome;
 import reprise.model.Request;

@@ -1,9 +1,9 @@
 package reprise.postgres.gateway.probe;
 
-import reprise.postgres.gateway.statement.ChangeRate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import reprise.postgres.gateway.statement.ChangeRate;
 
 class HotResultsTest {
   private static final long MILLI = 1_000_000;

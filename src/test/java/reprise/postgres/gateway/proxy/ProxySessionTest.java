@@ -276,7 +276,7 @@ class ProxySessionTest {
         new MemoryBudget(1 << 20),
         new StatementPool(1 << 20, _ -> {}),
         new CapturedDatabase(null, URL),
- _ -> {});
+        _ -> {});
   }
 
   private static Peer logIn(Peer client) {
