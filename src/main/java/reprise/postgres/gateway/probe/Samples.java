@@ -18,8 +18,10 @@ public final class Samples {
   public record Sample(Snapshot snapshot, long sentNanos, long start) {
     /** The one that saw more was taken later, and so after both moments. */
     private Sample and(Sample other) {
-      Sample later = other.sentNanos - sentNanos > 0 ? other : this;
-      Sample earlier = later == this ? other : this;
+      return other.sentNanos - sentNanos > 0 ? of(this, other) : of(other, this);
+    }
+
+    private static Sample of(Sample earlier, Sample later) {
       return later.snapshot.finished() >= earlier.snapshot.finished()
           ? later
           : new Sample(earlier.snapshot, later.sentNanos, later.start);

@@ -48,7 +48,7 @@ record PassiveRead(Samples.@Nullable Sample borrowed, boolean probedBehind) {
     }
     long now = recording.env.nanoTime();
     long takes = read.history().usualNanos();
-    double mostNanos = Math.min(1e9 * MOST_RISK / read.changesASecond(now), OLDEST_NANOS);
+    long mostNanos = Math.min((long) (1e9 * MOST_RISK / read.changesASecond(now)), OLDEST_NANOS);
     if (takes + SAMPLE_NANOS > mostNanos) {
       return null;
     }
