@@ -65,5 +65,5 @@ All ended as their stored captures did. Six had an early verdict, and the scans 
 - One table that differs by a doubt forfeits the early verdict for all.
 - A fault check killed a stop in its late scan, which lost the last rows of an updated table with no replica identity: they do not follow from row changes. The stop now scans such tables at once.
   It knows them by the server's counts, so that a log with no key can still wait. Those counts lag by seconds.
-- The slot ends with its command, so a resumed follower has no early verdict.
+- A resumed follower, and one with differing rows, had no early verdict. [They do now](checking-overwritten-rows.md#the-early-verdict).
 - One thread decodes and hashes. Its limit was not measured.

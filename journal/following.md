@@ -79,6 +79,6 @@ The first horizon never moved. A description outside a transaction takes a snaps
 ## Open
 
 - A write that outlasts the next chunk stalls other sessions: flat out, on a slower test server, or where its segment has several chunks. The task could carry such requests along as sources, and leave them out of the fence.
-- The critical path is still one pass over the whole graph after the stop: [reckoned at 5 to 14 s](planning-across-machines.md) for 180 million requests.
+- Without a follower, the critical path is still one pass over the whole graph after the stop: [reckoned at 5 to 14 s](planning-across-machines.md) for 180 million requests.
 - A dead planner's share waits for a command.
 - One test server follows. Several cannot take stretches in turn.
