@@ -93,7 +93,10 @@ class RowHistoryTest {
 
   @Test
   void itSpills() {
-    addPart(IntStream.range(0, 60_000).mapToObj(i -> "a: UPDATE: id[integer]:%d v[integer]:%d".formatted(i % 20_000, i)).toList());
+    addPart(
+        IntStream.range(0, 60_000)
+            .mapToObj(i -> "a: UPDATE: id[integer]:%d v[integer]:%d".formatted(i % 20_000, i))
+            .toList());
     var history = new RowHistory(KEYS);
     history.readOn(window(List.of()), Set.of("a"));
     for (int i = 20_000; i < 60_000; i += 7) {
