@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,7 +39,7 @@ final class StatusServer {
       throw Failure.badInput("--serve takes a port up to " + Address.LAST_PORT);
     }
     try {
-      HttpServer server = HttpServer.create(new InetSocketAddress(HOST, port), 0);
+      HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), port), 0);
       server.createContext("/", this::answer);
       server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
       server.start();
