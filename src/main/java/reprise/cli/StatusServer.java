@@ -39,7 +39,8 @@ final class StatusServer {
       throw Failure.badInput("--serve takes a port up to " + Address.LAST_PORT);
     }
     try {
-      HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), port), 0);
+      HttpServer server =
+          HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), port), 0);
       server.createContext("/", this::answer);
       server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
       server.start();
