@@ -26,6 +26,7 @@
 @if(timed && !compared)
   <p class="warning">Do not set these latencies against each other. Production's include the hops from a gateway to the store, and the replay's do not. To judge speed, compare two replays.</p>
 @endif
+@if(speed.onReplicas().isPresent())<p>${speed.onReplicas().get()}</p>@endif
 <table class="figures">
   <tr><th class="text">Statement</th><th>Count</th><th>p50</th><th>p99</th><th>Total</th>@if(compared)<th>Change</th>@endif</tr>
   @for(Speed.Shape shape : HtmlPage.first(speed.statements()))

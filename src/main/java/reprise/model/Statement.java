@@ -12,7 +12,8 @@ import java.util.List;
  * @param parameterFormats as in a Bind message: none, one for all, or one each; 1 is binary
  * @param resultFormats likewise, for the result's columns
  * @param columnTypes type OIDs of the result's columns where known, to show binary rows as text
- * @param origin the SQL behind the cursor or the prepared statement that the text names, or empty
+ * @param origin the SQL behind the cursor or the prepared statement that the text names, or empty.
+ *     {@link #ON_A_REPLICA} may come first.
  */
 public record Statement(
     String text,
@@ -22,6 +23,9 @@ public record Statement(
     List<Integer> resultFormats,
     List<Integer> columnTypes,
     String origin) {
+  /** Begins the label of a statement that ran on a replica, which has a name of its own. */
+  public static final String ON_A_REPLICA = "/* on a replica */ ";
+
   public static final Statement COMMIT = plain("COMMIT");
   public static final Statement ROLLBACK = plain("ROLLBACK");
 
@@ -51,9 +55,23 @@ public record Statement(
         text, inline, parameterTypes, parameterFormats, resultFormats, columnTypes, sql);
   }
 
+  public Statement onAReplica() {
+    return withOrigin(origin.isEmpty() ? ON_A_REPLICA : ON_A_REPLICA + origin);
+  }
+
+  /** The SQL in its origin. */
+  public String runs() {
+    return withoutMark(origin);
+  }
+
+  public static String withoutMark(String label) {
+    return label.startsWith(ON_A_REPLICA) ? label.substring(ON_A_REPLICA.length()) : label;
+  }
+
   /** The text by which it is named, timed and listed, such as {@code FETCH c FOR SELECT 1}. */
   public String label() {
-    return origin.isEmpty() ? text : text + "\nFOR " + origin;
+    String sql = runs().isEmpty() ? text : text + "\nFOR " + runs();
+    return origin.startsWith(ON_A_REPLICA) ? ON_A_REPLICA + sql : sql;
   }
 
   /**

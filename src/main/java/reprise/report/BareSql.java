@@ -1,5 +1,6 @@
 package reprise.report;
 
+import reprise.model.Statement;
 import java.util.List;
 import java.util.Set;
 import reprise.sqltext.EscapedQuotes;
@@ -17,7 +18,7 @@ final class BareSql {
 
   static String of(String text) {
     List<Token> tokens = EscapedQuotes.sureTokens(text);
-    var bare = new StringBuilder();
+    var bare = new StringBuilder(text.startsWith(Statement.ON_A_REPLICA) ? Statement.ON_A_REPLICA : "");
     int first = 0;
     boolean ofRoutine = false;
     boolean inSet = false;

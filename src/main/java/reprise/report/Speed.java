@@ -1,5 +1,6 @@
 package reprise.report;
 
+import reprise.model.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,6 +15,8 @@ import reprise.run.Timings;
  * A run's speed, in figures. Durations are in microseconds.
  *
  * @param statements ranked by the time gained or lost against production, or else by total time
+ * @param replicas all statements that ran on replicas, as one, if there are any. Each of those is
+ *     also among the statements, apart from its runs on the primary.
  * @param timedAlike false on the store, where only production's latencies include a gateway's hops
  * @param timeline at most {@link #MAX_POINTS} points, evenly spaced
  * @param limit what kept the run from going faster
@@ -21,6 +24,7 @@ import reprise.run.Timings;
  */
 public record Speed(
     List<Shape> statements,
+    @Nullable Shape replicas,
     boolean timedAlike,
     List<Point> timeline,
     long databaseMicros,
@@ -144,6 +148,7 @@ public record Speed(
                     .thenComparingLong(shape -> -shape.replay.totalMicros)
                     .thenComparing(Shape::statement))
             .toList(),
+        replicas(timings, timedAlike),
         timedAlike,
         thin(timings.timeline()),
         timings.databaseMicros(),
@@ -153,6 +158,31 @@ public record Speed(
         Latency.of(timings.behindSchedule()),
         limit,
         time);
+  }
+
+  private static @Nullable Shape replicas(Timings timings, boolean timedAlike) {
+    var all = new Timings.Shape("", Timings.histogram(), Timings.histogram());
+    for (Timings.Shape shape : timings.shapes()) {
+      if (shape.statement().startsWith(Statement.ON_A_REPLICA)) {
+        all.production().add(shape.production());
+        all.replay().add(shape.replay());
+      }
+    }
+    return all.replay().getTotalCount() == 0 ? null : shape("(all on replicas)", all, timedAlike);
+  }
+
+  /** Sets the replicas' latencies against the test database's. */
+  public Optional<String> onReplicas() {
+    return Optional.ofNullable(replicas)
+        .map(
+            it ->
+                "On replicas: %s, with p50 %s and p99 %s there, and %s and %s in the replay."
+                    .formatted(
+                        Words.count(it.replay.count, "request", "requests"),
+                        Words.duration((double) it.production.p50Micros),
+                        Words.duration((double) it.production.p99Micros),
+                        Words.duration((double) it.replay.p50Micros),
+                        Words.duration((double) it.replay.p99Micros)));
   }
 
   static Limit limit(Timings timings, TimeSpent time) {

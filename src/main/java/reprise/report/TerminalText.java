@@ -66,6 +66,7 @@ public final class TerminalText {
     if (report.placedReads() > 0) {
       line(out, "The capture's reads that are placed by trying: %,d.", report.placedReads());
     }
+    report.speed().onReplicas().ifPresent(it -> line(out, "%s", it));
     report.speed().lateness().ifPresent(it -> line(out, "%s", it));
     if (report.speed().limit().isWarning()) {
       line(out, "%s", report.speed().limit().sentence);

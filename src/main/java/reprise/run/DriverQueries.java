@@ -1,5 +1,6 @@
 package reprise.run;
 
+import reprise.model.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -39,6 +40,7 @@ public final class DriverQueries {
 
   private static final List<StatementName> NAMES =
       Stream.concat(TEXTS.lines(), OF_TYPES.stream().map(TYPES::concat))
+          .flatMap(text -> Stream.of(text, Statement.ON_A_REPLICA + text))
           .map(StatementName::of)
           .toList();
 

@@ -1,5 +1,6 @@
 package reprise.run;
 
+import reprise.model.Statement;
 import java.util.HexFormat;
 import java.util.List;
 import reprise.model.Codec;
@@ -29,7 +30,8 @@ public record StatementName(long hash) {
       new Codec<>((names, out) -> out.list(names, CODEC), in -> in.list(CODEC));
 
   public static StatementName of(String sql) {
-    return ofText(String.join(" ", Skeleton.of(sql)));
+    String skeleton = String.join(" ", Skeleton.of(sql));
+    return ofText(sql.startsWith(Statement.ON_A_REPLICA) ? Statement.ON_A_REPLICA + skeleton : skeleton);
   }
 
   static StatementName ofText(String text) {

@@ -148,7 +148,9 @@ public final class Directions {
     /** Its only doubt is which snapshots it had. Under any one, it has one result. */
     ONLY_RACED,
     /** It skips locked rows of one queue, and keeps no order with the table's other queues. */
-    OWN_QUEUE
+    OWN_QUEUE,
+    /** It is one of the steps of a {@link reprise.postgres.replay.execute.SharedSnapshots}. */
+    SHARES_SNAPSHOTS
   }
 
   /** What a step has to do with writes that raced with commits in production. */

@@ -1,5 +1,6 @@
 package reprise.replay.agent;
 
+import reprise.model.Statement;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -36,7 +37,7 @@ final class ShapeNames {
 
   /** Texts that differ only in comments go by the first of them. */
   private StatementText of(String label) {
-    String key = SqlShape.key(label);
+    String key = (label.startsWith(Statement.ON_A_REPLICA) ? Statement.ON_A_REPLICA : "") + SqlShape.key(label);
     StatementText shape = byTokens.get(key);
     if (shape == null) {
       if (byTokens.size() == MOST_SHAPES || knownBytes > MOST_BYTES) {

@@ -181,6 +181,10 @@ public final class Doubts implements Tracker {
     if (EarlyTransactions.putsInDoubt(action)) {
       doubts.add(Doubt.BEFORE_BASE);
     }
+    if (action.call.isOnAReplica() && footprint.effects.usesAdvisoryLocks()) {
+      // Each server had its own, and a replay has one.
+      doubts.add(Doubt.SKIPS_LOCKED);
+    }
     if (action.call.misplaced && action.verb.isProbed()) {
       doubts.add(Doubt.OFF_THE_LOG);
     }

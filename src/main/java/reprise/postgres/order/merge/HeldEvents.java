@@ -233,6 +233,7 @@ final class HeldEvents {
       case Event.Fail(Action action) -> action;
       case Event.Expire(Action action) -> action;
       case Event.Postpone(Action action) -> action;
+      case Event.MayOpen(Action action) -> action;
       case Event.RunAndCommit(Action action) -> action;
       default -> null;
     };

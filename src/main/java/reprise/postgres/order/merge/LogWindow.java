@@ -37,13 +37,7 @@ record LogWindow(long low, long probed, long high, List<Touch> reads) {
       long at = Math.max(floor, sight.from());
       return new LogWindow(at, at, at, PendingStep.SCHEMA);
     }
-    List<Touch> reads =
-        TouchSet.union(
-            List.of(
-                PendingStep.SCHEMA,
-                action.takesSnapshot()
-                    ? action.transaction.footprint
-                    : action.footprint.actual.reads));
+    List<Touch> reads = readsOf(action);
     if (sight.to() == 0) {
       long high = highOfAFailure(action, log);
       return new LogWindow(sight.from(), sight.from(), high, reads);
@@ -67,6 +61,12 @@ record LogWindow(long low, long probed, long high, List<Touch> reads) {
       }
       probed = next.position;
     }
+  }
+
+  static List<Touch> readsOf(Action action) {
+    List<Touch> reads =
+        action.takesSnapshot() ? action.transaction.footprint : action.footprint.actual.reads;
+    return TouchSet.union(List.of(PendingStep.SCHEMA, reads));
   }
 
   /** Only the record that begins at that position can have been under way. */

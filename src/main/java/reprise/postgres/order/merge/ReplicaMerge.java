@@ -1,5 +1,10 @@
 package reprise.postgres.order.merge;
 
+import reprise.postgres.order.output.PendingStep;
+import reprise.postgres.analysis.footprint.LockedRows;
+import reprise.postgres.analysis.footprint.Footprint;
+import reprise.model.Touch;
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,6 +32,8 @@ import reprise.postgres.raw.Snapshot;
 final class ReplicaMerge {
   /** A statement that would keep more events waiting is placed at once, and is in doubt. */
   private static final int MOST_HELD = 200_000;
+
+  private static final int MOST_SNAPSHOTS = 128;
 
   /** A session's next event, which may come once the order has reached its time. */
   private record Turn(long time, Event event) {}
@@ -74,6 +81,10 @@ final class ReplicaMerge {
   /** The primary's events since its last snapshot. */
   private final List<Event> undated = new ArrayList<>();
 
+  /** All statements that are still to be added saw the log up to here, and as it was then. */
+  private long safePosition;
+
+  private long safeTime;
   private long serial;
   private long heldClock;
   private Snapshot observed;
@@ -168,8 +179,8 @@ final class ReplicaMerge {
    */
   void advance(long horizon, Consumer<Event> out) {
     holdUndated();
-    long safePosition = Long.MAX_VALUE;
-    long safeTime = Long.MAX_VALUE;
+    safePosition = Long.MAX_VALUE;
+    safeTime = Long.MAX_VALUE;
     // A stream's horizon is the time of one of its ticks, until it ends.
     ticks.values().removeIf(it -> it.getLast().at < horizon);
     for (ArrayDeque<Tick> stream : ticks.values()) {
@@ -286,8 +297,8 @@ final class ReplicaMerge {
       if (entry == null || entry.position > window.high()) {
         break;
       }
-      if (entry.node != null && changes(entry.node, window)) {
-        if (mayOnlyFollow(entry, window, session, action)) {
+      if (entry.node != null && changes(entry.node, window.reads())) {
+        if (mayOnlyFollow(entry.node, window, session, action)) {
           misplaced = true;
           window = window.asProbed();
           break;
@@ -311,25 +322,26 @@ final class ReplicaMerge {
   }
 
   /**
-   * Whether a commit that a statement most likely did not see must stay behind it, because the
-   * session has no tries to spare: its next statement may not have seen that commit either.
+   * Whether a commit that a statement most likely did not see must stay behind it. A session's steps
+   * keep their order, and a later one may have to run ahead of that commit.
    */
-  private static boolean mayOnlyFollow(
-      CommitLog.Entry commit, LogWindow window, Session session, Action action) {
-    if (commit.position <= window.probed()) {
+  private boolean mayOnlyFollow(Node commit, LogWindow window, Session session, Action action) {
+    long position = Objects.requireNonNull(commit.commit).position;
+    if (position <= window.probed()) {
       return false;
-    }
-    if (action.takesSnapshot()) {
-      return true;
     }
     for (Turn turn : session.turns) {
       if (turn.event instanceof Event.Begin(Action next, _)
           && next != action
           && next.call.sight.opens()) {
-        return next.call.sight.from() < commit.position;
+        if (next.call.sight.from() >= position) {
+          return false;
+        } else if (changes(commit, LogWindow.readsOf(next))) {
+          return true;
+        }
       }
     }
-    return false;
+    return position > safePosition && commit.clock > safeTime;
   }
 
   /** {@code relevant} has the held commits that it may have seen, in the log's order. */
@@ -345,12 +357,12 @@ final class ReplicaMerge {
     for (int i = 0, left = relevant.size(); i < earliest || left > 0; i++) {
       Node node = held.get(i);
       CommitLog.Entry commit = node.commit;
-      if (commit == null || !changes(node, window)) {
+      if (commit == null || !changes(node, window.reads())) {
         continue;
       }
       xmax = Math.max(xmax, commit.xid + 1);
-      if (relevant.contains(node)) {
-        left--;
+      if (commit.position <= window.high()) {
+        left -= relevant.contains(node) ? 1 : 0;
         stop = Math.max(stop, i + 1);
       }
       if (commit.position <= window.low()) {
@@ -362,11 +374,13 @@ final class ReplicaMerge {
       highest = Math.max(highest, commit.position);
     }
     boolean misplaced = unsure || misordered || firstUnsure < begin;
+    if (System.getenv("RDEBUG") != null && action.call.sight.opens()) System.err.println("RDEBUG " + (action.takesSnapshot() ? "rr" : "rc") + " unsure=" + unsure + " late=" + (log.passedUpTo > window.low()) + " session=" + (firstUnsure < earliest) + " misordered=" + (misordered || firstUnsure < begin) + " several=" + (begin < stop));
     Exchange call = action.call;
+    boolean shares = false;
     if (action.takesSnapshot()) {
-      // Its probe read the position just after the snapshot was taken.
-      misplaced |= begin < stop;
-      begin = stop;
+      begin = Math.clamp(firstUnsure, earliest, begin);
+      shares = begin < stop && maySearch(action.transaction, relevant);
+      misplaced |= begin < stop && !shares;
       session.misplaced = misplaced ? action.transaction.firstPart() : null;
     } else if (misplaced && call.after != null) {
       // It is tried around them all.
@@ -375,16 +389,44 @@ final class ReplicaMerge {
     }
     call.misplaced |= misplaced || session.misplaced == action.transaction.firstPart();
     putEnd(session, action, stop);
+    if (action.takesSnapshot()) {
+      // Its probe read the position just after the snapshot was taken, so the last is likeliest.
+      insert(stop, new Event.Begin(action, false));
+      session.last = action.isInstant() ? held.get(stop) : session.last;
+      begin = shares ? begin : stop;
+    }
+    Event atEach = shares ? new Event.MayOpen(action) : new Event.MaySee(window.reads());
     for (int i = stop - 1; i >= begin; i--) {
-      if (held.get(i).commit != null && changes(held.get(i), window)) {
-        insert(i + 1, new Event.MaySee(window.reads()));
+      if (held.get(i).commit != null && changes(held.get(i), window.reads())) {
+        insert(i + 1, atEach);
       }
     }
-    insert(begin, new Event.Begin(action, false));
-    insert(begin, new Event.MaySee(window.reads()));
-    if (action.isInstant()) {
-      session.last = held.get(begin + 1);
+    if (!action.takesSnapshot()) {
+      insert(begin, new Event.Begin(action, false));
+      session.last = action.isInstant() ? held.get(begin) : session.last;
     }
+    insert(begin, atEach);
+  }
+
+  /** Whether a replay can try each of its statements under several snapshots, and tell a fit. */
+  private static boolean maySearch(CapturedTransaction transaction, List<Node> commits) {
+    return commits.size() < MOST_SNAPSHOTS
+        && transaction.head == null
+        && !transaction.continues
+        && commits.stream().noneMatch(it -> changes(it, PendingStep.SCHEMA))
+        && transaction.actions.stream().allMatch(ReplicaMerge::isPlainQuery);
+  }
+
+  private static boolean isPlainQuery(Action action) {
+    Footprint footprint = action.footprint;
+    return action.isAlikeUnderASavepoint()
+        && !action.spread
+        && action.call.portals.isEmpty()
+        && footprint.releases.isEmpty()
+        && footprint.changesNothing()
+        && !(footprint.effects.changesSession() || footprint.takesAnyRows())
+        && !footprint.effects.command().is(0, "declare")
+        && LockedRows.raisedNothing(action.call);
   }
 
   private void putEnd(Session session, Action action, int index) {
@@ -396,8 +438,8 @@ final class ReplicaMerge {
     }
   }
 
-  private static boolean changes(Node commit, LogWindow window) {
-    return TouchSet.conflict(window.reads(), HeldEvents.changedBy(commit));
+  private static boolean changes(Node commit, List<Touch> reads) {
+    return TouchSet.conflict(reads, HeldEvents.changedBy(commit));
   }
 
   private int behindLast(Session session) {

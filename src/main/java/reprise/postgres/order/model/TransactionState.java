@@ -47,6 +47,9 @@ public final class TransactionState {
   /** Whether one of its statements {@link ActionState#locksNothing}. */
   public boolean hasLockless;
 
+  /** Whether it is a replica's, and its queries run under one of several exported snapshots. */
+  public boolean sharesSnapshots;
+
   /** Whether the order has come to its end. */
   public boolean ending;
 

@@ -122,7 +122,7 @@ public final class PendingStep {
             opens,
             closes,
             times.elapsedAt(time + delayOnAReplica()),
-            new Call(statement, arguments, directions.encode()),
+            new Call(isOnAReplica() && kind != Request.Kind.AUXILIARY ? statement.onAReplica() : statement, arguments, directions.encode()),
             stamp.isEmpty() ? SCHEMA : stamp,
             reads,
             outcome,
@@ -131,9 +131,13 @@ public final class PendingStep {
     return split.snapshotNode() && !stamp.isEmpty() && restsOnItsSnapshot() ? split : request;
   }
 
+  private boolean isOnAReplica() {
+    return (client.id & Exchange.REPLICA_SESSION) != 0;
+  }
+
   /** The order goes by earlier times than those at which a replica's statements are due. */
   private long delayOnAReplica() {
-    if (transaction == null || (client.id & Exchange.REPLICA_SESSION) == 0) {
+    if (transaction == null || !isOnAReplica()) {
       return 0;
     }
     Exchange call =
@@ -163,6 +167,7 @@ public final class PendingStep {
   /** A second query, which may be needed to judge ties, must see the rows that the first saw. */
   private boolean restsOnItsSnapshot() {
     return action != null
+        && !directions.is(Directions.Flag.SHARES_SNAPSHOTS)
         && (directions.action == Directions.Action.RUN
             || directions.action == Directions.Action.LAST_TRY)
         && (directions.is(Directions.Flag.BEGIN_REPEATABLE_READ)

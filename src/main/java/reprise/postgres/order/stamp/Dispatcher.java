@@ -46,6 +46,7 @@ public final class Dispatcher {
       case Event.Close(var transaction, boolean mayWait) ->
           failures.then(transaction.client, mayWait, event);
       case Event.MaySee(var reads) -> stamper.endCommitsOf(reads);
+      case Event.MayOpen(Action first) -> stamper.keepSnapshot(first);
       case Event.Postpone(Action write) -> stamper.postpone(write);
       case Event.RunAndCommit(Action write) -> {
         departures.before(write);

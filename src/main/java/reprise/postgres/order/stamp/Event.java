@@ -51,6 +51,9 @@ public sealed interface Event {
   /** A statement on a replica may have seen all commits so far that change what it reads. */
   record MaySee(List<Touch> reads) implements Event {}
 
+  /** A replica's transaction, which has yet to begin, may have had its one snapshot here. */
+  record MayOpen(Action first) implements Event {}
+
   /** The earliest that a session can have ended. */
   record MayHaveLeft(CapturedSession client) implements Event {}
 

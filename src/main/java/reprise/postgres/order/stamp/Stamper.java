@@ -134,6 +134,16 @@ public final class Stamper {
     deferrals.releaseHolders(reads);
   }
 
+  void keepSnapshot(Action first) {
+    CapturedTransaction transaction = first.transaction;
+    endCommitsOf(transaction.footprint);
+    transaction.stamping.block = true;
+    transaction.stamping.sharesSnapshots = true;
+    PendingStep step = idle(first).touch(transaction.footprint);
+    step.directions.flags.add(Directions.Flag.SHARES_SNAPSHOTS);
+    output.add(step);
+  }
+
   long oldestOpen() {
     return Math.min(open.oldest(), running.oldest());
   }
@@ -788,7 +798,14 @@ public final class Stamper {
 
   /** Adds what belongs where a statement began: the snapshot, and the locks that it freed. */
   private static PendingStep opening(Action action, PendingStep step) {
-    if (action.takesSnapshot()) {
+    if (action.transaction.stamping.sharesSnapshots) {
+      step.directions.action = Directions.Action.LAST_TRY;
+      step.directions.flags.addAll(
+          Set.of(
+              Directions.Flag.SHARES_SNAPSHOTS,
+              Directions.Flag.PLACES_A_READ,
+              Directions.Flag.CHOOSES_ROWS));
+    } else if (action.takesSnapshot()) {
       step.touch(action.transaction.footprint);
       if (step.directions.action != Directions.Action.RUN
           || action.failed()

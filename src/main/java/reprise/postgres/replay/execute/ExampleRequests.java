@@ -128,7 +128,7 @@ final class ExampleRequests {
     Statement statement = step.work().call().statement();
     if (shape.unfenced
         || trail.isLost()
-        || (!shape.canBeExplained && statement.origin().isEmpty())) {
+        || (!shape.canBeExplained && statement.runs().isEmpty())) {
       return;
     }
     OfStatement known = find(statement, shape);
@@ -140,7 +140,7 @@ final class ExampleRequests {
     int size = work == null ? Integer.MAX_VALUE : sizeOf(work.call());
     if (work != null
         && size <= LARGEST_BYTES
-        && (shape.canBeExplained || declares(work, statement.origin()))) {
+        && (shape.canBeExplained || declares(work, statement.runs()))) {
       known.add(
           new Example(known.name, step.position(), micros, work, trail.snapshot(), size),
           inProduction);

@@ -57,6 +57,7 @@ final class ReplaySession implements ReplayBackend.Session {
 
   private final Map<Long, PlaceSearch> searches = new HashMap<>(0);
   private @Nullable SnapshotSearch snapshots;
+  private @Nullable SharedSnapshots shared;
 
   /** In a slice, the last step of the transactions that are open at its cut. Otherwise 0. */
   long crossedUntil;
@@ -118,6 +119,17 @@ final class ReplaySession implements ReplayBackend.Session {
           .thenApply(_ -> Exchange.NOTHING);
     }
     ReplayShape shape = attempt.shapeOf(work.call().statement());
+    if (directions.is(Directions.Flag.SHARES_SNAPSHOTS)) {
+      SharedSnapshots current = shared == null ? new SharedSnapshots(link, attempt.snapshots) : shared;
+      shared = current;
+      link.owner = new RoundTrip.Owner(position, work);
+      return directions.action == Directions.Action.NOTHING
+          ? current.keepSnapshot()
+          : admitted(
+              shape,
+              () -> current.run(directions, its -> send(link, position, work, directions, shape, its)));
+    }
+    releaseShared();
     if (sendsNothing(directions, shape)) {
       return CompletableFuture.completedFuture(Exchange.NOTHING);
     }
@@ -169,6 +181,13 @@ final class ReplaySession implements ReplayBackend.Session {
     return admitted(shape, () -> send(link, position, work, directions, shape, answer));
   }
 
+  private void releaseShared() {
+    if (shared != null) {
+      shared.release();
+      shared = null;
+    }
+  }
+
   private CompletableFuture<Outcome> admitted(
       ReplayShape shape, Supplier<CompletableFuture<Outcome>> send) {
     return shape.unfenced
@@ -187,6 +206,7 @@ final class ReplaySession implements ReplayBackend.Session {
     }
     Directions directions = Directions.decode(work.call().context());
     if (directions.is(Directions.Flag.SEEKS_PLACE)
+        || directions.is(Directions.Flag.SHARES_SNAPSHOTS)
         || directions.is(Directions.Flag.KEEPS_SNAPSHOTS)) {
       return false;
     }
@@ -381,6 +401,7 @@ final class ReplaySession implements ReplayBackend.Session {
   @Override
   public void close() {
     closed = true;
+    releaseShared();
     attempt.closed(this);
     if (connection != null) {
       attempt.holders.connections.remove(connection);

@@ -107,7 +107,7 @@ final class SnapshotSearch {
     Directions directions = Directions.decode(captured.encode());
     directions.flags.remove(Directions.Flag.PREPARED);
     var answer = new Answer(directions);
-    sendBegin("READ WRITE", snapshot, answer);
+    sendBegin(link, "READ WRITE", snapshot, answer);
     link.send("SET LOCAL check_function_bodies = off", List.of(), answer::noteError);
     former.definitions().forEach(it -> link.send(it, List.of(), answer::noteError));
     Statement statement = work.call().statement();
@@ -135,7 +135,7 @@ final class SnapshotSearch {
 
   /** If its snapshots are lost, it runs under a new one. It is in doubt in any case. */
   private CompletableFuture<Outcome> tryNext(Directions directions, BoundQuery.Runner runner) {
-    return begin(snapshots.poll())
+    return begin(link, accessMode, snapshots.poll())
         .thenCompose(
             begun -> {
               if (!begun) {
@@ -158,15 +158,16 @@ final class SnapshotSearch {
             });
   }
 
-  private CompletableFuture<Boolean> begin(@Nullable String snapshot) {
+  /** Ends what the session has open, and begins a transaction. False if the snapshot is lost. */
+  static CompletableFuture<Boolean> begin(ReplayConnection link, AccessMode accessMode, @Nullable String snapshot) {
     var answer = new Answer(Pipe.UNHEARD);
-    sendBegin(accessMode.sql, snapshot, answer);
+    sendBegin(link, accessMode.sql, snapshot, answer);
     return link.finishOwn(Pipe.UNHEARD, false)
         .answered
         .thenApply(_ -> answer.errorFields().isEmpty());
   }
 
-  private void sendBegin(String mode, @Nullable String snapshot, Answer answer) {
+  private static void sendBegin(ReplayConnection link, String mode, @Nullable String snapshot, Answer answer) {
     if (!link.isIdle()) {
       link.send("ROLLBACK", List.of(), Pipe.UNHEARD);
     }

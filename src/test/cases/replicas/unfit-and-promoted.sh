@@ -1,0 +1,33 @@
+# Only a standby of production is taken for a replica. One that is added during a capture joins it, and one that is promoted leaves a gap.
+. "$CASES_LIB"
+. "${CASES_LIB%/*}/_replicas.sh"
+servers "$LOGICAL"; setup -c 'CREATE TABLE t (id int PRIMARY KEY)'
+q "$SERVER" -c 'CREATE DATABASE app'
+standby 1 '-c search_path=other,public'
+pg "$OLD/pg_basebackup" -h 127.0.0.1 -p "$TP" -D "$W/standby2" -R -c fast -N; start_standby 2
+refused() {
+  r up --production "$DIRECT" --test "$SERVER" --replica "$1" >"$W/up.log" 2>&1
+  [ $? = 2 ] && grep -q "$2" "$W/up.log" && [ ! -e "$W/cluster/cluster.toml" ] || fail "up with the replica $1 said: $(tail -1 "$W/up.log")"
+}
+refused "$DIRECT" 'is no standby'
+refused "$(standby_url 2)" 'standby of another cluster'
+refused "$(standby_url 1 | sed 's/app$/postgres/')" "must name production's user and database"
+stop_standby 2
+
+cluster
+start
+R1=$(r up --json --replica "$(standby_url 1)" | jq -r '.replicas[0]')
+r check --json | jq -e '.problems | any(.what | test("search_path")) and all(.blocks | not)' >/dev/null || fail "check does not name the replica's search_path"
+q "$GW" -c 'INSERT INTO t VALUES (1)'
+await caught_up 1
+[ "$(q "$R1" -c 'SELECT count(*) FROM public.t')" = 1 ] || fail "the added replica's gateway does not serve"
+stop
+expect consistent
+jq -r .report "$W/run.json" | sed 's/html$/json/' | xargs jq -e '.speed.replicas.replay.count == 1' >/dev/null || fail "the report does not give the replica's speed apart"
+
+r capture start d >"$W/start.log" 2>&1 || fail "capture start: $(tail -1 "$W/start.log")"
+pg "$OLD/pg_ctl" -s -w -D "$W/standby1" promote
+q "$R1" -c 'INSERT INTO public.t VALUES (2)' || fail "the promoted replica's client was turned away"
+! r capture stop d >"$W/stop.log" 2>&1 && grep -q 'replica was promoted' "$W/stop.log" || fail "the stop said: $(tail -1 "$W/stop.log")"
+r capture start e >"$W/start.log" 2>&1
+[ $? = 2 ] && grep -q 'is no standby' "$W/start.log" || fail "a start beside a promoted replica said: $(tail -1 "$W/start.log")"
