@@ -108,7 +108,8 @@ until(lambda: one(standby, "SELECT count(*) FROM pg_stat_activity WHERE wait_eve
 writer.execute("DROP TABLE old")
 thread.join()
 catch_up()
-assert states == ["40001"] and state(idle, "SELECT 1") == "40001", states
+state(idle, "SELECT 1")
+assert states == ["40001"] and idle.broken, states
 assert state(reader, "SELECT * FROM old") == "42P01"
 PYTHON
 

@@ -35,10 +35,11 @@ public final class PostgresServer implements AutoCloseable {
   private final Path bin;
   private final Path folder;
   private final FreePorts ports = FreePorts.claim();
-  private final String password = Secrets.token();
+  private final String password;
   private final Cleanup cleanup;
 
-  private PostgresServer(Path bin) throws IOException {
+  private PostgresServer(Path bin, String password) throws IOException {
+    this.password = password;
     this.bin = bin;
     folder = Files.createTempDirectory("reprise-postgres");
     var ifKilled =
@@ -55,10 +56,25 @@ public final class PostgresServer implements AutoCloseable {
 
   public static PostgresServer start(Path bin, String... settings) {
     try {
-      var server = new PostgresServer(bin);
-      server.create(settings);
+      var server = new PostgresServer(bin, Secrets.token());
+      server.create();
+      server.configure(settings);
       server.startAgain();
       return server;
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Starts a physical standby of it. */
+  public PostgresServer startStandby(String... settings) {
+    try {
+      var standby = new PostgresServer(bin, password);
+      own(standby.folder);
+      standby.run("pg_basebackup", "--dbname=" + url(), "--pgdata=data", "--write-recovery-conf", "--checkpoint=fast", "--no-sync");
+      standby.configure(settings);
+      standby.startAgain();
+      return standby;
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
@@ -129,14 +145,15 @@ public final class PostgresServer implements AutoCloseable {
     cleanup.close();
   }
 
-  private void create(String... settings) throws IOException {
-    Path passwordFile = Files.writeString(folder.resolve("password"), password);
+  private static void own(Path file) throws IOException {
     if (AS_NOBODY) {
-      var nobody =
-          folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
-      Files.setOwner(folder, nobody);
-      Files.setOwner(passwordFile, nobody);
+      Files.setOwner(file, file.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
     }
+  }
+
+  private void create() throws IOException {
+    own(folder);
+    own(Files.writeString(folder.resolve("password"), password));
     run(
         "initdb",
         "--pgdata=data",
@@ -146,6 +163,9 @@ public final class PostgresServer implements AutoCloseable {
         "--encoding=UTF8",
         "--locale=C",
         "--no-sync");
+  }
+
+  private void configure(String... settings) throws IOException {
     var lines = new ArrayList<String>();
     lines.add("port = " + port());
     lines.add("listen_addresses = '127.0.0.1'");

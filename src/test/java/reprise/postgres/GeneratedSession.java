@@ -2,6 +2,7 @@ package reprise.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.jspecify.annotations.Nullable;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -26,6 +27,8 @@ final class GeneratedSession implements AutoCloseable {
   /** The later kinds also raise errors, lack rights, and find objects made, gone or unused. */
   private static final Pattern REFUSED = Pattern.compile("P0001|42501|42P07|42P01|42710|55000");
 
+  private static final String RESUME = "SELECT pg_wal_replay_resume()";
+
   private enum Protocol {
     SIMPLE,
     EXTENDED_WITH_LITERALS,
@@ -37,6 +40,10 @@ final class GeneratedSession implements AutoCloseable {
   private final SplittableRandom random;
   private final Protocol protocol;
   private final Connection connection;
+
+  /** For a session on the replica, a direct connection that makes that lag now and then. */
+  private final @Nullable Connection brake;
+
   private boolean inBlock;
   private boolean failed;
   private int savepoints;
@@ -53,13 +60,15 @@ final class GeneratedSession implements AutoCloseable {
     options.put("socketTimeout", "180");
     options.put("preferQueryMode", protocol == Protocol.SIMPLE ? "simple" : "extended");
     options.put("prepareThreshold", protocol == Protocol.PREPARED ? "1" : "0");
+    brake = rig.standby != null && number % 3 == 2 ? rig.standby.connect() : null;
     String url =
         number < workload.bypassing()
             ? rig.production.url()
+            : brake != null ? rig.cluster.url(Rig.REPLICA_GATEWAY)
             : rig.cluster.url(number % 2 == 0 ? Rig.GATEWAY : Rig.OTHER_GATEWAY);
     connection = DriverManager.getConnection("jdbc:" + url.replaceFirst("//.*@", "//"), options);
     Rig.execute(connection, "SET default_transaction_isolation = '" + isolation() + "'");
-    if (workload.inTurns()) {
+    if (workload.inTurns() || brake != null) {
       Rig.execute(connection, "SET lock_timeout = '1ms'");
     }
   }
@@ -95,6 +104,9 @@ final class GeneratedSession implements AutoCloseable {
 
   /** Sends one of these, or a command such as BEGIN. */
   void step(List<String> statements) throws SQLException {
+    if (brake != null && random.nextInt(10) == 0) {
+      Rig.execute(brake, random.nextInt(4) == 0 ? "SELECT pg_wal_replay_pause()" : RESUME);
+    }
     if (!inBlock) {
       if (random.nextBoolean()) {
         runStatement(statements);
@@ -127,6 +139,9 @@ final class GeneratedSession implements AutoCloseable {
 
   private void runStatement(List<String> statements) throws SQLException {
     String sql = Grammar.any(statements, random);
+    for (int tries = 0; brake != null && tries < 8 && !sql.startsWith("SELECT"); tries++) {
+      sql = Grammar.any(statements, random);
+    }
     if (sql.startsWith("COPY")) {
       send(sql, random.ints(3, 1, workload.keys() + 1).mapToObj(it -> it + "\t" + it).toArray());
     } else if (protocol == Protocol.UNNAMED || protocol == Protocol.PREPARED) {
@@ -163,8 +178,9 @@ final class GeneratedSession implements AutoCloseable {
     try {
       failed = !attempt(connection, sql, arguments);
     } catch (SQLException error) {
-      if (!WorkloadKind.of(workload.seed()).isRefusedAtTimes()
-          || !REFUSED.matcher(error.getSQLState()).matches()) {
+      if (!(brake != null && error.getSQLState().equals("25006"))
+          && !(WorkloadKind.of(workload.seed()).isRefusedAtTimes()
+              && REFUSED.matcher(error.getSQLState()).matches())) {
         throw error;
       }
       failed = true;
@@ -174,5 +190,9 @@ final class GeneratedSession implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     connection.close();
+    if (brake != null && !brake.isClosed()) {
+      Rig.execute(brake, RESUME);
+      brake.close();
+    }
   }
 }

@@ -103,6 +103,11 @@ record GeneratedWorkload(
       return new GeneratedWorkload(
           seed, schema, statements, isolations, 6, 24, bypassing, inTurns, exact, true);
     }
+    if (kind.hasAReplica()) {
+      List<String> isolations = List.of("READ COMMITTED", "REPEATABLE READ");
+      int keys = kind == WorkloadKind.REPLICA_READS ? 8 : random.nextInt(3, 12);
+      return new GeneratedWorkload(seed, schema, statements, isolations, keys, 12, 0, inTurns, exact, true);
+    }
     if (kind == WorkloadKind.READS) {
       return new GeneratedWorkload(
           seed,

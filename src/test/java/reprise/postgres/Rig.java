@@ -2,6 +2,9 @@ package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import reprise.postgres.connection.ServerUrl;
+import reprise.postgres.connection.Database;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +40,7 @@ final class Rig implements AutoCloseable {
   private static final String TAINTED = "writes that cannot be repeated exactly may be why";
   static final String GATEWAY = "production-gateway-1";
   static final String OTHER_GATEWAY = "production-gateway-2";
+  static final String REPLICA_GATEWAY = "replica-gateway-1";
   static final String TEST_GATEWAY = "test-gateway-1";
 
   /** The most sessions that a test opens at once. {@code -Dsessions=6000} is production's size. */
@@ -68,6 +72,7 @@ final class Rig implements AutoCloseable {
   final PostgresServer production;
   final PostgresServer test;
   final LocalCluster cluster;
+  @Nullable PostgresServer standby;
   private int captures;
 
   /** The test server is the newer version if there is one, so that each replay is an upgrade. */
@@ -120,10 +125,24 @@ final class Rig implements AutoCloseable {
     return cluster.run(arguments);
   }
 
+  void addReplica() {
+    standby = production.startStandby("hot_standby_feedback = on");
+    cluster.run("up", "--replica", standby.url()).expect(0);
+  }
+
   /** Empties production, and runs a script there. */
   void reset(String script) throws SQLException {
     try (Connection direct = production.connect()) {
       execute(direct, "DROP SCHEMA public CASCADE; CREATE SCHEMA public;" + script);
+      if (standby != null) {
+        try (var primary = new Database(ServerUrl.parse(production.url()));
+            var replica = new Database(ServerUrl.parse(standby.url()))) {
+          String end = primary.text("SELECT pg_current_wal_flush_lsn()");
+          LocalCluster.awaitUntil(
+              "the standby has caught up",
+              () -> replica.text("SELECT pg_last_wal_replay_lsn() >= ?::pg_lsn", end).equals("t"));
+        }
+      }
     }
   }
 
@@ -339,6 +358,9 @@ final class Rig implements AutoCloseable {
   @Override
   public void close() {
     cluster.close();
+    if (standby != null) {
+      standby.close();
+    }
     production.close();
     test.close();
   }

@@ -24,7 +24,9 @@ enum WorkloadKind {
   BATCHES(270_000, "applications", "batches"),
   RANGES(280_000, "applications", "ranges"),
   LOOPS(290_000, "loops"),
-  HOLDUPS(295_000, "holdups");
+  HOLDUPS(295_000, "holdups"),
+  REPLICA_READS(400_000, "reads"),
+  REPLICA_APPLICATIONS(410_000, "applications");
 
   private final long firstSeed;
   private final String rules;
@@ -46,6 +48,10 @@ enum WorkloadKind {
 
   Grammar grammar() {
     return new Grammar(rules);
+  }
+
+  boolean hasAReplica() {
+    return this == REPLICA_READS || this == REPLICA_APPLICATIONS;
   }
 
   boolean isRefusedAtTimes() {

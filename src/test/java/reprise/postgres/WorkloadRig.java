@@ -113,6 +113,9 @@ final class WorkloadRig implements AutoCloseable {
   }
 
   private Manifest capture(GeneratedWorkload workload) throws Exception {
+    if (WorkloadKind.of(workload.seed()).hasAReplica() && rig.standby == null) {
+      rig.addReplica();
+    }
     rig.reset("DROP SCHEMA IF EXISTS other CASCADE;" + workload.schema());
     String name = rig.newName();
     rig.startCapture(name, Rig.SEGMENT, "--no-row-changes=" + !workload.rowChanges()).expect(0);

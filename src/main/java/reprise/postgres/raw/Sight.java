@@ -54,6 +54,13 @@ public record Sight(
         opens, from, bound, to, drained, seenBelow, xmin, xmax, earlyMicros, dueMicros);
   }
 
+  /** With what the gateway knows of all sessions, where this one's probes tell less. */
+  public Sight within(long low, long high) {
+    long least = from == 0 ? low : from;
+    long most = to != 0 || high == 0 ? to : Math.max(least, high);
+    return new Sight(opens, least, bound, most, drained, seenBelow, xmin, xmax, early, due);
+  }
+
   /** How far the order takes its record's times back. */
   public long ahead() {
     return Math.min(early, MOST_AHEAD_MICROS);
@@ -61,7 +68,7 @@ public record Sight(
 
   private void write(ByteWriter out) {
     out.int8((opens ? 1 : 0) | (drained ? 2 : 0)).varint(from);
-    out.varint(bound == 0 ? 0 : bound - from + 1).varint(to == 0 ? 0 : to - from + 1);
+    out.varint(bound == 0 ? 0 : Math.max(0, bound - from) + 1).varint(to == 0 ? 0 : Math.max(0, to - from) + 1);
     out.varint(xmax).signed(xmax - xmin).signed(xmax - seenBelow).varint(early).signed(due);
   }
 

@@ -549,9 +549,7 @@ public final class Proxy implements FrontDoor.Service {
       shareOut(shared, recording, Worker::record);
       keepTellingDraws(recording);
       if (primary != null) {
-        RawWriter mine = recording;
-        replicaWatch =
-            new ReplicaWatch(env, primary, url, progress, mine, () -> mine.equals(recording));
+        replicaWatch = new ReplicaWatch(env, primary, url, progress, recording);
         replicaWatch.start();
       } else if (survey.hazards().pooled()) {
         keepTellingVisits(recording);

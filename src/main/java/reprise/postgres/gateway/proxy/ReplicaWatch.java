@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,28 +47,24 @@ final class ReplicaWatch {
   private final ServerUrl replica;
   private final ReplicaProgress progress;
   private final RawWriter writer;
-  private final BooleanSupplier records;
   private final ArrayDeque<End> ahead = new ArrayDeque<>();
   private volatile boolean over;
-  private volatile long reached;
+  private volatile ReplicaClock.Look look = new ReplicaClock.Look(0, 0, 0);
   private volatile @Nullable Snapshot snapshot;
   private long toldAt;
   private String complaint = "";
 
-  /** {@code records} is asked on the main loop. */
   ReplicaWatch(
       Env env,
       ServerUrl primary,
       ServerUrl replica,
       ReplicaProgress progress,
-      RawWriter writer,
-      BooleanSupplier records) {
+      RawWriter writer) {
     this.env = env;
     this.primary = primary;
     this.replica = replica;
     this.progress = progress;
     this.writer = writer;
-    this.records = records;
   }
 
   void start() {
@@ -80,16 +75,18 @@ final class ReplicaWatch {
 
   /** How far the replica is known to be behind. */
   long lagMicros() {
-    return over ? 0 : writer.clock.at(env.nanoTime()) - Math.max(reached, writer.began);
+    return over ? 0 : writer.clock.at(env.nanoTime()) - Math.max(look.reached(), writer.began);
   }
 
   private void keepTicking() {
-    over = !records.getAsBoolean();
+    Snapshot latest = snapshot;
+    if (latest != null && latest.clock() - toldAt > BETWEEN_SNAPSHOTS_MICROS) {
+      toldAt = latest.clock();
+    } else {
+      latest = null;
+    }
+    over = !writer.tick(look, latest);
     if (!over) {
-      Snapshot latest = snapshot;
-      boolean tells = latest != null && latest.clock() - toldAt > BETWEEN_SNAPSHOTS_MICROS;
-      toldAt = tells && latest != null ? latest.clock() : toldAt;
-      writer.tick(reached, tells ? latest : null);
       env.schedule(TICK, this::keepTicking);
     }
   }
@@ -128,12 +125,15 @@ final class ReplicaWatch {
       if (ahead.size() > MOST_ENDS) {
         ahead.removeFirst();
       }
+      long asked = writer.clock.at(env.nanoTime());
       List<String> here = standby.rows(OF_REPLICA).getFirst();
       long replayed = Long.parseLong(here.getFirst());
       progress.note(replayed, Long.parseLong(here.getLast()));
+      long reached = look.reached();
       while (!ahead.isEmpty() && ahead.getFirst().position <= replayed) {
         reached = ahead.removeFirst().clock;
       }
+      look = new ReplicaClock.Look(asked, replayed, reached);
       LockSupport.parkNanos(TICK.toNanos());
     }
   }

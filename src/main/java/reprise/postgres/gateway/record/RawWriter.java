@@ -114,13 +114,16 @@ public final class RawWriter {
     }
   }
 
-  /** Its replica has replayed all that the primary had logged at the time {@code reached}. */
-  public void tick(long reached, @Nullable Snapshot ofPrimary) {
+  /** Takes what is known of its replica. Returns false once the stream has ended. */
+  public boolean tick(ReplicaClock.Look look, @Nullable Snapshot ofPrimary) {
     if (!closed && lagging != null) {
+      long now = clock.at(env.nanoTime());
+      lagging.release(look.asked(), look.position(), now);
       long horizon = horizon();
-      write(List.of(lagging.tick(clock.at(env.nanoTime()), reached, ofPrimary)), horizon);
+      write(List.of(lagging.tick(now, look.reached(), ofPrimary)), horizon);
       lagging.forgetBefore(horizon);
     }
+    return !closed;
   }
 
   /** For a cause that has held since the last tick. */
@@ -328,7 +331,9 @@ public final class RawWriter {
     private void whileOpen(Runnable work) {
       env.execute(
           () -> {
-            if (!closed) {
+            if (!closed && lagging != null) {
+              lagging.hold(work, clock.at(env.nanoTime()));
+            } else if (!closed) {
               work.run();
             }
           });

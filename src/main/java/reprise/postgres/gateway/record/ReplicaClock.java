@@ -1,5 +1,6 @@
 package reprise.postgres.gateway.record;
 
+import java.util.ArrayDeque;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -28,17 +29,36 @@ public final class ReplicaClock {
   private static final long AHEAD_MICROS = Sight.MOST_AHEAD_MICROS / 2;
 
   /**
+   * Some time after {@code asked}, the replica had replayed up to {@code position}. That was all
+   * that the primary had logged at the time {@code reached}.
+   */
+  public record Look(long asked, long position, long reached) {}
+
+  /**
    * @param time the stream's, until the next tick
    * @param reached the replica had replayed all that the primary had logged by then
    */
-  private record Tick(long time, long reached) {}
+  private record Tick(long time, long reached, long position) {}
+
+  /** What a worker has handed over, with the time of that and of the replica's last commit then. */
+  private record Handed(Runnable work, long since, long lastCommit) {}
+
+  /** A replica that does not answer is not waited for longer. */
+  private static final long MOST_WAIT_MICROS = 1_000_000;
 
   final ReplicaProgress progress;
   private final TreeMap<Long, Tick> byRealTime = new TreeMap<>();
 
+  private final ArrayDeque<Handed> waiting = new ArrayDeque<>();
+
+  /** These two are for the records that are being released. The position is 0 if it is unknown. */
+  private long lastCommit;
+
+  private long ceiling;
+
   ReplicaClock(ReplicaProgress progress, long began) {
     this.progress = progress;
-    byRealTime.put(Long.MIN_VALUE, new Tick(began, began));
+    byRealTime.put(Long.MIN_VALUE, new Tick(began, began, 0));
   }
 
   /**
@@ -49,13 +69,28 @@ public final class ReplicaClock {
     Tick last = byRealTime.lastEntry().getValue();
     long known = Math.max(last.reached, Math.min(reached, now));
     long lagging = Math.max(Math.min(now, known + AHEAD_MICROS), now - MOST_LAG.toNanos() / 1000);
-    var next = new Tick(Math.max(last.time + 1, lagging), known);
+    var next = new Tick(Math.max(last.time + 1, lagging), known, progress.replayed());
     // What a worker has dated already may have begun before the replica came this far.
     byRealTime.put(now + 1, next);
     Exchange heartbeat = Exchange.heartbeat(next.time);
-    heartbeat.sight = Sight.at(Math.max(1, progress.replayed())).dated(next.time - known, 0);
+    heartbeat.sight = Sight.at(Math.max(1, next.position)).dated(next.time - known, 0);
     heartbeat.before = ofPrimary;
     return heartbeat;
+  }
+
+  /** No probe can follow a failure. So records wait until the replica has been asked again. */
+  void hold(Runnable work, long now) {
+    waiting.addLast(new Handed(work, now, progress.lastCommit()));
+  }
+
+  /** The replica was at that position at some time after {@code asked}. */
+  void release(long asked, long position, long now) {
+    while (!waiting.isEmpty() && waiting.getFirst().since < Math.max(asked, now - MOST_WAIT_MICROS)) {
+      Handed next = waiting.removeFirst();
+      lastCommit = next.lastCommit;
+      ceiling = next.since < asked ? position : 0;
+      next.work.run();
+    }
   }
 
   long timeAt(long real) {
@@ -72,7 +107,7 @@ public final class ReplicaClock {
     Map.Entry<Long, Tick> entry = tickAt(record.start);
     Tick tick = entry.getValue();
     long lag = entry.getKey() == Long.MIN_VALUE ? 0 : entry.getKey() - tick.reached;
-    long due = Math.min(record.start, Math.max(record.start - lag, progress.lastCommit()));
+    long due = Math.min(record.start, Math.max(record.start - lag, lastCommit));
     long shift = tick.time - record.start;
     record.start += shift;
     record.end += record.end == 0 ? 0 : shift;
@@ -87,7 +122,7 @@ public final class ReplicaClock {
       return;
     }
     record.session |= Exchange.REPLICA_SESSION;
-    record.sight = record.sight.dated(tick.time - tick.reached, due - tick.time);
+    record.sight = record.sight.within(tick.position, record.outcome.failed() ? ceiling : 0).dated(tick.time - tick.reached, due - tick.time);
     record.before = null;
     record.bound = null;
     record.after = null;

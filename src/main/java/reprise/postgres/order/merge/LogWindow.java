@@ -21,29 +21,26 @@ record LogWindow(long low, long probed, long high, List<Touch> reads) {
   /** The record of a commit with no subtransaction that changed no catalog, across a page's end. */
   private static final int PLAIN_COMMIT_BYTES = 112;
 
-  /**
-   * No probe follows a failure. It saw nothing that was logged this long after it was due to end.
-   */
-  private static final long AFTER_A_FAILURE_MICROS = 50_000;
-
   /** No row's value decides these: a refused write, a missing object or right, a bad syntax. */
   private static final Pattern OF_NO_ROWS = Pattern.compile("25...|42...|0A...|3.*");
 
-  /** {@code floor} is how far its session is known to have come. */
-  static LogWindow of(Action action, long floor, CommitLog log) {
+  /**
+   * @param floor how far its session is known to have come before it
+   * @param ceiling the same behind it, if that is known
+   */
+  static LogWindow of(Action action, long floor, long ceiling, CommitLog log) {
     Sight sight = action.call.sight;
-    if (!sight.opens() || action.isForced() || action.tooLate) {
+    long low = Math.max(floor, sight.from());
+    if (action.isRepeatedFailure() && sight.xmax() == 0) {
+      long high = Math.max(low, Math.min(sight.to(), ceiling));
+      return new LogWindow(low, high, high, readsOf(action));
+    }
+    if (!sight.opens() || action.isForced() || action.tooLate || sight.xmax() == 0) {
       // It must still follow the migrations that it may have waited for.
-      long at = Math.max(floor, sight.from());
-      return new LogWindow(at, at, at, PendingStep.SCHEMA);
+      return new LogWindow(low, low, low, readsOf(action));
     }
     List<Touch> reads = readsOf(action);
-    if (sight.to() == 0) {
-      long high = highOfAFailure(action, log);
-      return new LogWindow(sight.from(), sight.from(), high, reads);
-    }
     long to = sight.bound() != 0 && action.footprint.isDecidedAtBind() ? sight.bound() : sight.to();
-    long low = sight.from();
     long probed = low;
     for (long number = log.firstBeyond(low); ; number++) {
       CommitLog.Entry next = log.get(number);
@@ -64,6 +61,11 @@ record LogWindow(long low, long probed, long high, List<Touch> reads) {
   }
 
   static List<Touch> readsOf(Action action) {
+    if (!action.call.sight.opens()
+        || action.isForced()
+        || (!action.takesSnapshot() && OF_NO_ROWS.matcher(action.call.outcome.sqlState()).matches())) {
+      return PendingStep.SCHEMA;
+    }
     List<Touch> reads =
         action.takesSnapshot() ? action.transaction.footprint : action.footprint.actual.reads;
     return TouchSet.union(List.of(PendingStep.SCHEMA, reads));
@@ -82,21 +84,5 @@ record LogWindow(long low, long probed, long high, List<Touch> reads) {
 
   LogWindow asProbed() {
     return new LogWindow(low, probed, probed, reads);
-  }
-
-  private static long highOfAFailure(Action action, CommitLog log) {
-    Sight sight = action.call.sight;
-    long high = sight.from();
-    if (!OF_NO_ROWS.matcher(action.call.outcome.sqlState()).matches()) {
-      long until = action.call.end + sight.ahead() + sight.due() + AFTER_A_FAILURE_MICROS;
-      for (long number = log.firstBeyond(high); ; number++) {
-        CommitLog.Entry next = log.get(number);
-        if (next == null || next.micros > until) {
-          break;
-        }
-        high = next.position;
-      }
-    }
-    return high;
   }
 }

@@ -245,10 +245,10 @@ final class ReplicaMerge {
       clock = Math.max(clock, head == null ? heldClock : head.clock);
       while (!early.isEmpty() && early.element().key <= Math.min(clock, end)) {
         Session session = early.remove();
-        session.key =
-            session.turns.element().event instanceof Event.Begin(Action action, _)
-                ? LogWindow.of(action, session.floor, log).low()
-                : 0;
+        if (session.turns.element().event instanceof Event.Begin(Action action, _)) {
+          session.floor = LogWindow.of(action, session.floor, 0, log).low();
+        }
+        session.key = session.floor;
         due.add(session);
       }
       Session next = due.peek();
@@ -288,9 +288,10 @@ final class ReplicaMerge {
   }
 
   private boolean place(Session session, Action action) {
-    LogWindow window = LogWindow.of(action, session.floor, log);
+    LogWindow window = LogWindow.of(action, session.floor, ceilingOf(session, action), log);
     boolean misplaced =
-        action.call.sight.opens() && (!log.isKnown() || log.passedUpTo > window.low());
+        (action.call.sight.opens() || (action.isRepeatedFailure() && !action.tooLate))
+            && (!log.isKnown() || log.passedUpTo > window.low() || action.call.sight.to() == 0);
     var relevant = new ArrayList<Node>(0);
     for (long number = log.firstOpen(); ; number++) {
       CommitLog.Entry entry = log.get(number);
@@ -319,6 +320,20 @@ final class ReplicaMerge {
       putAmong(relevant, session, action, window, misplaced);
     }
     return true;
+  }
+
+  /** No probe follows a failure, but one goes ahead of its session's next statement. */
+  private static long ceilingOf(Session session, Action action) {
+    if (action.failed()) {
+      for (Turn turn : session.turns) {
+        if (turn.event instanceof Event.Begin(Action next, _)
+            && next != action
+            && next.call.sight.opens()) {
+          return next.transaction.oneSnapshot ? next.call.sight.to() : next.call.sight.from();
+        }
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /**

@@ -42,7 +42,7 @@ record ReplicaRecords(Schema schema, Snapshot first) {
     }
     Sight sight = record.sight;
     record.beforeBase =
-        sight.opens()
+        (sight.opens() || record.outcome.failed())
             && record.start - sight.early() <= first.clock()
             && sight.seenBelow() < first.xmax();
     record.start -= sight.ahead();
@@ -51,7 +51,7 @@ record ReplicaRecords(Schema schema, Snapshot first) {
     if (sight.opens()) {
       long xmax = Math.max(sight.xmax(), sight.seenBelow());
       record.before = new Snapshot(xmax, UNLISTED, record.start);
-      if (sight.to() != 0 && !record.is(Exchange.Flag.ONE_SNAPSHOT)) {
+      if (sight.xmax() != 0 && !record.is(Exchange.Flag.ONE_SNAPSHOT)) {
         record.after = new Snapshot(xmax, UNLISTED, record.end);
       }
     }
