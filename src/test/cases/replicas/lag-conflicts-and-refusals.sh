@@ -6,6 +6,8 @@ servers "$LOGICAL -c synchronous_standby_names=nobody -c synchronous_commit=loca
 setup <<'SQL'
 CREATE TABLE t (id int PRIMARY KEY, n int);
 INSERT INTO t SELECT i, 0 FROM generate_series(1, 9) i;
+CREATE TABLE u (LIKE t INCLUDING ALL);
+INSERT INTO u SELECT id, 1 FROM t;
 CREATE TABLE old (id serial PRIMARY KEY);
 CREATE UNLOGGED TABLE scratch (id int);
 CREATE FUNCTION careful() RETURNS text LANGUAGE plpgsql AS $$
@@ -85,18 +87,18 @@ expect(writer, "SELECT pg_is_in_recovery()", False)
 def out_of_order(first, second, on_the_primary, on_the_replica):
     slow = session("GW")
     slow.execute("SET synchronous_commit = on")
-    thread = threading.Thread(target=slow.execute, args=[f"UPDATE t SET n = n + 100 WHERE id = {first}"])
+    thread = threading.Thread(target=slow.execute, args=[f"UPDATE u SET n = n + 100 WHERE id = {first}"])
     thread.start()
     until(lambda: one(direct, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
     pause()
-    writer.execute(f"UPDATE t SET n = n + 1000 WHERE id = {second}")
+    writer.execute(f"UPDATE u SET n = n + 1000 WHERE id = {second}")
     on_the_primary()
     on_the_replica()
     direct.execute("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
     thread.join()
     catch_up()
-out_of_order(3, 4, lambda: expect(writer, "SELECT n FROM t WHERE id = 4", 1001), lambda: expect(reader, "SELECT sum(n) FROM t WHERE id IN (3, 4)", 102))
-out_of_order(5, 6, lambda: expect(writer, "SELECT sum(n) FROM t WHERE id IN (5, 6)", 1002), lambda: expect(reader, "SELECT n FROM t WHERE id IN (5, 6) ORDER BY id", 101))
+out_of_order(3, 4, lambda: expect(writer, "SELECT n FROM u WHERE id = 4", 1001), lambda: expect(reader, "SELECT sum(n) FROM u WHERE id IN (3, 4)", 102))
+out_of_order(5, 6, lambda: expect(writer, "SELECT sum(n) FROM u WHERE id IN (5, 6)", 1002), lambda: expect(reader, "SELECT n, id FROM u WHERE id IN (5, 6) ORDER BY id", 101))
 
 # Recovery cancels a query, and ends an idle session.
 idle = session("R1")

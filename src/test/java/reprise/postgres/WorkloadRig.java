@@ -81,10 +81,6 @@ final class WorkloadRig implements AutoCloseable {
   private final OffLoop loop = new OffLoop(host.startLoop("stops"));
   private final Vault vault = Vaults.connect(loop.env(), rig.cluster.cluster());
 
-  /** Its stops leave the raw streams, which a failure needs. */
-  private final Production source =
-      new Production(loop.env(), rig.cluster.cluster(), new TappedVault(vault, (_, _, _) -> {}));
-
   WorkloadRig() {
     for (PostgresServer server : List.of(rig.production, rig.test)) {
       try (Connection direct = server.connect()) {
@@ -112,6 +108,11 @@ final class WorkloadRig implements AutoCloseable {
     }
   }
 
+  /** Its stops leave the raw streams, which a failure needs. */
+  private Production source() {
+    return new Production(loop.env(), rig.cluster.cluster(), new TappedVault(vault, (_, _, _) -> {}));
+  }
+
   private Manifest capture(GeneratedWorkload workload) throws Exception {
     if (WorkloadKind.of(workload.seed()).hasAReplica() && rig.standby == null) {
       rig.addReplica();
@@ -124,7 +125,7 @@ final class WorkloadRig implements AutoCloseable {
       follower.begin(name, workload);
       workload.run(rig);
     } finally {
-      capture = loop.call(() -> new Captures(loop.env(), vault).stop(name, source, Progress.NONE));
+      capture = loop.call(() -> new Captures(loop.env(), vault).stop(name, source(), Progress.NONE));
     }
     follower.await();
     assertThat(RowLog.open(loop, vault, capture.folder()).isPresent())
