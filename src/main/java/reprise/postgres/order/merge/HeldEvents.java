@@ -130,7 +130,6 @@ final class HeldEvents {
     List<Node> going = moved.subList(0, moves);
     near.subList(near.size() - 1 - last, near.size() - to).removeIf(going::contains);
     near.addAll(near.size() - to, going);
-    if (System.getenv("RDEBUG") != null) System.err.println("RDEBUG hoist " + (to == from ? "whole" : to == last ? "none" : "part"));
   }
 
   /** Has {@link #near} hold that many. */

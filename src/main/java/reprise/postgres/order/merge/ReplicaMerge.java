@@ -389,7 +389,6 @@ final class ReplicaMerge {
       highest = Math.max(highest, commit.position);
     }
     boolean misplaced = unsure || misordered || firstUnsure < begin;
-    if (System.getenv("RDEBUG") != null && action.call.sight.opens()) System.err.println("RDEBUG " + (action.takesSnapshot() ? "rr" : "rc") + " unsure=" + unsure + " late=" + (log.passedUpTo > window.low()) + " session=" + (firstUnsure < earliest) + " misordered=" + (misordered || firstUnsure < begin) + " several=" + (begin < stop));
     Exchange call = action.call;
     boolean shares = false;
     if (action.takesSnapshot()) {
