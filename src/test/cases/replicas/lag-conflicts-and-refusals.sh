@@ -1,5 +1,5 @@
 # One capture meets all that only a replica does: reads from before the base, lag across a migration, refused writes, a conflict with
-# recovery, commits that the primary shows in another order than the log, and a restart. It is exact whole, followed and in slices.
+# recovery, commits that the primary shows in another order than the log, a restart, and lag at the stop. It is exact whole, followed and in slices.
 . "$CASES_LIB"
 . "${CASES_LIB%/*}/_replicas.sh"
 servers "$LOGICAL -c synchronous_standby_names=nobody -c synchronous_commit=local"
@@ -15,10 +15,11 @@ CREATE FUNCTION careful() RETURNS text LANGUAGE plpgsql AS $$
 SQL
 IMPATIENT='-c max_standby_streaming_delay=0'
 standby 1 "$IMPATIENT"
-with_replicas 1
+REPRISE_ORDER_RELOADS=1 with_replicas 1
 export STANDBY
 STANDBY=$(standby_url 1)
-q "$STANDBY" -c 'SELECT pg_wal_replay_pause()' >/dev/null
+pause() { q "$STANDBY" -c 'SELECT pg_wal_replay_pause()' >/dev/null; await finds "$STANDBY" "pg_get_wal_replay_pause_state() now WHERE now = 'paused'"; }
+pause
 setup -c 'UPDATE t SET n = 1'
 r capture start c --segment 0.5 >"$W/start.log" 2>&1 || fail "capture start: $(tail -1 "$W/start.log")"
 "$REPRISE" replay c --follow --speed max --json >"$W/follow.json" 2>"$W/follow.log" &
@@ -122,6 +123,11 @@ q "$GW" -c 'DELETE FROM t WHERE id = 9'
 start_standby 1 "$IMPATIENT"
 await caught_up 1
 [ "$(q "$R1" -c 'SELECT count(*) FROM t')" = 9 ] || fail "the restarted replica gave other rows"
+pause
+q "$GW" -c 'DELETE FROM t WHERE id = 8'
+names_it() { r status | grep -q 'replica .* which is behind'; }
+eventually names_it || fail "status does not name the replica that holds the order back"
+[ "$(q "$R1" -c 'SELECT count(*) FROM t')" = 9 ] || fail "the paused replica gave other rows"
 stop
 wait "$follower"
 cp "$W/follow.json" "$W/run.json"

@@ -169,6 +169,11 @@ final class UpCommand extends BaseCommand {
         new NodeProcesses(folder, deployment.settings())
             .stop(deployment.cluster().nodes(Node.Role.AGENT));
       }
+      if (!newReplicas.isEmpty()) {
+        // A planner stops a capture whose time is up, and must know all gateways for that.
+        new NodeProcesses(folder, deployment.settings())
+            .stop(deployment.cluster().nodes(Node.Role.PLANNER));
+      }
       deployment.writePasswordFile();
       var startup = new ClusterStartup(deployment, java.flags(), leftAlone);
       return CommandLoop.run(

@@ -11,10 +11,11 @@ class ReplicaWorkloadIT {
   @AutoClose private static final WorkloadRig RIG = new WorkloadRig();
 
   @ParameterizedTest
-  @ValueSource(longs = {400_001, 410_000})
+  @ValueSource(longs = {400_001, 410_002})
   void nearlyAllIsComparedAndAPlantedChangeIsCaught(long seed) throws Exception {
     WorkloadRig.Result result = RIG.check(GeneratedWorkload.of(seed));
     System.out.println("seed " + seed + ": " + result);
+    assertThat(result.taints()).isEmpty();
     assertThat(result.undecidable()).isLessThan(result.requests() / 20);
     assertThat(result.planted()).isEqualTo("regressions");
   }

@@ -1,8 +1,5 @@
 package reprise.postgres.connection;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import reprise.model.Failure;
 
@@ -19,15 +16,6 @@ public final class Standby {
 
   private static final String PRIMARYS_TIMELINE =
       "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint";
-
-  /** Those that decide results. A role's or a database's own are the same on a standby. */
-  private static final String SETTINGS =
-      """
-      SELECT name, reset_val FROM pg_settings WHERE name IN (
-        'search_path', 'IntervalStyle', 'bytea_output', 'timezone_abbreviations', 'lc_monetary',
-        'lc_numeric', 'lc_time', 'default_text_search_config', 'standard_conforming_strings',
-        'transform_null_equals', 'array_nulls', 'row_security', 'xmlbinary', 'xmloption')
-      """;
 
   private Standby() {}
 
@@ -77,16 +65,5 @@ public final class Standby {
       return Optional.of("follows another primary than production, such as a promoted copy");
     }
     return Optional.empty();
-  }
-
-  /** The settings that a replay's sessions take from production, and that the replica lacks. */
-  public static List<String> otherSettings(Database production, String replica) {
-    try (Database server = logIn(production, replica)) {
-      Map<String, String> own = server.pairs(SETTINGS);
-      return production.pairs(SETTINGS).entrySet().stream()
-          .filter(it -> !Objects.equals(own.get(it.getKey()), it.getValue()))
-          .map(Map.Entry::getKey)
-          .toList();
-    }
   }
 }

@@ -2,6 +2,7 @@ package reprise.postgres.capture.lifecycle;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import reprise.model.Failure;
 import reprise.postgres.capture.production.HazardFinder;
 import reprise.postgres.capture.production.Target;
@@ -11,8 +12,10 @@ import reprise.postgres.changes.logical.Slot;
 import reprise.postgres.changes.wal.WalFiles;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.Problems;
+import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.connection.Standby;
 import reprise.postgres.state.base.Dump;
+import reprise.postgres.state.describe.ServerSettings;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.scan.PlannedCode;
 import reprise.postgres.state.scan.Rivals;
@@ -103,7 +106,7 @@ public final class ProductionCheck {
     }
     try {
       Standby.requireFit(production, replica);
-      for (String setting : Standby.otherSettings(production, replica)) {
+      for (String setting : otherSettings(production.url(), replica)) {
         found.weakens(
             "a replay gives production's %s to the sessions of the replica %s, which has another"
                 .formatted(setting, replica),
@@ -120,6 +123,18 @@ public final class ProductionCheck {
                   (away ? "start it" : "put its URL in cluster.toml right")
                       + ", or drain its gateway and take that out of the file"));
     }
+  }
+
+  /** Those that may decide a result. A role's and a database's own are the same on a standby. */
+  private static List<String> otherSettings(ServerUrl production, String replica) {
+    Map<String, String> own = ServerSettings.of(production.replica(replica));
+    return ServerSettings.of(production).entrySet().stream()
+        .filter(it -> !it.getValue().equals(own.getOrDefault(it.getKey(), it.getValue())))
+        .map(Map.Entry::getKey)
+        .filter(
+            name ->
+                !ServerSettings.onlyTunes(name) && !name.matches(".*_(timeout|limit|read_only)"))
+        .toList();
   }
 
   public static void ofGateways(

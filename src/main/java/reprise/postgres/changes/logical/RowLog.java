@@ -233,9 +233,13 @@ public final class RowLog {
     return commits;
   }
 
-  /** All commits that end in one part, with rows or none, in their order. */
-  public List<LoggedCommit> commitsIn(int part, Snapshot first) {
-    return Part.commits(blob(part), first);
+  /** All commits that end in the parts from one number up to another, in their order. */
+  public List<LoggedCommit> commitsIn(int from, int to, Snapshot first) {
+    return IntStream.range(from, to)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, part -> Part.commits(blob(part), first)))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -456,8 +457,12 @@ public final class Proxy implements FrontDoor.Service {
     if (primary != null && recording == null) {
       return CompletableFuture.completedFuture(List.of());
     }
+    List<GatewayControl.Open> lag =
+        replicaWatch == null ? List.of() : List.of(replicaWatch.asOpen());
     return askAll(worker -> CompletableFuture.completedFuture(worker.oldest(holdingUpOnly)))
-        .thenApply(answers -> answers.stream().flatMap(List::stream).toList());
+        .thenApply(
+            answers ->
+                Stream.concat(lag.stream(), answers.stream().flatMap(List::stream)).toList());
   }
 
   private void requireNoOther(String folder) {

@@ -16,6 +16,7 @@ import reprise.postgres.gateway.probe.Loss;
 import reprise.postgres.gateway.probe.ReplicaProgress;
 import reprise.postgres.gateway.record.RawWriter;
 import reprise.postgres.gateway.record.ReplicaClock;
+import reprise.postgres.raw.GatewayControl;
 import reprise.postgres.raw.Snapshot;
 import reprise.runtime.Env;
 
@@ -55,11 +56,7 @@ final class ReplicaWatch {
   private String complaint = "";
 
   ReplicaWatch(
-      Env env,
-      ServerUrl primary,
-      ServerUrl replica,
-      ReplicaProgress progress,
-      RawWriter writer) {
+      Env env, ServerUrl primary, ServerUrl replica, ReplicaProgress progress, RawWriter writer) {
     this.env = env;
     this.primary = primary;
     this.replica = replica;
@@ -76,6 +73,14 @@ final class ReplicaWatch {
   /** How far the replica is known to be behind. */
   long lagMicros() {
     return over ? 0 : writer.clock.at(env.nanoTime()) - Math.max(look.reached(), writer.began);
+  }
+
+  /** Its lag holds the order back as a transaction of that age does. */
+  GatewayControl.Open asOpen() {
+    return new GatewayControl.Open(
+        "the replica " + replica + ", which is behind",
+        lagMicros() / 1000,
+        GatewayControl.Kind.READING);
   }
 
   private void keepTicking() {

@@ -18,7 +18,6 @@ final class CommitLog {
   static final class Entry {
     final long xid;
     final long position;
-    final long micros;
 
     /** Its event, while that is held. */
     HeldEvents.@Nullable Node node;
@@ -29,11 +28,11 @@ final class CommitLog {
     private Entry(LoggedCommit commit) {
       xid = commit.xid();
       position = commit.position();
-      micros = commit.micros();
     }
   }
 
   private static final int KEPT_BEHIND = 4096;
+  private static final int PARTS_AT_ONCE = 16;
 
   private final @Nullable RowIndex rows;
   private final Snapshot first;
@@ -141,7 +140,9 @@ final class CommitLog {
     if (rows == null || parts == rows.log.seal.parts()) {
       return false;
     }
-    for (LoggedCommit commit : rows.log.commitsIn(parts++, first)) {
+    int from = parts;
+    parts = Math.min(from + PARTS_AT_ONCE, rows.log.seal.parts());
+    for (LoggedCommit commit : rows.log.commitsIn(from, parts, first)) {
       lastPosition = commit.position();
       lastMicros = commit.micros();
       if (!latest.sees(commit.xid())) {
