@@ -359,6 +359,11 @@ public final class Exchange {
     return type == Type.GOODBYE && session == 0;
   }
 
+  /** Whether it is a heartbeat that tells how far its stream's replica has come. */
+  public boolean isTick() {
+    return isHeartbeat() && sight.from() != 0;
+  }
+
   public boolean isOnAReplica() {
     return (session & REPLICA_SESSION) != 0;
   }

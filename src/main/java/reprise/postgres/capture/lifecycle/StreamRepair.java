@@ -81,6 +81,11 @@ final class StreamRepair {
 
   private void take(Exchange record) {
     long id = record.session;
+    if (record.isTick()) {
+      // A salvage's last snapshot may see less than this one, though it has a later time.
+      record.before = null;
+      out.accept(record);
+    }
     if (record.type == Exchange.Type.HELLO) {
       greet(record);
     }
@@ -135,7 +140,7 @@ final class StreamRepair {
       interrupted.add(goodbye.session);
     }
     endedByServer = goodbye.closing < session.lastEnd ? endedByServer + 1 : 0;
-    if (sessions.isEmpty() && endedByServer > 1) {
+    if (sessions.isEmpty() && endedByServer > 1 && !goodbye.isOnAReplica()) {
       outage = Math.min(outage, goodbye.start);
     }
   }

@@ -7,7 +7,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reprise.capture.Uncertainty.Cause;
 import reprise.model.Failure;
 import reprise.postgres.connection.Database;
 import reprise.postgres.connection.ServerUrl;
@@ -107,7 +106,7 @@ final class ReplicaWatch {
           follow(production, standby);
         } else if (standby.text("SELECT pg_is_in_recovery()").equals("t")) {
           // Sessions find a promotion themselves, so that one with no clients costs no gap.
-          var loss = new Loss(Cause.PRODUCTION_LOST, "the replica " + replica + " " + unfit);
+          var loss = Loss.unrecordable("the replica " + replica + " " + unfit);
           env.execute(() -> writer.gap(loss));
         }
       } catch (Failure away) {

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import reprise.capture.Uncertainty.Cause;
 import reprise.postgres.gateway.probe.Loss;
 import reprise.postgres.gateway.probe.ReplicaProgress;
 import reprise.postgres.raw.Exchange;
@@ -20,7 +19,7 @@ import reprise.postgres.raw.Snapshot;
  */
 public final class ReplicaClock {
   public static final Loss PROMOTED =
-      new Loss(Cause.PRODUCTION_LOST, "a replica was promoted, and went on serving its clients");
+      Loss.unrecordable("a replica was promoted, and went on serving its clients");
 
   /** A replica holds the order back for no longer. Its reads from further back are in doubt. */
   public static final Duration MOST_LAG = Duration.ofMinutes(10);

@@ -129,7 +129,7 @@ public final class Intake {
   private @Nullable Arrival take(
       Exchange record, Long2ObjectMap<OpenSession> clients, SurvivingRows survivors) {
     if (record.isHeartbeat()) {
-      return record.sight.from() == 0 ? null : new Arrival(ofTicks, record, null, false);
+      return record.isTick() ? new Arrival(ofTicks, record, null, false) : null;
     }
     if (record.isOnAReplica()) {
       replicaRecords.restate(record);
