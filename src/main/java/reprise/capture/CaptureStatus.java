@@ -15,7 +15,8 @@ public record CaptureStatus(Manifest capture, @Nullable String rowChangesLost, @
    * @param segments how many are sealed
    * @param generation how often their order has been withdrawn
    * @param delay what keeps sealing or ordering back, or null
-   * @param heldBy the session whose open transaction does so, or the replica whose lag does, or null
+   * @param heldBy the session whose open transaction does so, or the replica whose lag does, or
+   *     null
    * @param withdrawn why the stop will order it all anew, or null
    */
   public record Lag(

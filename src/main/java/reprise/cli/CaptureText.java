@@ -120,7 +120,10 @@ final class CaptureText {
             lag.segments(),
             lag.sealingSeconds(),
             lag.orderingSeconds())
-        + (lag.heldBy() == null ? "" : "; it waits for " + lag.heldBy().replaceFirst("^the session", "the open transaction of $0"))
+        + (lag.heldBy() == null
+            ? ""
+            : "; it waits for "
+                + lag.heldBy().replaceFirst("^the session", "the open transaction of $0"))
         + (lag.delay() == null ? "" : "; " + lag.delay());
   }
 

@@ -71,7 +71,13 @@ public final class PostgresServer implements AutoCloseable {
     try {
       var standby = new PostgresServer(bin, password);
       own(standby.folder);
-      standby.run("pg_basebackup", "--dbname=" + url(), "--pgdata=data", "--write-recovery-conf", "--checkpoint=fast", "--no-sync");
+      standby.run(
+          "pg_basebackup",
+          "--dbname=" + url(),
+          "--pgdata=data",
+          "--write-recovery-conf",
+          "--checkpoint=fast",
+          "--no-sync");
       standby.configure(settings);
       standby.startAgain();
       return standby;
@@ -147,7 +153,9 @@ public final class PostgresServer implements AutoCloseable {
 
   private static void own(Path file) throws IOException {
     if (AS_NOBODY) {
-      Files.setOwner(file, file.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+      Files.setOwner(
+          file,
+          file.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
     }
   }
 

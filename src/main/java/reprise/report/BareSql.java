@@ -1,8 +1,8 @@
 package reprise.report;
 
-import reprise.model.Statement;
 import java.util.List;
 import java.util.Set;
+import reprise.model.Statement;
 import reprise.sqltext.EscapedQuotes;
 import reprise.sqltext.Token;
 
@@ -18,7 +18,8 @@ final class BareSql {
 
   static String of(String text) {
     List<Token> tokens = EscapedQuotes.sureTokens(text);
-    var bare = new StringBuilder(text.startsWith(Statement.ON_A_REPLICA) ? Statement.ON_A_REPLICA : "");
+    var bare =
+        new StringBuilder(text.startsWith(Statement.ON_A_REPLICA) ? Statement.ON_A_REPLICA : "");
     int first = 0;
     boolean ofRoutine = false;
     boolean inSet = false;

@@ -1,6 +1,5 @@
 package reprise.report;
 
-import reprise.model.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Statement;
 import reprise.run.Timings;
 
 /**

@@ -1,8 +1,8 @@
 package reprise.run;
 
-import reprise.model.Statement;
 import java.util.List;
 import java.util.stream.Stream;
+import reprise.model.Statement;
 
 /**
  * What drivers and frameworks ask about the server as they connect. The answers differ on any other

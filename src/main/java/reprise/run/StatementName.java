@@ -1,10 +1,10 @@
 package reprise.run;
 
-import reprise.model.Statement;
 import java.util.HexFormat;
 import java.util.List;
 import reprise.model.Codec;
 import reprise.model.Hashes;
+import reprise.model.Statement;
 import reprise.sqltext.Skeleton;
 
 /**
@@ -31,7 +31,8 @@ public record StatementName(long hash) {
 
   public static StatementName of(String sql) {
     String skeleton = String.join(" ", Skeleton.of(sql));
-    return ofText(sql.startsWith(Statement.ON_A_REPLICA) ? Statement.ON_A_REPLICA + skeleton : skeleton);
+    return ofText(
+        sql.startsWith(Statement.ON_A_REPLICA) ? Statement.ON_A_REPLICA + skeleton : skeleton);
   }
 
   static StatementName ofText(String text) {

@@ -2,7 +2,6 @@ package reprise.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.jspecify.annotations.Nullable;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -13,6 +12,7 @@ import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import reprise.host.PostgresServer;
@@ -64,8 +64,9 @@ final class GeneratedSession implements AutoCloseable {
     String url =
         number < workload.bypassing()
             ? rig.production.url()
-            : brake != null ? rig.cluster.url(Rig.REPLICA_GATEWAY)
-            : rig.cluster.url(number % 2 == 0 ? Rig.GATEWAY : Rig.OTHER_GATEWAY);
+            : brake != null
+                ? rig.cluster.url(Rig.REPLICA_GATEWAY)
+                : rig.cluster.url(number % 2 == 0 ? Rig.GATEWAY : Rig.OTHER_GATEWAY);
     connection = DriverManager.getConnection("jdbc:" + url.replaceFirst("//.*@", "//"), options);
     Rig.execute(connection, "SET default_transaction_isolation = '" + isolation() + "'");
     if (workload.inTurns() || brake != null) {

@@ -106,7 +106,8 @@ record GeneratedWorkload(
     if (kind.hasAReplica()) {
       List<String> isolations = List.of("READ COMMITTED", "REPEATABLE READ");
       int keys = kind == WorkloadKind.REPLICA_READS ? 8 : random.nextInt(3, 12);
-      return new GeneratedWorkload(seed, schema, statements, isolations, keys, 12, 0, inTurns, exact, true);
+      return new GeneratedWorkload(
+          seed, schema, statements, isolations, keys, 12, 0, inTurns, exact, true);
     }
     if (kind == WorkloadKind.READS) {
       return new GeneratedWorkload(

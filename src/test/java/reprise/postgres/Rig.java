@@ -2,9 +2,6 @@ package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import reprise.postgres.connection.ServerUrl;
-import reprise.postgres.connection.Database;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reprise.capture.Captures;
 import reprise.harness.LocalCluster;
 import reprise.harness.Ran;
@@ -29,7 +27,9 @@ import reprise.host.PostgresServer;
 import reprise.host.deploy.ClusterFolder;
 import reprise.postgres.capture.chain.Generations;
 import reprise.postgres.capture.chain.ManifestChain;
+import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
+import reprise.postgres.connection.ServerUrl;
 import reprise.run.UntestedPart;
 import reprise.vault.Vault;
 import reprise.vault.Vaults;

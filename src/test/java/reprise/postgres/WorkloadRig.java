@@ -110,7 +110,8 @@ final class WorkloadRig implements AutoCloseable {
 
   /** Its stops leave the raw streams, which a failure needs. */
   private Production source() {
-    return new Production(loop.env(), rig.cluster.cluster(), new TappedVault(vault, (_, _, _) -> {}));
+    return new Production(
+        loop.env(), rig.cluster.cluster(), new TappedVault(vault, (_, _, _) -> {}));
   }
 
   private Manifest capture(GeneratedWorkload workload) throws Exception {
@@ -125,7 +126,8 @@ final class WorkloadRig implements AutoCloseable {
       follower.begin(name, workload);
       workload.run(rig);
     } finally {
-      capture = loop.call(() -> new Captures(loop.env(), vault).stop(name, source(), Progress.NONE));
+      capture =
+          loop.call(() -> new Captures(loop.env(), vault).stop(name, source(), Progress.NONE));
     }
     follower.await();
     assertThat(RowLog.open(loop, vault, capture.folder()).isPresent())

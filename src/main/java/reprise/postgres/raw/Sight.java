@@ -68,7 +68,8 @@ public record Sight(
 
   private void write(ByteWriter out) {
     out.int8((opens ? 1 : 0) | (drained ? 2 : 0)).varint(from);
-    out.varint(bound == 0 ? 0 : Math.max(0, bound - from) + 1).varint(to == 0 ? 0 : Math.max(0, to - from) + 1);
+    out.varint(bound == 0 ? 0 : Math.max(0, bound - from) + 1)
+        .varint(to == 0 ? 0 : Math.max(0, to - from) + 1);
     out.varint(xmax).signed(xmax - xmin).signed(xmax - seenBelow).varint(early).signed(due);
   }
 

@@ -1,6 +1,5 @@
 package reprise.replay.agent;
 
-import reprise.model.Statement;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import reprise.capture.block.CallFormat;
 import reprise.model.Hashes;
+import reprise.model.Statement;
 import reprise.sqltext.SqlShape;
 
 /** Lets latencies go by their statement's name, and has each text sent to the coordinator once. */
@@ -37,7 +37,9 @@ final class ShapeNames {
 
   /** Texts that differ only in comments go by the first of them. */
   private StatementText of(String label) {
-    String key = (label.startsWith(Statement.ON_A_REPLICA) ? Statement.ON_A_REPLICA : "") + SqlShape.key(label);
+    String key =
+        (label.startsWith(Statement.ON_A_REPLICA) ? Statement.ON_A_REPLICA : "")
+            + SqlShape.key(label);
     StatementText shape = byTokens.get(key);
     if (shape == null) {
       if (byTokens.size() == MOST_SHAPES || knownBytes > MOST_BYTES) {

@@ -1,7 +1,7 @@
 package reprise.postgres.gateway.record;
 
-import java.util.ArrayDeque;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -84,7 +84,8 @@ public final class ReplicaClock {
 
   /** The replica was at that position at some time after {@code asked}. */
   void release(long asked, long position, long now) {
-    while (!waiting.isEmpty() && waiting.getFirst().since < Math.max(asked, now - MOST_WAIT_MICROS)) {
+    while (!waiting.isEmpty()
+        && waiting.getFirst().since < Math.max(asked, now - MOST_WAIT_MICROS)) {
       Handed next = waiting.removeFirst();
       lastCommit = next.lastCommit;
       ceiling = next.since < asked ? position : 0;
@@ -121,7 +122,11 @@ public final class ReplicaClock {
       return;
     }
     record.session |= Exchange.REPLICA_SESSION;
-    record.sight = record.sight.within(tick.position, record.outcome.failed() ? ceiling : 0).dated(tick.time - tick.reached, due - tick.time);
+    record.sight =
+        record
+            .sight
+            .within(tick.position, record.outcome.failed() ? ceiling : 0)
+            .dated(tick.time - tick.reached, due - tick.time);
     record.before = null;
     record.bound = null;
     record.after = null;

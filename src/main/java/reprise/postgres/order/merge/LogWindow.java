@@ -63,7 +63,8 @@ record LogWindow(long low, long probed, long high, List<Touch> reads) {
   static List<Touch> readsOf(Action action) {
     if (!action.call.sight.opens()
         || action.isForced()
-        || (!action.takesSnapshot() && OF_NO_ROWS.matcher(action.call.outcome.sqlState()).matches())) {
+        || (!action.takesSnapshot()
+            && OF_NO_ROWS.matcher(action.call.outcome.sqlState()).matches())) {
       return PendingStep.SCHEMA;
     }
     List<Touch> reads =

@@ -1,24 +1,24 @@
 package reprise.postgres.order.merge;
 
-import reprise.postgres.order.output.PendingStep;
-import reprise.postgres.analysis.footprint.LockedRows;
-import reprise.postgres.analysis.footprint.Footprint;
-import reprise.model.Touch;
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reprise.model.Touch;
+import reprise.postgres.analysis.footprint.Footprint;
+import reprise.postgres.analysis.footprint.LockedRows;
 import reprise.postgres.changes.logical.RowIndex;
 import reprise.postgres.order.merge.HeldEvents.Node;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.model.CapturedSession;
 import reprise.postgres.order.model.CapturedTransaction;
 import reprise.postgres.order.model.TouchSet;
+import reprise.postgres.order.output.PendingStep;
 import reprise.postgres.order.session.Intake;
 import reprise.postgres.order.stamp.Event;
 import reprise.postgres.raw.Exchange;
@@ -337,8 +337,8 @@ final class ReplicaMerge {
   }
 
   /**
-   * Whether a commit that a statement most likely did not see must stay behind it. A session's steps
-   * keep their order, and a later one may have to run ahead of that commit.
+   * Whether a commit that a statement most likely did not see must stay behind it. A session's
+   * steps keep their order, and a later one may have to run ahead of that commit.
    */
   private boolean mayOnlyFollow(Node commit, LogWindow window, Session session, Action action) {
     long position = Objects.requireNonNull(commit.commit).position;

@@ -122,7 +122,12 @@ public final class PendingStep {
             opens,
             closes,
             times.elapsedAt(time + delayOnAReplica()),
-            new Call(isOnAReplica() && kind != Request.Kind.AUXILIARY ? statement.onAReplica() : statement, arguments, directions.encode()),
+            new Call(
+                isOnAReplica() && kind != Request.Kind.AUXILIARY
+                    ? statement.onAReplica()
+                    : statement,
+                arguments,
+                directions.encode()),
             stamp.isEmpty() ? SCHEMA : stamp,
             reads,
             outcome,

@@ -126,9 +126,7 @@ final class ExampleRequests {
 
   private void offer(RoundTrip.Owner step, ReplayShape shape, long micros, SessionTrail trail) {
     Statement statement = step.work().call().statement();
-    if (shape.unfenced
-        || trail.isLost()
-        || (!shape.canBeExplained && statement.runs().isEmpty())) {
+    if (shape.unfenced || trail.isLost() || (!shape.canBeExplained && statement.runs().isEmpty())) {
       return;
     }
     OfStatement known = find(statement, shape);

@@ -120,14 +120,17 @@ final class ReplaySession implements ReplayBackend.Session {
     }
     ReplayShape shape = attempt.shapeOf(work.call().statement());
     if (directions.is(Directions.Flag.SHARES_SNAPSHOTS)) {
-      SharedSnapshots current = shared == null ? new SharedSnapshots(link, attempt.snapshots) : shared;
+      SharedSnapshots current =
+          shared == null ? new SharedSnapshots(link, attempt.snapshots) : shared;
       shared = current;
       link.owner = new RoundTrip.Owner(position, work);
       return directions.action == Directions.Action.NOTHING
           ? current.keepSnapshot()
           : admitted(
               shape,
-              () -> current.run(directions, its -> send(link, position, work, directions, shape, its)));
+              () ->
+                  current.run(
+                      directions, its -> send(link, position, work, directions, shape, its)));
     }
     releaseShared();
     if (sendsNothing(directions, shape)) {

@@ -159,7 +159,8 @@ final class SnapshotSearch {
   }
 
   /** Ends what the session has open, and begins a transaction. False if the snapshot is lost. */
-  static CompletableFuture<Boolean> begin(ReplayConnection link, AccessMode accessMode, @Nullable String snapshot) {
+  static CompletableFuture<Boolean> begin(
+      ReplayConnection link, AccessMode accessMode, @Nullable String snapshot) {
     var answer = new Answer(Pipe.UNHEARD);
     sendBegin(link, accessMode.sql, snapshot, answer);
     return link.finishOwn(Pipe.UNHEARD, false)
@@ -167,7 +168,8 @@ final class SnapshotSearch {
         .thenApply(_ -> answer.errorFields().isEmpty());
   }
 
-  private static void sendBegin(ReplayConnection link, String mode, @Nullable String snapshot, Answer answer) {
+  private static void sendBegin(
+      ReplayConnection link, String mode, @Nullable String snapshot, Answer answer) {
     if (!link.isIdle()) {
       link.send("ROLLBACK", List.of(), Pipe.UNHEARD);
     }
