@@ -249,3 +249,47 @@ Each was a call for such a customer. We did not count the calls independently.
 
 Slices were last timed on separate machines before objects were narrow, and before a database could go on from one slice to the next. Where does their time go now, and what is their tail?
 The last study also recorded only 11,500 requests a second, with idle cores on every machine. What sets that rate, and can these machines record the full 25,000?
+
+### The machines
+
+As above, with a planner on 4 cores and eight test machines of 8. The load is `orders --rows 100000`, from 6,000 clients who shared 900 connections. The study took 66 core-hours. **Every figure is one run.**
+Ten minutes of it were lost to a PgBouncer without TLS, for which `bench/postgres-hosts` waited for ever. It now gives up, and shows the error.
+
+### What sets the recorded rate
+
+| 531c9353, flat out, with 600 connections | Requests a second | Server's µs a request |
+|---|---|---|
+| Direct | 14,800 | 334 |
+| Through gateways that do not record | 8,100 | 326 |
+| Recorded | 6,900 | 507 |
+
+Most of the loss is there before anything is recorded. Under this load a packet's round trip took 20 to 35 ms, against 2 when idle, and the host took over a third of production's cores. A busy loop on the same machine lost only 7%.
+So the rate follows the number of hops and wake-ups, and with 900 connections it rose to 9,000. **One primary on these machines cannot record 25,000 a second.** Reads have to go to replicas, each with its own gateway and clients.
+
+### Eight servers
+
+| Seconds from the command's start: half, last | 531c9353, `--slices 8` | 6b4b1a34, `--slices auto` |
+|---|---|---|
+| Requests | 5,467,879 | 2,996,911 |
+| Base restored | 24, 31 | 6, 10, from a template that a follower had left |
+| Loaded to the first cut | 52, 62 | 16, 24 |
+| From a slice's beginning to its first request | 12 to 16 | 3 to 5 |
+| Replayed | 107, 139 | 41, 51 |
+| **Verdict** | **143** | **54** |
+| The limit, at 300 µs a request on 64 cores | 26 | 14 |
+| Cores of 8 at work until half were loaded, and then until 90% had replayed | 1.8; 4.3 | 2.2; 4.5 |
+| Why the last was last | Its host took 1.3 cores. A second try took 43 s, and lost. | Its server had just been started again, and began 8 s late. |
+
+The captures differ, so only the fixed costs compare. On 531c9353 the command ran each slice's preparation itself, in about 13,000 round trips, while the servers were idle. In both, a server replayed about 14,000 requests a second with three cores idle.
+
+At production's pace on one server, 531c9353 ran the first 900,000 requests 0.7 ms late typically, and the slowest 1% 150 ms late. Requests waited as long in the replayer as in the database.
+
+### Faults while following
+
+| Build | Faults, one after another | Outcome |
+|---|---|---|
+| 531c9353, one follower, 4,200 requests a second | Power lost on a recorder. A gateway's clock 90 s ahead and back. A recorder's disk at 20 operations a second. Power lost on the planner. A full recorder. | No mismatch, and at most about 35 s behind. |
+| The same run | Production's clock set back 40 s, and forward again 20 s later | A gap, as documented, and the follower was refused. The salvage was `inconclusive`: its requests ended 20 s before its row changes. |
+| 6b4b1a34, eight followers in turn, 9,100 a second | Power lost on a planner. Two machines cut off from the recorders. Power lost on all three recorders at once. Power lost on a test machine, for good. | No mismatch, and 20 to 62 s behind. The stop took 27 s under load, and the verdict came after 45. |
+
+That last verdict was `inconclusive`, for one undecidable request, and so was the stored replay. A report's `INSERT … SELECT` had taken its snapshot beside a commit, and wrote a count of 1,074 for production's 1,073.
