@@ -95,12 +95,18 @@ final class Checkpointer {
     storing =
         Futures.done()
             .thenApply(_ -> codec().write(order))
-            .thenAcceptAsync(state -> checkpoints.save(needs, state), Thread::startVirtualThread)
+            .thenAcceptAsync(state -> store(needs, state), Thread::startVirtualThread)
             .exceptionally(
                 error -> {
                   LOG.warn("could not save a checkpoint of {}", start.folder, error);
                   return null;
                 });
+  }
+
+  /** Raw blocks are freed on its word, so it is first read back. */
+  private void store(Checkpoints.Needs needs, byte[] state) {
+    codec().read(state, LiveOrder.class).close();
+    checkpoints.save(needs, state);
   }
 
   private List<Checkpoints.Head> usable(Generation generation) {
