@@ -32,7 +32,7 @@ But the replay would then run an hour's report an hour late, and its session's n
 What should work is to run it early and judge it late: one step starts the query and ends at its Bind, and a later one compares the kept answer.
 That needs a digest that does not depend on the directions, a watchdog with no captured time, and a cancel for a query that production cancelled.
 
-**Checkpoints.** The state has caches keyed by identity, effects that point into the schema, and mapped files. A new orderer starts from the first manifest.
+**Checkpoints.** The state has caches keyed by identity, effects that point into the schema, and mapped files. They [came later](checkpoints-of-the-orderer.md).
 
 ## Results
 
