@@ -34,7 +34,7 @@ A walk of the state every two segments, by owning field, named what had grown by
 | Owner | Bytes a request | Now |
 |---|---|---|
 | `CutSurvey.lockers`, boxed longs up to 200,000 entries | 1.4 | Cut at the oldest open transaction |
-| `VisibilityHorizons`, up to 8 MiB of longs | 0.5 | At most 1 MiB |
+| `VisibilityHorizons`, up to 8 MiB of longs | 0.5 | As before. Fewer buckets would begin doubts sooner. |
 | `RecordedXids.lowestNext`, ten boxed pairs a second | 0.14 at 4,000 requests a second | Cut at the oldest open transaction |
 
 The walk saw 500,000 requests, and these do not add up to 50 MiB, so the planner's other work may have the rest. Bits for transaction IDs and the list of blocks still grow, by about 0.1 bytes a request.

@@ -15,7 +15,7 @@ import reprise.postgres.raw.Snapshot;
  * one. Its place alone would not do, since a statement may sit where it began.
  */
 public final class VisibilityHorizons implements Tracker {
-  private static final int MAX_BUCKETS = 1 << 17;
+  private static final int MAX_BUCKETS = 1 << 20;
 
   /** A session's steps that no snapshot is known to follow, and by when they had ended. */
   private record Pending(long firstPlace, long latestEnd) {}
