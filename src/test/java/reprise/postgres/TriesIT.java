@@ -2,6 +2,10 @@ package reprise.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -9,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -245,6 +250,9 @@ class TriesIT {
                 Future<List<Object>> taken = waiting(worker, take.formatted(gates));
                 Running.halt(process);
                 Future<?> sent = THREADS.submit(() -> Rig.run(slow, "COMMIT"));
+                String client = "SELECT client_port FROM pg_stat_activity WHERE pid = " + process;
+                int port = (int) Rig.run(afterSnapshot, client).getFirst();
+                LocalCluster.awaitUntil("its COMMIT is sent", () -> hasUnreadInput(port));
                 Rig.execute(quick, "COMMIT");
                 Rig.execute(beforeSnapshot, "ROLLBACK");
                 awaitWaiterAt("first_gate");
@@ -296,6 +304,16 @@ class TriesIT {
   private static void await(String query) throws Exception {
     try (Connection watcher = RIG.production.connect()) {
       LocalCluster.awaitUntil(query, () -> hasRows(watcher, query));
+    }
+  }
+
+  /** Whether a process has yet to read what has come from that port. */
+  private static boolean hasUnreadInput(int peer) {
+    String socket = ".*:%04X 01 \\w{8}:(?!0{8}).*".formatted(peer);
+    try (Stream<String> sockets = Files.lines(Path.of("/proc/net/tcp"))) {
+      return sockets.anyMatch(it -> it.matches(socket));
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
     }
   }
 
