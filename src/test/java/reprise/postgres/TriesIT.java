@@ -42,6 +42,16 @@ class TriesIT {
       END $$;
       """;
 
+  /** The planner calls it, between a statement's first probe and its snapshot. */
+  private static final String PLANNED =
+      """
+      CREATE FUNCTION planned() RETURNS boolean IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN PERFORM FROM second_gate; RETURN true; END';
+      """;
+
+  private static final String PRICE =
+      "CREATE OR REPLACE FUNCTION price(int) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT $1 * %s'";
+
   @AutoClose
   private static final Rig RIG =
       new Rig(
@@ -216,7 +226,6 @@ class TriesIT {
     expectExact(capture);
   }
 
-  /** One of two commits is sent first and shows last. No probe tells them apart. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -225,14 +234,28 @@ class TriesIT {
             + " FOR UPDATE SKIP LOCKED) RETURNING id"
       })
   void aTakeThatSawOnlyTheLaterOfTwoNewJobsMatches(String take) throws Exception {
-    // The planner calls it, between the take's first probe and its snapshot.
-    String planned =
-        "CREATE FUNCTION planned() RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS"
-            + " 'BEGIN PERFORM FROM second_gate; RETURN true; END'";
-    RIG.reset(GATES + PAUSED + planned);
-    String gates = "planned() AND (SELECT paused())";
+    RIG.reset(GATES + PAUSED + PLANNED);
+    RIG.expectConsistent(captureAmidTwoInserts(take, List.of(4)));
+  }
+
+  @Test
+  void aRollupThatSawOnlyTheLaterOfTwoCommitsMatches() throws Exception {
+    String total = "CREATE TABLE total (id int PRIMARY KEY, items int, amount numeric(9, 2));";
+    RIG.reset(GATES + PAUSED + PLANNED + total + PRICE.formatted("1.25"));
     String capture =
-        RIG.capture(
+        captureAmidTwoInserts(
+            "INSERT INTO total SELECT 1, count(*), sum(price(id)) FROM item WHERE %s"
+                + " ON CONFLICT (id) DO UPDATE SET amount = excluded.amount RETURNING items * 0",
+            List.of(0));
+    assertThat(RIG.expectConsistent(capture).get("undecidable").asLong()).isZero();
+    assertThat(verdictAfter(capture, PRICE.formatted("1.26"))).isEqualTo("inconclusive");
+  }
+
+  /** One of two commits is sent first and shows last. No probe tells them apart. */
+  private static String captureAmidTwoInserts(String statement, List<Object> result)
+      throws Exception {
+    String gates = "planned() AND (SELECT paused())";
+    return RIG.capture(
             () -> {
               try (Connection slow = RIG.connect();
                   Connection quick = RIG.connect();
@@ -247,7 +270,7 @@ class TriesIT {
                 Rig.execute(quick, "BEGIN; INSERT INTO item VALUES (4, 0)");
                 Rig.execute(beforeSnapshot, "BEGIN; LOCK second_gate");
                 Rig.execute(afterSnapshot, "BEGIN; LOCK first_gate");
-                Future<List<Object>> taken = waiting(worker, take.formatted(gates));
+                Future<List<Object>> taken = waiting(worker, statement.formatted(gates));
                 Running.halt(process);
                 Future<?> sent = THREADS.submit(() -> Rig.run(slow, "COMMIT"));
                 String client = "SELECT client_port FROM pg_stat_activity WHERE pid = " + process;
@@ -259,10 +282,9 @@ class TriesIT {
                 Running.signal(process, "CONT");
                 sent.get();
                 Rig.execute(afterSnapshot, "ROLLBACK");
-                assertThat(taken.get()).containsExactly(4);
+                assertThat(taken.get()).isEqualTo(result);
               }
             });
-    RIG.expectConsistent(capture);
   }
 
   /** A row that one ID has locked and another has deleted gets a multixact. */

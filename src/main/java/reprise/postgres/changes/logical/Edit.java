@@ -69,6 +69,15 @@ public record Edit(
         new Check(own.first, null, own.steady, own.open, own.kept));
   }
 
+  /** With those columns open in which other cells differ from its own. */
+  public Edit openWhereUnlike(Map<String, @Nullable String> cells) {
+    Check own = Objects.requireNonNull(check);
+    List<String> unlike =
+        cells.keySet().stream().filter(it -> !Objects.equals(cells.get(it), row.get(it))).toList();
+    var open = new Check(own.first, own.left, own.steady, unlike, own.kept);
+    return new Edit(position, table, kind, key, unique, row, open);
+  }
+
   /** Those of the changes, encoded in lists that one statement can take. */
   public static List<byte[]> inSteps(List<RowChange> changes, RowKeys keys) {
     return batches(changes).stream().map(it -> encode(it, keys)).toList();

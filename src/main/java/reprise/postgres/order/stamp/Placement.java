@@ -134,7 +134,7 @@ final class Placement {
       mayFitNowhere = true;
     } else {
       add(output, true);
-      spots.getLast().amidUnordered = unordered && action.isUnpinnedRead;
+      spots.getLast().amidUnordered = unordered && !action.bindsItsSnapshot;
     }
   }
 

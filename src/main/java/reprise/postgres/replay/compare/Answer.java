@@ -54,6 +54,9 @@ public final class Answer implements Pipe.Listener {
   /** Set if production's result may be a mix of this and earlier tries' results. */
   public @Nullable Recombination recombination;
 
+  /** The same for the numbers that it writes. */
+  public @Nullable WrittenTotals totals;
+
   /** What that portal's Bind took. */
   public long earlierMicros;
 

@@ -2,19 +2,27 @@ package reprise.postgres.replay.compare;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reprise.model.Done;
 import reprise.model.Json;
 import reprise.model.Outcome;
 import reprise.pgwire.Fields;
 import reprise.pgwire.Frame;
 import reprise.plan.format.Step;
+import reprise.postgres.changes.logical.Edit;
+import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.connection.Pipe;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.replay.execute.ReplayAttempt;
 import reprise.postgres.replay.execute.ReplayConnection;
 import reprise.runtime.Futures;
+import tools.jackson.core.type.TypeReference;
 
 /**
  * Compares what a last try wrote with production's row changes. If it wrote the same rows, it stays
@@ -24,6 +32,9 @@ import reprise.runtime.Futures;
 public final class Mending {
   private static final String BEFORE = "SELECT reprise.before_mending($1, $2, $3)";
   private static final String MEND = "SELECT * FROM reprise.mend($1, $2, $3, $4, $5)";
+  private static final String OWN_ROWS = "SELECT reprise.own_rows($1, $2, $3, $4)";
+  private static final TypeReference<List<Map<String, @Nullable String>>> ROWS =
+      new TypeReference<>() {};
   private static final String NOTE = "SELECT reprise.note_mended($1, $2)";
 
   /** What the comparison finds. */
@@ -79,17 +90,79 @@ public final class Mending {
    * core. The server refuses it if the statement has failed.
    */
   public void afterStatement() {
+    compare(edits);
+  }
+
+  private void compare(String withEdits) {
     String counted = Boolean.toString(directions.is(Directions.Flag.COUNTS_WRITES));
     link.send(
         MEND,
-        List.of(attempt.ticket.captureFolder(), edits, tables, "\\x" + before, counted),
+        List.of(attempt.ticket.captureFolder(), withEdits, tables, "\\x" + before, counted),
         this::take);
     compared = link.finishOwn(Pipe.UNHEARD, false).answered;
   }
 
-  /** Whether the statement, with its patches, has left production's rows. */
-  public CompletableFuture<Boolean> hasProductionsRows() {
-    return compared.thenApply(_ -> found == Found.SAME || found == Found.PATCHED);
+  /**
+   * Whether the statement, with its patches, has left production's rows.
+   *
+   * @param totals null unless it is one of several tries, and has given production's result
+   */
+  public CompletableFuture<Boolean> hasProductionsRows(@Nullable WrittenTotals totals) {
+    return compared
+        .thenCompose(
+            _ -> found == Found.WRONG && totals != null ? recombine(totals) : Futures.done())
+        .thenApply(_ -> found == Found.SAME || found == Found.PATCHED);
+  }
+
+  private CompletableFuture<Done> recombine(WrittenTotals totals) {
+    List<Edit> all = List.of(Json.MAPPER.readValue(directions.edits, Edit[].class));
+    if (!all.stream().allMatch(Mending::isExactByKey)) {
+      return Futures.done();
+    }
+    var own = new ArrayList<Map<String, @Nullable String>>();
+    link.send(
+        OWN_ROWS,
+        List.of(attempt.ticket.captureFolder(), edits, tables, "\\x" + before),
+        frame -> {
+          if (frame.type() == 'D' && Fields.values(frame.body()).getFirst() != null) {
+            own.addAll(Json.MAPPER.readValue(HexFormat.of().parseHex(cell(frame, 0)), ROWS));
+          }
+        });
+    return link.finishOwn(Pipe.UNHEARD, false)
+        .answered
+        .thenCompose(
+            _ ->
+                !own.isEmpty() && totals.give(own, all.stream().map(Edit::row).toList())
+                    ? replaceTotals(all, own)
+                    : Futures.done());
+  }
+
+  private static boolean isExactByKey(Edit edit) {
+    Edit.Check check = edit.check();
+    return edit.unique()
+        && edit.kind() != RowChange.Kind.DELETE
+        && check != null
+        && check.left() != null
+        && check.steady()
+        && check.open().isEmpty();
+  }
+
+  /** They have been compared, so the statement counts as having written production's. */
+  private CompletableFuture<Done> replaceTotals(
+      List<Edit> all, List<Map<String, @Nullable String>> own) {
+    String wrong = difference;
+    compare(
+        RowFunctions.bytea(
+            Edit.encode(
+                IntStream.range(0, all.size())
+                    .mapToObj(i -> all.get(i).openWhereUnlike(own.get(i)))
+                    .toList())));
+    return compared.thenApply(
+        _ -> {
+          found = found == Found.PATCHED ? Found.SAME : Found.WRONG;
+          difference = wrong;
+          return Done.DONE;
+        });
   }
 
   /** Follows the keeping or the undoing of the statement. */

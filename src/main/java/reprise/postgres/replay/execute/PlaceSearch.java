@@ -11,6 +11,7 @@ import reprise.postgres.directions.Directions.Flag;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.replay.compare.Answer;
 import reprise.postgres.replay.compare.Recombination;
+import reprise.postgres.replay.compare.WrittenTotals;
 
 /**
  * Runs the steps of one statement that {@link Flag#SEEKS_PLACE}, until a run does what production's
@@ -20,6 +21,7 @@ final class PlaceSearch {
   private final ReplayConnection link;
   private final ArrayDeque<BoundQuery> portals = new ArrayDeque<>();
   private final Recombination recombination = new Recombination();
+  private final WrittenTotals totals = new WrittenTotals();
   private @Nullable Outcome found;
 
   /** Whether a run has failed to fit for a reason that does not rule its place out. */
@@ -76,6 +78,7 @@ final class PlaceSearch {
         && directions.order.hash == 0) {
       answer.recombination = recombination;
     }
+    answer.totals = directions.is(Flag.SKIPS_LOCKED) ? null : totals;
     if (portal != null) {
       portal.give(answer);
     }
@@ -90,6 +93,7 @@ final class PlaceSearch {
               // A lock was in its way, and production's may have waited for that.
               unsure |= outcome.isUndecided() || answer.misordered;
               found = answer.provisional ? null : outcome;
+              totals.pass(directions.is(Flag.AMID_UNORDERED));
               if (directions.is(Flag.AMID_UNORDERED)) {
                 recombination.add(outcome);
               } else {

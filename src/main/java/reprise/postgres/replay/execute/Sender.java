@@ -268,7 +268,7 @@ public record Sender(ReplayAttempt attempt, ReplayConnection link, Directions di
     Mending mending = answer.mending;
     return (mending == null
             ? CompletableFuture.completedFuture(outcome.rowCount() == work.expected().rowCount())
-            : mending.hasProductionsRows())
+            : mending.hasProductionsRows(fits ? answer.totals : null))
         .thenCompose(
             sameRows -> {
               answer.undone = mending == null && !(fits && sameRows);

@@ -366,6 +366,31 @@ BEGIN
   words := encode(convert_to(found.words, 'UTF8'), 'hex');
 END $$;
 
+-- The cells that a statement has just written, for each edit. Null unless it has written just those rows, each once and by its key.
+CREATE OR REPLACE FUNCTION reprise.own_rows(key text, edits bytea, tables bytea, earlier bytea) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  list jsonb := convert_from(edits, 'UTF8');
+  before jsonb := convert_from(earlier, 'UTF8');
+  edit jsonb;
+  own reprise.found_row;
+  rows jsonb[] := '{}';
+BEGIN
+  PERFORM reprise.require_key(key);
+  IF reprise.written(tables) - (before->>'written')::bigint IS DISTINCT FROM jsonb_array_length(list) THEN
+    RETURN NULL;
+  END IF;
+  FOR n IN 0..jsonb_array_length(list) - 1 LOOP
+    edit := list->n;
+    own := reprise.find_by_key((edit->>'table')::regclass, edit->'check'->'left', reprise.columns_of(edit));
+    IF (own.age <= age((before->>'savepoint')::xid)) IS NOT TRUE THEN
+      RETURN NULL;
+    END IF;
+    rows := array_append(rows, coalesce(own.cells, '{}'));
+  END LOOP;
+  RETURN encode(convert_to(to_jsonb(rows)::text, 'UTF8'), 'hex');
+END $$;
+
 CREATE OR REPLACE FUNCTION reprise.note_mended(key text, mended bytea) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
