@@ -248,7 +248,8 @@ class TriesIT {
                 + " ON CONFLICT (id) DO UPDATE SET amount = excluded.amount RETURNING items * 0",
             List.of(0));
     assertThat(RIG.expectConsistent(capture).get("undecidable").asLong()).isZero();
-    assertThat(verdictAfter(capture, PRICE.formatted("1.26"))).isEqualTo("inconclusive");
+    // That run has settled the race.
+    assertThat(verdictAfter(capture, PRICE.formatted("1.26"))).isEqualTo("regressions");
   }
 
   /** One of two commits is sent first and shows last. No probe tells them apart. */
