@@ -42,3 +42,11 @@ Takes that write in the same statement are not narrowed.
 
 `ObjectsIT` checks which commits a take passes, and replays workers who delete, change and give back jobs in a hostile order. Four seeds of that passed.
 Generated seeds 100,000 to 100,023 passed on the second row's build, and 100,024 to 100,055 on the third's. They seldom delete a row that they took. The two mutants `postgres/queue-*` have not been run.
+
+## Queues that share a table
+
+A take with a condition such as `queue = $1` now waits only for what may have held or changed rows with that value. Writers amend the line `TABLE#queues` at their rows' values, or all of it if those are unknown.
+Enums do not count as such values yet.
+
+`queue`, flat out with 64 sessions on 4 busy cores, went from a path of 13.2% to 7.5%, and from 1.65 windows to 1.18. That is one run each, and the second also had [cheaper compilers](lateness.md).
+`orders` has one queue, and gains nothing. To let its takes pass other workers' commits would be [unsound at a cut](bug-take-overtakes-a-commit.md).
