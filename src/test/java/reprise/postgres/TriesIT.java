@@ -50,7 +50,8 @@ class TriesIT {
       """;
 
   private static final String PRICE =
-      "CREATE OR REPLACE FUNCTION price(int) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT $1 * %s'";
+      "CREATE OR REPLACE FUNCTION price(int) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT $1 *"
+          + " %s'";
 
   @AutoClose
   private static final Rig RIG =
@@ -257,35 +258,35 @@ class TriesIT {
       throws Exception {
     String gates = "planned() AND (SELECT paused())";
     return RIG.capture(
-            () -> {
-              try (Connection slow = RIG.connect();
-                  Connection quick = RIG.connect();
-                  Connection worker = RIG.connect();
-                  Connection beforeSnapshot = RIG.production.connect();
-                  Connection afterSnapshot = RIG.production.connect()) {
-                Rig.execute(slow, "BEGIN; INSERT INTO item VALUES (3, 0)");
-                String writer =
-                    "SELECT pid FROM pg_locks WHERE relation = 'item'::regclass AND mode ="
-                        + " 'RowExclusiveLock'";
-                int process = (int) Rig.run(beforeSnapshot, writer).getFirst();
-                Rig.execute(quick, "BEGIN; INSERT INTO item VALUES (4, 0)");
-                Rig.execute(beforeSnapshot, "BEGIN; LOCK second_gate");
-                Rig.execute(afterSnapshot, "BEGIN; LOCK first_gate");
-                Future<List<Object>> taken = waiting(worker, statement.formatted(gates));
-                Running.halt(process);
-                Future<?> sent = THREADS.submit(() -> Rig.run(slow, "COMMIT"));
-                String client = "SELECT client_port FROM pg_stat_activity WHERE pid = " + process;
-                int port = (int) Rig.run(afterSnapshot, client).getFirst();
-                LocalCluster.awaitUntil("its COMMIT is sent", () -> hasUnreadInput(port));
-                Rig.execute(quick, "COMMIT");
-                Rig.execute(beforeSnapshot, "ROLLBACK");
-                awaitWaiterAt("first_gate");
-                Running.signal(process, "CONT");
-                sent.get();
-                Rig.execute(afterSnapshot, "ROLLBACK");
-                assertThat(taken.get()).isEqualTo(result);
-              }
-            });
+        () -> {
+          try (Connection slow = RIG.connect();
+              Connection quick = RIG.connect();
+              Connection worker = RIG.connect();
+              Connection beforeSnapshot = RIG.production.connect();
+              Connection afterSnapshot = RIG.production.connect()) {
+            Rig.execute(slow, "BEGIN; INSERT INTO item VALUES (3, 0)");
+            String writer =
+                "SELECT pid FROM pg_locks WHERE relation = 'item'::regclass AND mode ="
+                    + " 'RowExclusiveLock'";
+            int process = (int) Rig.run(beforeSnapshot, writer).getFirst();
+            Rig.execute(quick, "BEGIN; INSERT INTO item VALUES (4, 0)");
+            Rig.execute(beforeSnapshot, "BEGIN; LOCK second_gate");
+            Rig.execute(afterSnapshot, "BEGIN; LOCK first_gate");
+            Future<List<Object>> taken = waiting(worker, statement.formatted(gates));
+            Running.halt(process);
+            Future<?> sent = THREADS.submit(() -> Rig.run(slow, "COMMIT"));
+            String client = "SELECT client_port FROM pg_stat_activity WHERE pid = " + process;
+            int port = (int) Rig.run(afterSnapshot, client).getFirst();
+            LocalCluster.awaitUntil("its COMMIT is sent", () -> hasUnreadInput(port));
+            Rig.execute(quick, "COMMIT");
+            Rig.execute(beforeSnapshot, "ROLLBACK");
+            awaitWaiterAt("first_gate");
+            Running.signal(process, "CONT");
+            sent.get();
+            Rig.execute(afterSnapshot, "ROLLBACK");
+            assertThat(taken.get()).isEqualTo(result);
+          }
+        });
   }
 
   /** A row that one ID has locked and another has deleted gets a multixact. */

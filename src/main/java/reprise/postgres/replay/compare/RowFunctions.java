@@ -59,7 +59,12 @@ public final class RowFunctions {
     Database.PRINTING.forEach(
         (name, value) -> settings.append(" SET %s = '%s'".formatted(name, value)));
     for (String function :
-        List.of("reprise.apply", "reprise.before_mending", "reprise.mend", "reprise.own_rows", "reprise.note_mended")) {
+        List.of(
+            "reprise.apply",
+            "reprise.before_mending",
+            "reprise.mend",
+            "reprise.own_rows",
+            "reprise.note_mended")) {
       database.execute(
           "ALTER FUNCTION %s %s SET search_path = pg_catalog, pg_temp; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC"
               .formatted(function, settings));
