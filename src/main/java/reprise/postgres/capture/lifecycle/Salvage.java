@@ -320,7 +320,9 @@ final class Salvage {
   }
 
   private StreamRepair repair(String stream, long until, Consumer<Exchange> out) {
-    var repair = new StreamRepair(until, pieces, out);
+    boolean clockWentBack =
+        capture.gaps().stream().anyMatch(it -> it.cause().contains(GatewayControl.SET_BACK));
+    var repair = new StreamRepair(until, clockWentBack, pieces, out);
     Optional<SealedStream> sealed = loop.call(() -> SealedStream.read(vault, raw, stream));
     List<String> keys =
         sealed

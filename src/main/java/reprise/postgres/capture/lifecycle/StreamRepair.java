@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class StreamRepair {
   long outage = Long.MAX_VALUE;
 
   private final long until;
+  private final boolean clockWentBack;
   private final StoredPieces pieces;
   private final Consumer<Exchange> out;
   private final Map<Long, Followed> sessions = new TreeMap<>();
@@ -47,9 +49,16 @@ final class StreamRepair {
   private long place;
   private long horizon;
   private int endedByServer;
+  private boolean ended;
 
-  /** It leaves out the transactions that began at {@code until} or later. */
-  StreamRepair(long until, StoredPieces pieces, Consumer<Exchange> out) {
+  /**
+   * It leaves out the transactions that began at {@code until} or later.
+   *
+   * @param clockWentBack if so, it ends where the stream shows that. Later times would pass for
+   *     earlier ones.
+   */
+  StreamRepair(long until, boolean clockWentBack, StoredPieces pieces, Consumer<Exchange> out) {
+    this.clockWentBack = clockWentBack;
     this.pieces = pieces;
     this.until = until;
     this.out = out;
@@ -58,8 +67,13 @@ final class StreamRepair {
   /** Takes the next block that there is. */
   void take(List<Request> block) {
     List<Exchange> records = Exchange.allOf(block);
-    for (int i = 0; i < records.size(); i++) {
+    for (int i = 0; i < records.size() && !ended; i++) {
       Exchange record = records.get(i);
+      if (clockWentBack && isDatedTooEarly(record)) {
+        interruptAll(horizon);
+        ended = true;
+        return;
+      }
       long next = block.get(i).key().major();
       if (next != place + 1) {
         interruptAll(record.start);
@@ -74,9 +88,19 @@ final class StreamRepair {
   void finish(boolean whole) {
     if (whole) {
       sessions.values().forEach(this::flush);
-    } else if (place > 0) {
+    } else if (place > 0 && !ended) {
       interruptAll(horizon);
     }
+  }
+
+  private boolean isDatedTooEarly(Exchange record) {
+    Followed session = sessions.get(record.session);
+    long known = Math.max(horizon, session == null ? 0 : session.lastEnd) - EarlyEnd.MARGIN_MICROS;
+    return record.horizon < horizon - EarlyEnd.MARGIN_MICROS
+        || (record.type == Exchange.Type.STATEMENT
+            && (record.session & Exchange.EARLY_SESSION) == 0
+            && Stream.of(record.before, record.bound, record.after)
+                .anyMatch(it -> it != null && it.clock() < known));
   }
 
   private void take(Exchange record) {
