@@ -16,5 +16,5 @@ serve "$GW"
 set_clock +0
 stop_g disorder
 salvage
-holds c '.requests >= 31 and .requests < 40 and (.caveats | tostring | test("gateway") | not)'
+holds c '.sessions == 2 and .requests > 50 and (.caveats | tostring | test("gateway") | not)'
 verdict consistent
