@@ -1,5 +1,6 @@
 package reprise.postgres;
 
+import reprise.postgres.capture.lifecycle.LateScans;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -94,9 +95,11 @@ public final class PostgresBackend {
             _ -> new ServerReplay(cluster, url, holders, env.cores()).explaining(env, control));
   }
 
-  /** Lets a planner order captures while they record. */
+  /** Lets a planner order captures while they record, and finish their stops' scans. */
   public static void hostOrdering(Env env, Cluster cluster, RpcServer control) {
-    OrderHost.answer(env, cluster, Vaults.connect(env, cluster), control);
+    Vault vault = Vaults.connect(env, cluster);
+    OrderHost.answer(env, cluster, vault, control);
+    LateScans.answer(env, cluster, vault, control);
   }
 
   public static CaptureSource captureSource(Env env, Cluster cluster) {

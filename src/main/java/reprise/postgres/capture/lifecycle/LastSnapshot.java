@@ -71,6 +71,7 @@ final class LastSnapshot {
   private final CaptureStart start;
   private final OffLoop loop;
   private final ServerUrl url;
+  private final LateScans planners;
   private final Vault vault;
   private final String folder;
   private final boolean logged;
@@ -87,7 +88,8 @@ final class LastSnapshot {
   private CompletableFuture<Done> ended = Futures.done();
 
   /** Without a copy of the rows, it reads only unlogged tables. */
-  LastSnapshot(CaptureStart start, ServerUrl url) {
+  LastSnapshot(CaptureStart start, ServerUrl url, LateScans planners) {
+    this.planners = planners;
     this.start = start;
     this.url = url;
     logged = start.beginning().hasRows();
@@ -108,7 +110,9 @@ final class LastSnapshot {
           "the capture is of the database %s, and production's URL names %s: put that right"
               .formatted(database, url.database()));
     }
-    if (!logged || !LateDigests.areWanted(start) || !RowRecording.mayBeWhole(loop, vault, folder)) {
+    boolean mayBeLate = logged && RowRecording.mayBeWhole(loop, vault, folder);
+    boolean isLong = mayBeLate && new SnapshotAttempts(loop).ask(url, folder, LateScan::isLong);
+    if (!isLong && !(mayBeLate && LateDigests.areWanted(start))) {
       return tries.repeat(
           url, folder, reader -> take(reader, first, opening, witnesses.get(), false));
     }
@@ -116,8 +120,8 @@ final class LastSnapshot {
     Function<SnapshotReader, Done> work =
         reader -> {
           taken.complete(take(reader, first, opening, witnesses.get(), true));
-          if (late != null) {
-            late.run(reader, writtenRows());
+          if (late != null && !(isLong && late.handTo(planners, reader))) {
+            late.run(reader);
           }
           return Done.DONE;
         };
@@ -147,7 +151,7 @@ final class LastSnapshot {
       Snapshot first,
       TableDigests opening,
       ClockWitnesses witnesses,
-      boolean isFollowed) {
+      boolean putsOff) {
     Database present = reader.present();
     Set<Long> contended = TableScans.families(present, tries.contended, logged);
     Map<String, SurvivingRows.Wanted> wanted =
@@ -185,7 +189,7 @@ final class LastSnapshot {
       reader.requireUnchanged(change -> !change.ofFile());
     }
     // After a failure, clients are likely to overtake the late scan too, which has no second try.
-    late = isFollowed && tries.failures() == 0 ? LateScan.of(start, reader, snapshot, last) : null;
+    late = putsOff && tries.failures() == 0 ? LateScan.of(start, reader, snapshot, last) : null;
     TableDigests digests =
         scans.all(
             reader,

@@ -1,5 +1,7 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.connection.Database;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
@@ -40,6 +42,10 @@ final class LateScan {
       WHERE relkind = 'r' AND pg_stat_get_tuples_updated(c.oid) + pg_stat_get_tuples_deleted(c.oid) > 0
       """
           .formatted(ContentDigests.NAME);
+
+  private static final String PAGES =
+      "SELECT coalesce(sum(relpages), 0) FROM pg_class WHERE relkind IN ('r', 't') AND oid >= 16384";
+  private static final long MANY_PAGES = 32_768;
 
   private final CaptureStart capture;
   private final LateDigests digests;
@@ -84,6 +90,24 @@ final class LateScan {
     return scan;
   }
 
+  /** For a reader that has adopted the snapshot of the stop that made the promise. */
+  static LateScan asPromised(CaptureStart capture, SnapshotReader reader, Snapshot snapshot) {
+    Set<String> promised = new LateDigests(capture, snapshot).tables().keySet();
+    Inventory all = reader.read(it -> Inventory.of(it, true));
+    List<ContentDigests.Source> sources =
+        all.sources().stream().filter(it -> promised.contains(it.name())).toList();
+    return new LateScan(capture, snapshot, new Inventory(all.catalog(), sources, Map.of()));
+  }
+
+  /** Whether a scan of the database takes longer than the rest of a stop. */
+  static boolean isLong(Database production) {
+    return production.number(PAGES) > MANY_PAGES;
+  }
+
+  boolean handTo(LateScans planners, SnapshotReader reader) {
+    return !inventory.sources().isEmpty() && planners.handOver(capture, snapshot, reader.exported());
+  }
+
   /** What is still to be scanned at once. */
   Inventory rest(Inventory all) {
     var unscanned = new TreeMap<>(all.unscanned());
@@ -93,8 +117,10 @@ final class LateScan {
         all.catalog(), all.sources().stream().filter(it -> !late.contains(it)).toList(), unscanned);
   }
 
-  /** It never fails, and saves what it has read. {@code rows} gets none. */
-  void run(SnapshotReader reader, WrittenRows rows) {
+  /** It never fails, and saves what it has read. */
+  void run(SnapshotReader reader) {
+    // With no writers, it gets no rows.
+    var rows = new WrittenRows(capture.loop, capture.vault, capture.folder);
     Thread heart = Thread.startVirtualThread(this::beat);
     var scans =
         new TableScans(rows, new TableScans.Writers(0, 0, capture.opening.digests()), this::digest);

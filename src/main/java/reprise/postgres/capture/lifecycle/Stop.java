@@ -75,6 +75,7 @@ final class Stop {
   private final Vault vault;
   private final Gateways gateways;
   private final Orderers orderers;
+  private final LateScans scans;
   private final TrialRestore rehearsal;
   private final String folder;
   private final CaptureSource.Opening opening;
@@ -87,6 +88,7 @@ final class Stop {
       ServerUrl url,
       Gateways gateways,
       Orderers orderers,
+      LateScans scans,
       TrialRestore rehearsal,
       Progress progress) {
     this.start = start;
@@ -95,6 +97,7 @@ final class Stop {
     vault = start.vault;
     this.gateways = gateways;
     this.orderers = orderers;
+    this.scans = scans;
     this.rehearsal = rehearsal;
     folder = start.folder;
     opening = start.opening;
@@ -210,7 +213,7 @@ final class Stop {
   private EndState end() {
     Beginning beginning = start.beginning();
     report("digesting production's tables", 0, 0);
-    var last = new LastSnapshot(start, url);
+    var last = new LastSnapshot(start, url, scans);
     lastSnapshot = last;
     Supplier<ClockWitnesses> witnesses =
         () ->

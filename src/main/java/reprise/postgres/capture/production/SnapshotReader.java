@@ -166,6 +166,16 @@ public final class SnapshotReader implements AutoCloseable {
     return snapshot;
   }
 
+  /** Takes one that another reader has {@link #exported}, and still holds. */
+  public void adopt(String snapshot) {
+    onHolder(
+        database ->
+            run(
+                database,
+                "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
+                    + Database.literal(snapshot)));
+  }
+
   /** Lets the snapshot go, so that another can be taken. */
   public void thaw() {
     exported = "";
@@ -173,7 +183,7 @@ public final class SnapshotReader implements AutoCloseable {
   }
 
   /** The snapshot's name, for other sessions. */
-  String exported() {
+  public String exported() {
     if (exported.isEmpty()) {
       exported = onHolder(database -> database.text("SELECT pg_export_snapshot()"));
     }
