@@ -18,5 +18,6 @@ expect consistent
 [ "$(jq -r .final_state "$W/run.json")" = equal ] || fail "the final state is $(jq -r .final_state "$W/run.json")"
 is_free() { ! activity "application_name ^@ 'reprise '"; }
 eventually is_free || fail "production still has sessions of the capture"
-change -c 'UPDATE t SET n = 5 WHERE id = 2'
+change -c "CREATE FUNCTION more() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n = NEW.n + 1; RETURN NEW; END'" \
+  -c 'CREATE TRIGGER more BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION more()'
 expect regressions

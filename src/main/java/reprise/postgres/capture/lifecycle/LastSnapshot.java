@@ -1,5 +1,6 @@
 package reprise.postgres.capture.lifecycle;
 
+import java.util.function.LongPredicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,14 +113,17 @@ final class LastSnapshot {
     }
     boolean mayBeLate = logged && RowRecording.mayBeWhole(loop, vault, folder);
     boolean isLong = mayBeLate && new SnapshotAttempts(loop).ask(url, folder, LateScan::isLong);
-    if (!isLong && !(mayBeLate && LateDigests.areWanted(start))) {
+    boolean isFollowed = mayBeLate && LateDigests.areWanted(start);
+    if (!isLong && !isFollowed) {
       return tries.repeat(
-          url, folder, reader -> take(reader, first, opening, witnesses.get(), false));
+          url, folder, reader -> take(reader, first, opening, witnesses.get(), _ -> false));
     }
+    // If the row changes were lost, the scan must save the written rows.
+    LongPredicate putsOff = logEnd -> isFollowed || rowsReaching(logEnd, MOST_LOOKS).isPresent();
     var taken = new CompletableFuture<EndState>();
     Function<SnapshotReader, Done> work =
         reader -> {
-          taken.complete(take(reader, first, opening, witnesses.get(), true));
+          taken.complete(take(reader, first, opening, witnesses.get(), putsOff));
           if (late != null && !(isLong && late.handTo(planners, reader))) {
             late.run(reader);
           }
@@ -151,7 +155,7 @@ final class LastSnapshot {
       Snapshot first,
       TableDigests opening,
       ClockWitnesses witnesses,
-      boolean putsOff) {
+      LongPredicate putsOff) {
     Database present = reader.present();
     Set<Long> contended = TableScans.families(present, tries.contended, logged);
     Map<String, SurvivingRows.Wanted> wanted =
@@ -189,7 +193,7 @@ final class LastSnapshot {
       reader.requireUnchanged(change -> !change.ofFile());
     }
     // After a failure, clients are likely to overtake the late scan too, which has no second try.
-    late = putsOff && tries.failures() == 0 ? LateScan.of(start, reader, snapshot, last) : null;
+    late = tries.failures() == 0 && putsOff.test(logEnd) ? LateScan.of(start, reader, snapshot, last) : null;
     TableDigests digests =
         scans.all(
             reader,

@@ -1,5 +1,7 @@
 package reprise.postgres.capture.lifecycle;
 
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.LateDigests;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -125,6 +127,8 @@ final class Salvage {
             .filter(key -> !pieces.isLost(key))
             .filter(key -> !key.equals(End.KEY) && (limit == null || !key.equals(Sequences.KEY)))
             .filter(key -> !onPrefix || !key.equals(RowLog.SEAL)));
+    var late = new LateDigests(new CaptureStart(loop, vault, capture), end.moment().snapshot());
+    copy(loop, vault, capture.folder(), folder, late.storedKeys().stream());
     if (prefix != null && onPrefix) {
       prefix.saveAs(loop, vault, folder, stop.visit(it -> it.read(RowKeys::read)));
       stop.endRowChanges();

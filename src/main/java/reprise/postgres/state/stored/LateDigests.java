@@ -86,6 +86,13 @@ public final class LateDigests {
     return missing.isEmpty() || derived().isPresent() ? Set.of() : missing;
   }
 
+  /** Those of all that it has stored. It waits for the scan. */
+  public List<String> storedKeys() {
+    return unscanned().size() == tables().size()
+        ? List.of()
+        : List.of(keys + "tables", keys + "scanned");
+  }
+
   /** Puts them in their places. It waits for the scan. */
   TableDigests addTo(TableDigests closing) {
     if (tables().isEmpty()) {
