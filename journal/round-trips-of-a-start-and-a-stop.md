@@ -11,7 +11,8 @@ Each figure in the first table is one run on four busy cores, with 400 tables of
 | The rest of the stop | 16 | about the same | Some 300 round trips: eleven agreements, the catalog, and four sets of three logins. Two of those sets are now one login. |
 | The start's scan | not timed | 2.0 | |
 | `pg_dump` | 24 | 24 | It locks each table, and reads each sequence, by a query of its own. |
-| The trial restore | 82 | TRIAL | `pg_restore` waits for each object. |
+| The trial restore | 82 | not timed alone | `pg_restore` waits for each object. |
+| The whole start | 123, with the new scan | 57, under load | |
 
 ## Decisions
 
@@ -29,7 +30,3 @@ The search had read about 2,200 parts twice at the full size, four at a time. It
 
 This is from reading the code, and none of it showed in windows of a few minutes. The stop lists the capture's keys about six times, and writes the seal and the list of what a salvage needs: some 45,000 keys at the full size.
 The empty places and the recorded IDs are saved whole, at about a bit each.
-
-## Measured
-
-BENCH
