@@ -1,6 +1,5 @@
 package reprise.postgres;
 
-import reprise.postgres.capture.lifecycle.LateScans;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +9,7 @@ import reprise.gateway.FrontDoor;
 import reprise.gateway.GatewayPeers;
 import reprise.gateway.Incarnation;
 import reprise.postgres.capture.chain.Sealers;
+import reprise.postgres.capture.lifecycle.LateScans;
 import reprise.postgres.capture.lifecycle.OrderHost;
 import reprise.postgres.capture.lifecycle.Production;
 import reprise.postgres.capture.production.Target;

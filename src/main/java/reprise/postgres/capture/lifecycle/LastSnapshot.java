@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import java.util.function.LongPredicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reprise.model.Done;
@@ -193,7 +193,10 @@ final class LastSnapshot {
       reader.requireUnchanged(change -> !change.ofFile());
     }
     // After a failure, clients are likely to overtake the late scan too, which has no second try.
-    late = tries.failures() == 0 && putsOff.test(logEnd) ? LateScan.of(start, reader, snapshot, last) : null;
+    late =
+        tries.failures() == 0 && putsOff.test(logEnd)
+            ? LateScan.of(start, reader, snapshot, last)
+            : null;
     TableDigests digests =
         scans.all(
             reader,

@@ -1,13 +1,12 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.connection.Database;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +19,7 @@ import reprise.postgres.capture.production.TableScans.Inventory;
 import reprise.postgres.capture.production.WrittenRows;
 import reprise.postgres.changes.logical.RowChange;
 import reprise.postgres.changes.logical.RowKeys;
+import reprise.postgres.connection.Database;
 import reprise.postgres.connection.OffLoop;
 import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.End;
@@ -44,7 +44,8 @@ final class LateScan {
           .formatted(ContentDigests.NAME);
 
   private static final String PAGES =
-      "SELECT coalesce(sum(relpages), 0) FROM pg_class WHERE relkind IN ('r', 't') AND oid >= 16384";
+      "SELECT coalesce(sum(relpages), 0) FROM pg_class WHERE relkind IN ('r', 't') AND oid >="
+          + " 16384";
   private static final long MANY_PAGES = 32_768;
 
   private final CaptureStart capture;
@@ -105,7 +106,8 @@ final class LateScan {
   }
 
   boolean handTo(LateScans planners, SnapshotReader reader) {
-    return !inventory.sources().isEmpty() && planners.handOver(capture, snapshot, reader.exported());
+    return !inventory.sources().isEmpty()
+        && planners.handOver(capture, snapshot, reader.exported());
   }
 
   /** What is still to be scanned at once. */

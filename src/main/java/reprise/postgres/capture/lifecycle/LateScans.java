@@ -1,10 +1,10 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.capture.CaptureSource.Opening;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reprise.capture.CaptureSource.Opening;
 import reprise.model.Codec;
 import reprise.model.Done;
 import reprise.model.Failure;
@@ -57,7 +57,8 @@ public record LateScans(OffLoop loop, Cluster cluster, Vault vault) {
               return client.call(TAKE, handover, ANSWER).whenComplete((_, _) -> client.close());
             });
         LOG.warn(
-            "{} goes on digesting production's tables, so leave it running: a verdict waits for that",
+            "{} goes on digesting production's tables, so leave it running: a verdict waits for"
+                + " that",
             planner.name());
         return true;
       } catch (Failure failure) {

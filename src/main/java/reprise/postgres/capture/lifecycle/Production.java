@@ -230,7 +230,8 @@ public final class Production implements CaptureSource {
   }
 
   private Stop stopOf(CaptureStart start, Progress progress) {
-    return new Stop(start, url(), gateways, orderers, new LateScans(loop, cluster, vault), rehearsal, progress);
+    return new Stop(
+        start, url(), gateways, orderers, new LateScans(loop, cluster, vault), rehearsal, progress);
   }
 
   /** An abort ends the command's sessions first, and deletes the folder a moment later. */

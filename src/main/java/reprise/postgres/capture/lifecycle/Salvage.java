@@ -1,7 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import reprise.postgres.state.stored.CaptureStart;
-import reprise.postgres.state.stored.LateDigests;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -36,6 +34,8 @@ import reprise.postgres.raw.Snapshot;
 import reprise.postgres.state.describe.Beginning;
 import reprise.postgres.state.describe.End;
 import reprise.postgres.state.describe.Sequences;
+import reprise.postgres.state.stored.CaptureStart;
+import reprise.postgres.state.stored.LateDigests;
 import reprise.runtime.Futures;
 import reprise.runtime.Progress;
 import reprise.vault.Vault;

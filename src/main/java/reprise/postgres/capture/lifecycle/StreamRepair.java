@@ -1,6 +1,5 @@
 package reprise.postgres.capture.lifecycle;
 
-import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import reprise.gateway.Seat;
 import reprise.model.Request;
 import reprise.postgres.raw.Exchange;

@@ -17,8 +17,9 @@ import reprise.vault.Agreement;
 
 /**
  * Production's last digests of the tables that a stop scans only after it has completed the
- * capture. It does so for a large database, and for a follower, which can judge them by their row changes meanwhile.
- * The capture's closing has them as unknown. See journal/comparing-written-rows.md.
+ * capture. It does so for a large database, and for a follower, which can judge them by their row
+ * changes meanwhile. The capture's closing has them as unknown. See
+ * journal/comparing-written-rows.md.
  *
  * <p>If the scan does not end, the next restore derives them from the row changes.
  */
