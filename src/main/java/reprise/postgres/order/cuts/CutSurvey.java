@@ -59,7 +59,7 @@ public final class CutSurvey {
   private static final String ROW_LOCK = "a row lock that made another transaction fail";
   private static final String UNREPEATABLE =
       "a setting or a sequence's value that cannot be set again";
-  private static final String ADVISORY_LOCK = "an advisory lock";
+
   private static final int MOST_STEPS_RUN_AGAIN = 10_000;
   private static final long NEVER = Long.MAX_VALUE;
   private static final int MAX_LOCKERS = 200_000;
@@ -94,6 +94,9 @@ public final class CutSurvey {
 
   /** The place of the latest statement that may not have got an advisory lock. */
   private long turnedAway;
+
+  /** The same, of those for which no other connection can stand in for the lock's holder. */
+  private long neededHolder;
 
   /** The place of the latest statement that may have changed the schema. */
   private long redefined;
@@ -181,11 +184,12 @@ public final class CutSurvey {
     private final Map<String, Long> draws = new HashMap<>(0);
 
     private final Set<String> temporaryTables = new HashSet<>(0);
-    private final AdvisoryHolds advisoryLocks;
-    private final StalePlans plans = new StalePlans();
+    private final SessionLocks locks;
 
-    /** Where its transaction began that took the oldest of those. */
-    private long lockedSince = NEVER;
+    /** Its temporary tables that a slice makes again, each with the change that does. */
+    private final Map<String, SessionChange> carriedTables = new HashMap<>(0);
+
+    private final StalePlans plans = new StalePlans();
 
     /** The places of its transaction's steps. */
     private final LongArrayList steps = new LongArrayList();
@@ -236,7 +240,7 @@ public final class CutSurvey {
 
     Session(CapturedSession client) {
       this.client = client;
-      advisoryLocks = new AdvisoryHolds(client.state.hidden());
+      locks = new SessionLocks(client, index);
     }
 
     void take(PendingStep step, long place) {
@@ -277,9 +281,9 @@ public final class CutSurvey {
         }
         case CONNECT -> note(step, SessionChange.Kind.CONNECT);
         case DISCONNECT -> {
+          locks.end(place, place, neededHolder);
           note(step, SessionChange.Kind.DISCONNECT);
           held.forEach((what, since) -> index.pin(since, place, what));
-          freeLocks(lockedSince);
           sessions.remove(client);
           cachedPlans.remove(cachedPlan);
         }
@@ -289,7 +293,7 @@ public final class CutSurvey {
 
     Optional<CutIndex.Pin> oldestHold(long now) {
       var all = new TreeMap<>(held);
-      all.put(ADVISORY_LOCK, lockedSince);
+      all.put(SessionLocks.WHAT, locks.oldestPinning(now, neededHolder));
       return all.entrySet().stream()
           .filter(it -> it.getValue() != NEVER)
           .min(Map.Entry.comparingByValue())
@@ -305,7 +309,11 @@ public final class CutSurvey {
           && step.directions.action != Directions.Action.COMMIT) {
         lastStatement = place;
         overtaken = commits != commitsBefore;
-        turnedAway = AdvisoryHolds.mayBeTurnedAway(step.action) ? place : turnedAway;
+        if (AdvisoryHolds.mayBeTurnedAway(step.action)) {
+          turnedAway = place;
+          neededHolder =
+              SessionLocks.needsHolder(step.action) ? Math.max(place, neededHolder) : neededHolder;
+        }
       }
       if (open != null && (step.closes || open.bypassed) && wrote(open)) {
         commits++;
@@ -327,13 +335,7 @@ public final class CutSurvey {
     /** A lock that has turned nobody away leaves no trace but the order, which the graph keeps. */
     private void endTransactionsLock() {
       if (turnedAway >= first) {
-        index.pin(first, last, ADVISORY_LOCK);
-      }
-    }
-
-    private void freeLocks(long since) {
-      if (since != NEVER) {
-        index.pin(since, last, ADVISORY_LOCK);
+        index.pin(first, last, SessionLocks.WHAT);
       }
     }
 
@@ -472,13 +474,9 @@ public final class CutSurvey {
       }
     }
 
-    private void followLocks(Action action, SessionResidue residue) {
-      if (!advisoryLocks.follow(action)) {
-        freeLocks(lockedSince);
-        lockedSince = NEVER;
-      } else if (residue.keepsLock()) {
-        lockedSince = Math.min(lockedSince, first);
-      }
+    private void followLocks(Action action) {
+      locks.follow(action, first, last, neededHolder);
+
       if (action.footprint.effects.takesAdvisoryLocks()) {
         endTransactionsLock();
       }
@@ -519,8 +517,9 @@ public final class CutSurvey {
       boolean wrote = wrote(action.transaction);
       followSequences(action, residue);
       followCode(action, residue);
+      followCarriedTables(action, residue);
       if (effects.usesAdvisoryLocks()) {
-        followLocks(action, residue);
+        followLocks(action);
       }
       if (RecordedXids.unseenWork(action) == RecordedXids.Unseen.WRITES_ROWS) {
         refuse(action, "may have written rows in transactions of its own");
@@ -634,7 +633,9 @@ public final class CutSurvey {
       if (residue.changesTemporaryRoutine()) {
         hold("a temporary routine");
       } else if (made.isPresent()) {
-        if (!sql.has("on", "commit", "drop")) {
+        if (carriedTables.containsKey(made.get()) || carry(action, made.get())) {
+          return;
+        } else if (!sql.has("on", "commit", "drop")) {
           hold(temporary(made.get()));
           if (!action.transaction.rollsBackTo) {
             temporaryTables.add(made.get());
@@ -650,6 +651,57 @@ public final class CutSurvey {
         index.pin(first, last, "an uncommitted TRUNCATE");
       } else {
         redefine(action);
+      }
+    }
+
+    /** A table that every commit empties needs only its definition. */
+    private boolean carry(Action action, String table) {
+      if (held.containsKey(temporary(table))
+          || hasSet
+          || action.transaction.rollsBackTo
+          || !SessionChanges.makesPlainEmptyTable(action)) {
+        return false;
+      }
+      SessionChange change = SessionChanges.acquiring(action, first, temporary(table));
+      index.add(change);
+      carriedTables.put(table, change);
+      return true;
+    }
+
+    /** From a statement on that may alter or drop such a table, it pins cuts like any other. */
+    private void followCarriedTables(Action action, SessionResidue residue) {
+      if (carriedTables.isEmpty()) {
+        return;
+      }
+      Effects effects = action.footprint.effects;
+      Tokens sql = effects.command();
+      boolean discards = sql.is(0, "discard") && !action.failed() && !action.isSkipped();
+      boolean defines =
+          action.verb == Verb.SCHEMA
+              && !sql.is(0, "truncate")
+              && residue.temporaryTable().isEmpty();
+      if (discards
+          || defines
+          || effects.isOpaque()
+          || (action.verb != Verb.SCHEMA && effects.isExclusive())) {
+        new TreeMap<>(carriedTables)
+            .forEach(
+                (table, change) -> {
+                  index.add(
+                      new SessionChange(
+                          first,
+                          client.id,
+                          SessionChange.Kind.RELEASE,
+                          change.name(),
+                          change.call()));
+                  if (discards && sql.is(1, "all")) {
+                    index.pin(first, last, temporary(table));
+                  } else {
+                    hold(temporary(table));
+                    temporaryTables.add(table);
+                  }
+                });
+        carriedTables.clear();
       }
     }
 

@@ -27,6 +27,11 @@ final class SessionChanges {
   private static final Set<String> OF_TRANSACTIONS =
       Tokens.words("constraints transaction_read_only");
 
+  private static final Set<String> OF_MORE_THAN_COLUMNS =
+      Tokens.words(
+          "as like of inherits references default generated serial bigserial smallserial serial2"
+              + " serial4 serial8");
+
   private SessionChanges() {}
 
   /** For a statement that succeeded. {@code place} is its transaction's first. */
@@ -65,6 +70,18 @@ final class SessionChanges {
         value < sql.size()
             ? unlessInPart(action, sql.slice(0, value).text())
             : nameOf(action, sql.text(), Set.of()));
+  }
+
+  /** Whether it makes a temporary table that every commit empties, and that has no sequence. */
+  static boolean makesPlainEmptyTable(Action action) {
+    Tokens sql = action.footprint.effects.command();
+    return sql.has("on", "commit", "delete", "rows")
+        && !sql.hasAny(OF_MORE_THAN_COLUMNS)
+        && action.call.arguments.isEmpty();
+  }
+
+  static SessionChange acquiring(Action action, long place, String name) {
+    return change(action, place, Kind.ACQUIRE, name).orElseThrow();
   }
 
   /** The name that a DEALLOCATE ends with. */

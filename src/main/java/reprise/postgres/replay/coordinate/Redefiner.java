@@ -46,7 +46,7 @@ record Redefiner(OffLoop loop, Cluster cluster, Cuts cuts, ReplayAttempt.Ticket 
                         env, new Captures(env, cuts.capture.start.vault), cuts.capture.manifest)
                     .thenCompose(
                         it -> it.read(steps, BlockReader.Need.EVERYTHING, BlockReader::requests)));
-    var crossing = new Crossing(cuts.index.sessionsAt(steps.getFirst()), Map.of(), Map.of());
+    var crossing = new Crossing(cuts.index.sessionsAt(steps.getFirst()), Map.of(), Map.of(), false);
     ReplayAttempt attempt = onLoop(this::newAttempt);
     try {
       SliceSession session =

@@ -3,7 +3,9 @@ package reprise.postgres.replay.execute;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -20,6 +22,7 @@ import reprise.plan.format.Step;
 import reprise.postgres.directions.Directions;
 import reprise.postgres.raw.Exchange;
 import reprise.postgres.raw.SessionState;
+import reprise.postgres.state.cut.ConstantLock;
 import reprise.postgres.state.cut.Crossing;
 import reprise.postgres.state.cut.SessionChange;
 import reprise.replay.ReplayBackend;
@@ -43,6 +46,8 @@ public final class SliceSession implements ReplayBackend.Session {
   /** A policy may run an application's code, and is an error instead. */
   private static final Statement NO_POLICIES = Statement.plain("SET LOCAL row_security = off");
 
+  private static final Statement BUILT_IN_ONLY =
+      Statement.plain("SET LOCAL search_path = pg_catalog");
   private static final String NO_SUCH_STATEMENT = "26000";
 
   private final ReplayAttempt attempt;
@@ -55,6 +60,7 @@ public final class SliceSession implements ReplayBackend.Session {
   private @Nullable Long ownUntil;
 
   private @Nullable CrossingLocks locks;
+  private boolean hasCarriedLocks;
 
   /** The error of an earlier PREPARE that fails at the cut, as after a column is dropped. */
   private @Nullable Outcome unprepared;
@@ -80,7 +86,10 @@ public final class SliceSession implements ReplayBackend.Session {
 
   @Override
   public boolean sendAhead(long position, Step.Work work) {
-    return ownUntil != null && !skipsAcrossCut(position, work) && session.sendAhead(position, work);
+    return ownUntil != null
+        && !skipsAcrossCut(position, work)
+        && rivalOf(work).isEmpty()
+        && session.sendAhead(position, work);
   }
 
   @Override
@@ -94,7 +103,9 @@ public final class SliceSession implements ReplayBackend.Session {
       return crossing.thenCompose(it -> cross(it, position, work, step));
     }
     CompletableFuture<Outcome> done =
-        skipsAcrossCut(position, work) ? underLocks(position, work, step) : step.get();
+        skipsAcrossCut(position, work) || hasCarriedLocks
+            ? underLocks(position, work, step)
+            : step.get();
     Outcome missing = unprepared;
     if (missing != null) {
       done = done.thenApply(outcome -> unlessNeeded(missing, work, outcome));
@@ -116,13 +127,38 @@ public final class SliceSession implements ReplayBackend.Session {
         && Directions.decode(work.call().context()).is(Directions.Flag.SKIPS_LOCKED);
   }
 
+  /**
+   * A session takes its advisory locks again only before its first step. So another connection
+   * turns away a try for one that failed in production.
+   */
+  private List<Call> rivalOf(Step.Work work) {
+    Call call = work.call();
+    if (!hasCarriedLocks
+        || !call.statement().text().toLowerCase(Locale.ROOT).contains("pg_try_advisory")) {
+      return List.of();
+    }
+    byte[] run = new Directions(Directions.Action.RUN).encode();
+    return ConstantLock.of(call.statement(), call.arguments())
+        .filter(it -> it.wasTurnedAway(work.expected()))
+        .map(
+            it ->
+                List.of(
+                    new Call(BUILT_IN_ONLY, List.of(), run),
+                    new Call(it.rival(), it.arguments(), run)))
+        .orElse(List.of());
+  }
+
   private CompletableFuture<Outcome> underLocks(
       long position, Step.Work work, Supplier<CompletableFuture<Outcome>> step) {
-    if (locks == null) {
-      locks = new CrossingLocks(crossing.join());
+    var calls = new ArrayList<Call>(rivalOf(work));
+    if (skipsAcrossCut(position, work)) {
+      if (locks == null) {
+        locks = new CrossingLocks(crossing.join());
+      }
+      boolean ownQueue = Directions.decode(work.call().context()).is(Directions.Flag.OWN_QUEUE);
+      calls.addAll(locks.before(position, work.call().statement(), ownQueue));
     }
-    boolean ownQueue = Directions.decode(work.call().context()).is(Directions.Flag.OWN_QUEUE);
-    List<Call> calls = locks.before(position, work.call().statement(), ownQueue);
+
     if (calls.isEmpty()) {
       return step.get();
     }
@@ -178,6 +214,7 @@ public final class SliceSession implements ReplayBackend.Session {
                       .mapToLong(Crossing.Earlier::last)
                       .max()
                       .orElse(0);
+              hasCarriedLocks = cuts.hasLocks();
               ownUntil = cuts.ownUntil().getOrDefault(id, slice.until());
               return run(position, work, step);
             });

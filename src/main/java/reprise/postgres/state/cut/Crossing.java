@@ -16,9 +16,13 @@ import reprise.run.Slice;
  * @param sessions the changes that bring each to its state at the first cut
  * @param earlier the transactions that are open at the first cut
  * @param ownUntil the last steps of the slice's own that are open at the second
+ * @param hasLocks whether any session takes an advisory lock again
  */
 public record Crossing(
-    Map<Long, List<SessionChange>> sessions, Map<Long, Earlier> earlier, Map<Long, Long> ownUntil) {
+    Map<Long, List<SessionChange>> sessions,
+    Map<Long, Earlier> earlier,
+    Map<Long, Long> ownUntil,
+    boolean hasLocks) {
   /** {@code edits} are to be applied at its commit, and may be none. */
   public record Earlier(long commit, long last, List<byte[]> edits) {}
 
@@ -34,7 +38,12 @@ public record Crossing(
     }
     var ownUntil = new HashMap<Long, Long>();
     leaving(slice, index).forEach(span -> ownUntil.put(span.session(), span.last()));
-    return new Crossing(index.sessionsAt(slice.from()), earlier, ownUntil);
+    Map<Long, List<SessionChange>> sessions = index.sessionsAt(slice.from());
+    return new Crossing(
+        sessions,
+        earlier,
+        ownUntil,
+        sessions.values().stream().flatMap(List::stream).anyMatch(SessionChange::takesLock));
   }
 
   /** The first cut at which all of a slice's own transactions have ended. */

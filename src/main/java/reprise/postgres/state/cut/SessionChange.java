@@ -21,6 +21,13 @@ import reprise.model.Call;
  *     later counts.
  */
 public record SessionChange(long place, long session, Kind kind, String name, Call call) {
+  /** The names of advisory locks begin so. */
+  public static final String LOCK = "lock ";
+
+  boolean takesLock() {
+    return kind == Kind.ACQUIRE && name.startsWith(LOCK);
+  }
+
   /** What it does. */
   public enum Kind {
     CONNECT,
@@ -30,7 +37,13 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
     PREPARE,
     DEALLOCATE,
     DEALLOCATE_ALL,
-    DISCONNECT
+    DISCONNECT,
+    /**
+     * It takes a long advisory lock, or makes a temporary table that is empty between transactions.
+     */
+    ACQUIRE,
+    /** It gives up what it acquired under that name. This is not run. */
+    RELEASE
   }
 
   /** Those of a session's changes so far that later ones have not superseded. */
@@ -77,6 +90,11 @@ public record SessionChange(long place, long session, Kind kind, String name, Ca
 
     void add(SessionChange change) {
       switch (change.kind) {
+        case RELEASE -> {
+          remove(new Key(Kind.ACQUIRE, change.name, 0));
+          return;
+        }
+        case ACQUIRE -> prepares++;
         case PREPARE -> {
           prepares++;
           prepared.add(change.name);
