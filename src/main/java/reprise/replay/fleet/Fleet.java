@@ -197,7 +197,9 @@ public final class Fleet {
             takesTurns
                 ? changes
                     .evenCuts(capture, 1)
-                    .thenApply(ends -> Shares.cuts(1, ends.getLast(), databases(), FEWEST_REQUESTS))
+                    .thenApply(
+                        ends ->
+                            Shares.cuts(capture, 1, ends.getLast(), databases(), FEWEST_REQUESTS))
                     .thenApply(cuts -> new SlicedRun.Layout(capture, cuts, 1))
                 : slicer
                     .mostAtOnce(capture)

@@ -29,7 +29,7 @@ final class Frontier {
   private static final long FEWEST_AT_THE_STOP = 80_000;
 
   /** A slice has at least this fraction of all before it, so a long capture has few more slices. */
-  private static final int LEAST_SHARE = 256;
+  private static final int LEAST_SHARE = 1024;
 
   final Slicer.Following slicer;
   final EarlyFindings findings;
@@ -150,7 +150,7 @@ final class Frontier {
       return completedFuture(List.of());
     } else if (isWhole()) {
       return slicer
-          .allowedCuts(capture, Shares.cuts(from, lastCut, databases, FEWEST_AT_THE_STOP))
+          .allowedCuts(capture, Shares.cuts(capture, from, lastCut, databases, FEWEST_AT_THE_STOP))
           .thenApply(all -> all.stream().filter(it -> it > from).distinct().sorted().toList());
     }
     long last = lastCut;

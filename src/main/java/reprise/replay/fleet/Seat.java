@@ -31,8 +31,8 @@ final class Seat {
   long restsUntil;
   long catchesUpFrom;
 
-  Seat(Member member) {
-    number = member.number();
+  Seat(int number, Member member) {
+    this.number = number;
     this.member = member;
   }
 

@@ -147,7 +147,7 @@ final class SlicedRun {
     int atOnce = layout.seats;
     for (int seat = 1; seat <= atOnce; seat++) {
       for (Cluster one : cluster.onSeat(atOnce == 1 ? 0 : seat).testDatabases()) {
-        seats.add(new Seat(new Member(env, one, backend, repair, reservedFor)));
+        seats.add(new Seat(one.testDatabase(), new Member(env, one, backend, repair, reservedFor)));
       }
     }
   }

@@ -57,11 +57,14 @@ public final class EmptyPlaces {
     bits.asSlice((long) piece.firstWord * Long.BYTES).copyFrom(MemorySegment.ofArray(piece.bits));
   }
 
-  public EmptyPlaces copy() {
-    var copy = new EmptyPlaces();
-    copy.grow(words);
-    copy.bits.copyFrom(bits.asSlice(0, (long) words * Long.BYTES));
-    return copy;
+  /**
+   * Those so far. They share its memory, so more may be added only behind all that they are asked.
+   */
+  public EmptyPlaces soFar() {
+    var view = new EmptyPlaces();
+    view.bits = bits;
+    view.words = words;
+    return view;
   }
 
   /** Gives for each place the ID of the first request there or later. Add none afterwards. */

@@ -36,6 +36,7 @@ import reprise.postgres.connection.RelayedLog;
 import reprise.postgres.connection.ServerUrl;
 import reprise.postgres.replay.database.AsRestored;
 import reprise.postgres.replay.database.Contents;
+import reprise.postgres.replay.database.OldRestores;
 import reprise.postgres.replay.database.Restored;
 import reprise.postgres.replay.database.TableMapping;
 import reprise.postgres.replay.execute.ReplayAttempt;
@@ -130,6 +131,9 @@ final class ServerSlicer implements Slicer.Resuming, Slicer.Following {
   private volatile @Nullable String begun;
 
   private volatile @Nullable Left left;
+
+  /** On a gateway, the database that it has last loaded for a slice. */
+  private volatile @Nullable String made;
 
   /** It spares one restore. A try that then fails may have left it half prepared. */
   private boolean reused;
@@ -510,7 +514,10 @@ final class ServerSlicer implements Slicer.Resuming, Slicer.Following {
             .filter(it -> it.approach.canReach(cut.position()))
             .orElse(null);
     left = null;
-    return (held != null ? Futures.done() : server.restoreIf(stillWanted, capture, progress))
+    return (held != null
+            ? Futures.done()
+            : dropOwn(stillWanted)
+                .thenCompose(_ -> server.restoreIf(stillWanted, capture, progress)))
         .thenCompose(
             _ -> {
               progress.update(
@@ -521,6 +528,7 @@ final class ServerSlicer implements Slicer.Resuming, Slicer.Following {
                     loop.call(stillWanted);
                     database.execute("SET default_transaction_read_only = off");
                     new Restored(cluster).markSpent(database, capture.name());
+                    made = server.isVetted() ? database.url().database() : null;
                     Cuts cuts = open(capture);
                     var ready =
                         new Ready(
@@ -542,6 +550,23 @@ final class ServerSlicer implements Slicer.Resuming, Slicer.Following {
                     return Done.DONE;
                   });
             });
+  }
+
+  /** A restore would keep it beside the next, and the disk may not hold both. */
+  private CompletableFuture<Done> dropOwn(Supplier<CompletableFuture<Done>> stillWanted) {
+    String name = made;
+    made = null;
+    return name == null
+        ? Futures.done()
+        : stillWanted
+            .get()
+            .thenCompose(
+                _ ->
+                    server.onServer(
+                        any -> {
+                          OldRestores.dropQuietly(any, List.of(name));
+                          return Done.DONE;
+                        }));
   }
 
   private static Left atBase(Database database, Cuts cuts) {

@@ -170,6 +170,10 @@ public final class TestServer implements TestDatabase {
         : stored(capture).facts();
   }
 
+  boolean isVetted() {
+    return vetted;
+  }
+
   Set<String> trusted() {
     return trusted;
   }

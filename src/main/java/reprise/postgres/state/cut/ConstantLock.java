@@ -6,8 +6,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reprise.model.ByteWriter;
 import reprise.model.Outcome;
+import reprise.model.OutcomeBuilder;
 import reprise.model.Statement;
 import reprise.postgres.analysis.catalog.Catalog;
 import reprise.postgres.sql.text.Tokens;
@@ -75,12 +78,18 @@ public record ConstantLock(
 
   /** Whether a shared lock of another session would give it the result that it had. */
   public boolean wasTurnedAway(Outcome outcome) {
-    byte[] row = outcome.sample();
+    // A plan has only the digest of its one cell, which is false as text or in binary.
     return function.startsWith("try_")
         && !isShared()
         && !outcome.failed()
-        && row.length == 7
-        && "f\0".indexOf(row[row.length - 1]) >= 0;
+        && Stream.of((byte) 'f', (byte) 0).anyMatch(it -> digestOf(it) == outcome.digest());
+  }
+
+  private static long digestOf(byte cell) {
+    byte[] row = new ByteWriter().int16(1).int32(1).int8(cell).toArray();
+    var result = new OutcomeBuilder();
+    result.row(row, 0, row.length);
+    return result.succeeded(1, 0).digest();
   }
 
   /** Takes its lock for the session, and waits for it if need be. */

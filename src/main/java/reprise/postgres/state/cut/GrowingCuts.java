@@ -88,7 +88,7 @@ public final class GrowingCuts {
             start.folder,
             generation.prefix(),
             head,
-            empty.copy(),
+            empty.soFar(),
             histories);
     return new Prefix(
         index,
