@@ -118,6 +118,33 @@ class SlicesIT {
     assertThat(rig.expectConsistent(sliced).get("slices").asInt()).isEqualTo(8);
     assertThat(sliced.err()).contains("going on to a later slice").doesNotContain("failed");
     assertThat(counts(sliced.json())).isEqualTo(counts(rig.replay(large, accepting).json()));
+    RunResult disturbed =
+        thirdSliceAfter("DELETE FROM ballast WHERE ctid = '(0,1)'", large, sliced.json());
+    assertThat(disturbed.verdict()).isEqualTo(RunResult.Verdict.INCONCLUSIVE);
+    assertThat(disturbed.reason()).contains("does not hold production's rows", "ballast");
+  }
+
+  /** Runs a run's first and third slices again in one database, with someone's write between. */
+  private static RunResult thirdSliceAfter(String write, String name, JsonNode sliced)
+      throws SQLException {
+    var credentials = new ClusterFolder(rig.cluster.folder()).load().credentials(null);
+    try (var host = new Host(rig.cluster.folder().resolve("between"), credentials, Duration.ZERO)) {
+      Env env = host.startLoop("between");
+      Cluster cluster = rig.cluster.cluster();
+      Vault vault = Vaults.connect(env, cluster);
+      Manifest capture = TestHosts.on(env, () -> new Captures(env, vault).get(name));
+      RunInfo whole =
+          TestHosts.on(env, () -> new Runs(env, vault).info(sliced.get("run").asString()));
+      TestDatabase database = PostgresBackend.testDatabase(env, cluster);
+      List<Cut> cuts =
+          TestHosts.on(env, () -> database.slicer().cuts(capture, whole.cuts(), Progress.NONE));
+      var replays = new Replays(env, cluster, vault, database, Progress.NONE);
+      TestHosts.on(
+          env, () -> replays.startSlice(capture, whole.tryAt(0, whole.run() + "/first"), cuts));
+      rig.cluster.psql(Rig.TEST_GATEWAY, "BEGIN READ WRITE; " + write + "; COMMIT").expect(0);
+      return TestHosts.on(
+          env, () -> replays.startSlice(capture, whole.tryAt(2, whole.run() + "/third"), cuts));
+    }
   }
 
   private static boolean isTestServerIdle() {

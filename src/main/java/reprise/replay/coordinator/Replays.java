@@ -360,9 +360,10 @@ public final class Replays {
 
   /** A cut would undo what the user has changed in a database after its restore. */
   private CompletableFuture<Boolean> hasCuts(Manifest capture, RunInfo info) {
-    return (info.restore() && !info.unordered() && (!info.plan().growing() || info.triesASlice())
+    boolean ofMany = info.triesASlice() && info.slice() != null;
+    return (!ofMany && info.restore() && !info.unordered() && !info.plan().growing()
             ? database.resumesAtCuts(capture)
-            : completedFuture(false))
+            : completedFuture(ofMany && database.slicer() instanceof Slicer.Resuming))
         .thenCompose(
             has ->
                 has

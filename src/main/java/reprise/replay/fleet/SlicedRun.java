@@ -262,13 +262,17 @@ final class SlicedRun {
             });
   }
 
-  /** Keeps an idle database ready for the next slice of a capture that records. */
+  /**
+   * Keeps an idle database ready for the next slice of a capture that records. It stays behind the
+   * unfinished ones, so that it can take any of them over.
+   */
   private void catchUp(Seat seat) {
-    long last = schedule.from(schedule.slices());
+    int slice = schedule.unfinished().stream().findFirst().orElse(schedule.slices());
+    long position = schedule.from(slice);
     if (!isAllCut
         && seat.catchesUpFrom <= now()
-        && (seat.reach == Seat.NOWHERE || seat.reach < last - FAR_BEHIND)) {
-      Cut cut = cutOf(schedule.slices() - 1, last);
+        && (seat.reach == Seat.NOWHERE || seat.reach < position - FAR_BEHIND)) {
+      Cut cut = cutOf(Math.min(slice, schedule.slices() - 1), position);
       restore(seat, cut, List.of(cut));
     }
   }
@@ -713,10 +717,24 @@ final class SlicedRun {
             back -> {
               seat.busy = false;
               seat.failures = back ? seat.failures : FAILURES;
+              if (!back && frontier != null) {
+                takeBackOnReturn(seat);
+              }
               if (seats.stream().allMatch(it -> it.failures >= FAILURES)) {
                 stop(what);
               }
             }));
+  }
+
+  /** A run that follows lasts long enough for a machine to be replaced. */
+  private void takeBackOnReturn(Seat seat) {
+    Futures.detach(
+        env,
+        Futures.repeat(
+                () ->
+                    seat.member.returnsWithin(PATIENCE).thenApply(back -> !back && !ended.isDone()))
+            .thenCompose(_ -> ended.isDone() ? Futures.done() : examine(seat))
+            .thenRun(() -> seat.failures = 0));
   }
 
   /** A server that cannot tell has been lost again, or replaced. */

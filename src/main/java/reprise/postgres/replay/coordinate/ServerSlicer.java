@@ -56,6 +56,7 @@ import reprise.postgres.state.describe.Usage;
 import reprise.postgres.state.scan.ContentDigests;
 import reprise.postgres.state.stored.CaptureStart;
 import reprise.postgres.state.stored.Generation;
+import reprise.postgres.state.stored.LateDigests;
 import reprise.postgres.state.stored.StoredCapture;
 import reprise.replay.Cut;
 import reprise.replay.NextAttempt;
@@ -210,6 +211,10 @@ final class ServerSlicer implements Slicer.Resuming, Slicer.Following {
             () -> {
               CaptureStart start = server.startOf(recording);
               Acceptance.requireRowsBeforeStop(start);
+              if (opened == null) {
+                // The last slices then run while production is scanned.
+                LateDigests.ask(start);
+              }
               GrowingCuts.Prefix prefix = readOn(start);
               Manifest soFar = recording.upTo(prefix.end() - 1, prefix.taints());
               var cuts = new Cuts(start, soFar, prefix);
@@ -736,7 +741,7 @@ final class ServerSlicer implements Slicer.Resuming, Slicer.Following {
         && early
         && !unknown
         && state.foreignWrites() == 0
-        && state.doubts().isEmpty()
+        && state.doubts().stream().noneMatch(it -> it.cause() == Uncertainty.Cause.TEST_DISTURBED)
         && expected.differences(state.digests()).isEmpty()
         && (info.plan().growing() || isWorthGoingOn(cuts))
         && keepsSchema(database, cuts, end)) {

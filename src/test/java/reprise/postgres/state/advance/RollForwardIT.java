@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,8 @@ class RollForwardIT {
       ALTER TABLE whole REPLICA IDENTITY FULL;
       CREATE TABLE log (line text);
       CREATE TABLE hollow ();
+      CREATE TABLE seat (id int PRIMARY KEY, place int UNIQUE DEFERRABLE);
+      INSERT INTO seat VALUES (1, 1), (2, 2);
       CREATE PUBLICATION logs FOR TABLE log;
       CREATE TABLE split (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
       CREATE TABLE low PARTITION OF split FOR VALUES FROM (0) TO (100);
@@ -70,6 +73,7 @@ class RollForwardIT {
       INSERT INTO log VALUES ('lost'); TRUNCATE log; INSERT INTO log VALUES ('new'), ('new'), (NULL)
       TRUNCATE child CASCADE; INSERT INTO child VALUES (1, 1)
       INSERT INTO hollow DEFAULT VALUES
+      UPDATE seat SET place = 3 - place
       TRUNCATE split; INSERT INTO split SELECT i, 'c' FROM generate_series(1, 3000) i
       UPDATE split SET id = id + 5000 WHERE id < 9
       UPDATE split SET note = 'd'; DELETE FROM split WHERE id > 2900; INSERT INTO split VALUES (2999, 'again')
@@ -126,6 +130,22 @@ class RollForwardIT {
       assertThat(ContentDigests.sum(first, roll.apply(COMMITS.stream(), it -> it))).isEqualTo(last);
       assertThat(digests(copy)).isEqualTo(last);
       assertThat(RestoredCode.of(copy).without(definitions)).isEmpty();
+    }
+  }
+
+  @Test
+  void aBatchMayEndInsideATransaction() {
+    List<List<RowChange>> pieces =
+        COMMITS.stream()
+            .flatMap(it -> it.stream().gather(Gatherers.windowFixed(1 + it.size() / 7)))
+            .toList();
+    try (Database copy = copyOf("base", "copy" + ++copies)) {
+      TableDigests first = digests(copy);
+      RollForward roll = new RollForward(copy, RowKeys.read(copy)).inBatchesOf(1);
+      assertThat(ContentDigests.sum(first, roll.forecast(pieces.stream(), it -> it)))
+          .isEqualTo(last);
+      assertThat(ContentDigests.sum(first, roll.apply(pieces.stream(), it -> it))).isEqualTo(last);
+      assertThat(digests(copy)).isEqualTo(last);
     }
   }
 
