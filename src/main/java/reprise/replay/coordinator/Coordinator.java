@@ -357,7 +357,7 @@ final class Coordinator {
 
   /** A follower's report waits for a pass over the whole plan. */
   private RunResult announceLast(RunResult result) {
-    if (job.info().plan().growing() && result.finished()) {
+    if (job.follows() && result.finished()) {
       LOG.warn(
           "The replay's verdict: {}. Any control's check and the report follow.", wordFor(result));
     }

@@ -496,6 +496,7 @@ final class SlicedRun {
       stop("no test database answers");
     }
     schedule.running().forEach(one -> one.silent = !overseer.answers(one.testDatabase));
+    abandonOvertaken();
     assign();
     if (totals != null) {
       totals.noteStall(stalls.observe(now(), isWaitingAsPlanned(totals.info())));
@@ -669,22 +670,34 @@ final class SlicedRun {
     seat.failures = 0;
     seat.next = OptionalInt.of(one.slice + 1);
 
-    for (Try rival : schedule.running()) {
-      if (rival.slice == one.slice) {
-        Seat overtaken =
-            seats.stream().filter(it -> rival.equals(it.latest)).findAny().orElseThrow();
-        abandon(overtaken);
-        // A slow database would only hold up the next slice that it took.
-        overtaken.restsUntil = schedule.isSound(rival, now()) ? 0 : 3 * now() - 2 * rival.started;
-        counted.countRepeat();
-      }
-    }
+    schedule.running().stream()
+        .filter(it -> it.slice == one.slice)
+        .forEach(_ -> counted.countRepeat());
     schedule.finish(one.slice);
+    abandonOvertaken();
     schedule.replayed(one, now());
     var slice =
         new SliceLedger.Finished(
             schedule.from(one.slice), run, seat.number, startedMillis, elapsedMillis());
     counted.keep(slice, result).whenComplete((_, error) -> failIf(error));
+  }
+
+  private void abandonOvertaken() {
+    for (Seat seat : seats) {
+      Try lost = seat.latest;
+      if (lost == null
+          || ended.isDone()
+          || lost.abandoned
+          || !schedule.isFinished(lost.slice)
+          || !schedule.running().contains(lost)
+          || (schedule.inOrder && new Turns(schedule, seats, now()).isWorthFinishing(lost))) {
+        continue;
+      }
+      lost.abandoned = true;
+      abandon(seat);
+      // A slow database would only hold up the next slice that it took.
+      seat.restsUntil = schedule.isSound(lost, now()) ? 0 : 3 * now() - 2 * lost.started;
+    }
   }
 
   private void failed(Seat seat, Try one, String why) {

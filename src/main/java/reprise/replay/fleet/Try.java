@@ -18,6 +18,8 @@ final class Try {
   /** Whether its database has stopped answering. */
   boolean silent;
 
+  boolean abandoned;
+
   private final long requests;
   private final ArrayDeque<Sample> recent = new ArrayDeque<>();
   private long replayed;
@@ -80,10 +82,17 @@ final class Try {
 
   /** Empty while it is too early to tell. */
   OptionalLong timeLeft(long now) {
+    return isRestoring() ? OptionalLong.empty() : timeLeft(recent.element(), now);
+  }
+
+  OptionalLong timeLeftOnAverage(long now) {
+    return timeLeft(new Sample(replayStarted, 0), now);
+  }
+
+  private OptionalLong timeLeft(Sample first, long now) {
     if (replayingFor(now) < LEAST_WINDOW) {
       return OptionalLong.empty();
     }
-    Sample first = recent.element();
     long atItsRate =
         Math.max(0, requests - progress)
             * (now - first.time)

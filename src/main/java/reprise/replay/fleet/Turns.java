@@ -14,12 +14,15 @@ import java.util.function.ToLongFunction;
  */
 final class Turns {
   /** About what a request's rows take to load, and what it takes to replay until that is known. */
-  static final double LOAD_MILLIS = 0.0008;
+  static final double LOAD_MILLIS = 0.0005;
 
   static final double REPLAY_MILLIS = 0.05;
 
   /** A slice's preparation and its last comparison. */
-  private static final long EDGES_MILLIS = 3000;
+  private static final long EDGES_MILLIS = 4000;
+
+  /** A try that is not yet overdue is given this long to show its pace. */
+  private static final long GRACE_MILLIS = 30_000;
 
   /** A second try must be expected to take no more than this share of what the first has left. */
   private static final double WINNING_SHARE = 0.8;
@@ -77,10 +80,21 @@ final class Turns {
     long from = schedule.from(first.slice);
     long own = timeTo(from, free.reach);
     return first.testDatabase != free.number
-        && own + timeFor(first.slice) < WINNING_SHARE * timeLeft(first)
+        && now - first.started > Math.min(GRACE_MILLIS, EDGES_MILLIS + timeFor(first.slice))
+        && own + EDGES_MILLIS + timeFor(first.slice) < WINNING_SHARE * leastTimeLeft(first)
         && usable.stream()
             .noneMatch(
                 it -> !it.busy && it.number != first.testDatabase && timeTo(from, it.reach) < own);
+  }
+
+  /** Whether a try that has lost should run on, since its database then needs no restore. */
+  boolean isWorthFinishing(Try lost) {
+    return !lost.silent && leastTimeLeft(lost) < timeTo(schedule.end(lost.slice), Seat.NOWHERE);
+  }
+
+  /** A few slow seconds, such as a checkpoint's, say little about the rest. */
+  private long leastTimeLeft(Try one) {
+    return Math.min(timeLeft(one), one.timeLeftOnAverage(now).orElse(Long.MAX_VALUE));
   }
 
   private List<Try> heardTriesAt(int slice) {

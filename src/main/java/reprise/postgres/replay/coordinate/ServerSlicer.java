@@ -136,6 +136,8 @@ final class ServerSlicer implements Slicer.Resuming, Slicer.Following {
   /** On a gateway, the database that it has last loaded for a slice. */
   private volatile @Nullable String made;
 
+  private volatile boolean hasGoneOn;
+
   /** It spares one restore. A try that then fails may have left it half prepared. */
   private boolean reused;
 
@@ -582,12 +584,15 @@ final class ServerSlicer implements Slicer.Resuming, Slicer.Following {
   }
 
   /** It loads under the last slice's token, so that the guards show anyone else's write. */
-  private static Left goOnIn(Database database, Left held, Cuts cuts) {
+  private Left goOnIn(Database database, Left held, Cuts cuts) {
     if (!database.url().database().equals(held.database)) {
       throw Failure.failed("another restore has replaced " + held.database);
     }
     if (!held.token.isEmpty()) {
-      LOG.warn("going on to a later slice in {}", database.url());
+      if (!hasGoneOn) {
+        LOG.warn("going on to a later slice in {}", database.url());
+      }
+      hasGoneOn = true;
       database.muteEventTriggers();
       database.text("SELECT set_config('reprise.run', ?, false)", held.token);
       database.execute("DROP TABLE IF EXISTS reprise.crossing, reprise.expected");
