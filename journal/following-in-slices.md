@@ -33,7 +33,16 @@ A backlog is shared, and so is what the stop leaves.
 A database has usually run into the next slice, and cannot take that. So two must alternate, and a lone one restores for each slice.
 An idle one loads only up to the oldest unfinished slice. At first it went to the newest cut, and so could take no lost slice over.
 
-FIGURES
+## What it gave
+
+One run each, of `orders`. Both had [second tries that were not needed](going-on-between-slices.md#second-tries), which have been changed since.
+
+| Where | Requests a second | Lost on purpose | Behind production | From the stop's start to the verdict |
+|---|---|---|---|---|
+| 4 servers and all else on one machine of 32 cores | 16,300 | a test gateway | 57 s at first, then 22 to 25 | 22 s, of which the stop took 8. `consistent`. |
+| 8 servers across machines, on 6b4b1a34 | 9,100 | a test machine, a planner, all recorders, and the network | 20 to 55 s | 45 s, of which the stop took 27. No mismatch, and one write was undecidable. |
+
+A slice's edges took 5 to 7 s. No capture of 25,000 requests a second has been followed.
 
 ## What is left
 

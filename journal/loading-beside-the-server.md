@@ -1,5 +1,7 @@
 # Loading a slice's rows beside its server
 
+The service below has been replaced by [one that does all of a slice's work on its database](slices-beside-the-server.md).
+
 ## The problem
 
 32 servers were slower than 8: 107 s against 96, for 6.9 million requests of `shop`. The command loaded the row changes before every cut, which is (servers + 1) / 2 captures' worth.

@@ -40,7 +40,18 @@ So a commit of any size loads in pieces, and the hand-over to the command in mid
 
 A database that goes on loads under its last slice's token. The guards then show anyone else's write, so its tables need no scan at the next start.
 
-FIGURES
+## What it gave
+
+One run each, of `orders` on eight servers across machines, with `--slices auto`. The captures differ in length, and the second run copied templates that a follower had left.
+
+| Commit | Requests | Restored, s: half (last) | Loaded to the first cut | Replayed | Verdict |
+|---|---|---|---|---|---|
+| 531c9353 | 5.5 million | 24 (31) | 52 (62) | 107 (139) | 143 |
+| 6b4b1a34 | 3.0 million | 6 (10) | 16 (24) | 41 (51) | 54 |
+
+So half of the second run was still not replay. That is about twice the limit, where 1.5 is the target. 32 servers were not timed, and nor was a database that outgrows memory.
+
+On one idle machine, loading the rows of 0.6, 1.2 and 1.9 million requests took 2.4, 2.2 and 2.5 s, and a forecast 1.5 s. Most of that is paid for each table, and some 40% of that part for describing it anew in each load.
 
 ## Not built
 
